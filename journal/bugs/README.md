@@ -449,3 +449,6 @@ Models found these, as testers.
 - [TM1: In a stream that was made again, HTTP's first page is always empty](tm1-namesakes-first-page-is-empty.md)
 - [TM6: A client that says DISCONNECT and returns at once has its will published](tm6-goodbye-then-return.md)
 - [TN3: A merge keeps a revoked key if its fleet has changed since the recovery](tn3-merge-keeps-a-dropped-key.md)
+- [TG5: Two new fields closed the links to nodes of 0.4.0](tg5-new-fields-close-old-links.md)
+- [MQ6: A restore brings a subscription messages from before it was made](mq6-bookmark-forgets-starts.md)
+- [LE20: After a recovery, an older message stays retained](le20-recovery-keeps-older-retained.md)

@@ -10,6 +10,6 @@
 
 **Cost.** Tokens issued in the five minutes after a revocation are refused too. `revocationCoversOnlyWhatItNames` now waits that long before it renews.
 
-**What is left.** A certificate goes by its own start, since the guide promises that one made a second later works. One that its authority dated ahead must be revoked by its serial number.
+**What is left.** A certificate goes by its own start, since the guide promises that one made a second later works. One that its authority dated ahead must be revoked by its serial number. No fix is possible: a certificate has no time of issue, so this one has the same fields as an honest renewal. `DeviceTrustTest.revocationByTimeCoversACertificateThatIsDatedAhead` is expected to fail.
 
 **Test.** `TokenSignInTest.revocationByTimeCoversATokenWhoseIssuersClockIsAhead`.

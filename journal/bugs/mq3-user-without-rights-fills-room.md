@@ -6,8 +6,8 @@
 
 **Cause.** Every user could take three quarters of what was free, for 90 days.
 
-**Fix.** A user that may neither read nor write any stream gets 1/64 of the room. Its sessions stay, since its rules may only be in the middle of a change.
+**Fix.** A user that may neither read nor write any stream gets 1/64 of the room. Its sessions stay, since its rules may only be in the middle of a change. If the room is over 60% full, a device that is revoked by name and holds more than that share loses its sessions and shared subscriptions.
 
-**Cost.** None. What a device took before its revocation stays until it expires.
+**Cost.** Such a device has no session if it is reinstated.
 
-**Test.** `MqttRightsTest.aUserWithNoRightToAnyStreamGetsLittleOfTheRoom`.
+**Test.** `MqttRightsTest.aUserWithNoRightToAnyStreamGetsLittleOfTheRoom` and `aRevokedDeviceGivesBackTheRoomThatItHasFilled`.

@@ -10,7 +10,8 @@
 
 **Cost.** What is adopted may exceed the room, and its expiry begins again.
 
-**What is left.** A client that has begun a new session before the adoption keeps that one. It was told that no session was present, so MQTT has made it drop its half of the old one, and the two cannot be joined (OP12b).
-To turn lasting sessions away until cleanup resumes would keep them, but would also shut devices out after each recovery of a cluster that had no MQTT before.
+**The second fix (OP12b).** A client that came before the adoption was told that it had no session. MQTT then makes it drop its half of the old one, and the two cannot be joined.
+So while such a recovery's cleanup is paused, a client that asks to resume an unknown session is closed with no CONNACK.
+That costs availability: a cluster that never had MQTT takes only clean starts between a recovery of its controller and `--resume-cleanup`.
 
-**Test.** `MqttMergeTest.sessionsAndRetainedMessagesReturnThoughAClientCameBeforeTheirNodes`. `sessionReturnsThoughItsOwnClientCameBeforeItsNodes` is expected to fail.
+**Test.** `MqttMergeTest.sessionsAndRetainedMessagesReturnThoughAClientCameBeforeTheirNodes` and `sessionReturnsThoughItsOwnClientCameBeforeItsNodes`.

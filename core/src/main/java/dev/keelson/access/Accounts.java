@@ -172,6 +172,11 @@ public final class Accounts {
     return isUpheld ? account : null;
   }
 
+  /** Whether the user is a device all of whose credentials are revoked, future ones included. */
+  public boolean isRevokedByName(String user) {
+    return areConfirmed() && Revocation.coversAllOf(user, cluster.metadata());
+  }
+
   /** Whether a rule lets the user create or configure a topic, whatever its name. */
   public boolean managesSomeTopic(String user) {
     return account(user).isGranted(Rules::managesSomeTopic);

@@ -46,8 +46,12 @@ public record Revocation(String holder, @Nullable String id, @Nullable Long issu
         || anyOf(AccountKeys.anyDevice(fleet), claim, metadata);
   }
 
+  static boolean coversAllOf(String holder, Metadata metadata) {
+    return STORED.has(metadata, holder + ALL);
+  }
+
   private static boolean anyOf(String holder, Claim claim, Metadata metadata) {
-    return STORED.has(metadata, holder + ALL)
+    return coversAllOf(holder, metadata)
         || claim.spellingsOfId().anyMatch(id -> STORED.has(metadata, holder + ID + id))
         || metadata.values(STORED.key(holder + BEFORE)).keySet().stream()
             .anyMatch(key -> claim.mayPrecede(requireNonNull(at(key).issuedBeforeMillis)));

@@ -2,6 +2,7 @@ package dev.keelson.coordinator;
 
 import dev.keelson.quota.Quotas;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -53,6 +54,16 @@ public final class StateRoom {
    */
   public boolean hasReserve() {
     return usedBytes.get() < limitBytes.getAsLong() * 3 / 2;
+  }
+
+  /** Those that hold more than a user with no rights could take. */
+  public List<String> largeUsers() {
+    long smallBytes = limitBytes.getAsLong() / SMALL_SHARES;
+    return bytesByUser.entrySet().stream()
+        .filter(each -> each.getValue() > smallBytes)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
   }
 
   public void charge(String user, long bytes) {

@@ -70,6 +70,10 @@ public final class Conversation {
       ReasonCode.REFUSED.because(
           "A property has a control character, such as a tab or a line break.");
 
+  public static final ReasonCode SESSION_AWAITED =
+      ReasonCode.UNAVAILABLE.because(
+          "Its session may return with the lost nodes. If they are gone, run `keelson recover --resume-cleanup`.");
+
   private enum Phase {
     NEW,
     CONNECTING,
@@ -281,6 +285,10 @@ public final class Conversation {
         reply -> {
           if (reply == StateReply.Plain.LOST && phase == Phase.OPEN) {
             giveWay();
+          } else if (reply == StateReply.Plain.LOST
+              && phase == Phase.CONNECTING
+              && broker.state().awaitsLostSessions()) {
+            close(SESSION_AWAITED);
           } else if (!(reply instanceof StateReply.Granted granted)) {
             fail(reply);
           } else if (bringsLateMessages()) {
@@ -718,6 +726,19 @@ public final class Conversation {
     @Override
     public void confirmMetadata(Consumer<Boolean> done) {
       door.confirmations().await(isConfirmed -> peer.execute(() -> done.accept(isConfirmed)));
+    }
+
+    @Override
+    public void chargeRequest(int bytes) {
+      if (door.quota().limits(user.name())) {
+        door.quota().chargeRequest(bytes);
+      }
+    }
+
+    @Override
+    public boolean isOverRequestQuota() {
+      return door.quota().limits(user.name())
+          && door.quota().debtNanos(Quota.REQUEST_PERCENTAGE) > 0;
     }
 
     @Override

@@ -74,7 +74,8 @@ public final class MqttBroker {
             parts.cluster(),
             new PageMaker(topics, parts.workers()),
             stateBytes,
-            user -> accounts != null && !accounts.usesSomeTopic(user));
+            user -> accounts != null && !accounts.usesSomeTopic(user),
+            user -> accounts != null && accounts.isRevokedByName(user));
     inflows =
         new Inflow.Shared(
             loops,

@@ -4,8 +4,10 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.KnownBug;
 import dev.keelson.access.Claim;
 import dev.keelson.access.Fleet;
+import dev.keelson.access.Revocation;
 import dev.keelson.http.ClientAuthorizer;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.Permission;
@@ -40,6 +42,7 @@ class DeviceTrustTest {
 
   private record Holder(X509Certificate certificate, KeyPair keys) {}
 
+  private int datedAheadSeconds = -60;
   private final Simulation cluster = Simulation.ofNodes(3).awaitReady();
   private final SimNode node = cluster.node(1);
   private final SignIn signIn = SimSignIn.on(node);
@@ -55,6 +58,22 @@ class DeviceTrustTest {
     assertThat(userOf(device("CN=late", renewed))).isEqualTo("trucks:late");
     trust("trucks", old);
     assertRefused(device("CN=early", old));
+  }
+
+  @Test
+  @KnownBug(id = "GU11", failsWith = "the revoked device")
+  void revocationByTimeCoversACertificateThatIsDatedAhead() throws Exception {
+    Holder root = authority("CN=Root", null);
+    trust("trucks", root);
+    datedAheadSeconds = 60;
+    Holder stolen = device("CN=a", root);
+
+    cluster.submit(new Revocation("trucks:a", null, signIn.accounts().wallMillis()).put());
+    cluster.runFor(seconds(70));
+
+    assertThat(decisionOn(connect(stolen)))
+        .as("the revoked device")
+        .isNotInstanceOf(HttpAuthorizer.Forbidden.class);
   }
 
   @Test
@@ -217,7 +236,7 @@ class DeviceTrustTest {
         new JcaX509v3CertificateBuilder(
                 issuer == null ? subject : issuer.certificate().getSubjectX500Principal(),
                 BigInteger.ONE,
-                Date.from(now.minusSeconds(60)),
+                Date.from(now.plusSeconds(datedAheadSeconds)),
                 Date.from(now.plusSeconds(lifeSeconds)),
                 subject,
                 keys.getPublic())

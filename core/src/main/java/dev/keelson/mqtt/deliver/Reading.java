@@ -61,7 +61,7 @@ final class Reading {
     long historyId;
 
     /** Where subscriptions begin that were made while the cursor was behind. */
-    private final Map<String, Long> starts = new TreeMap<>();
+    final Map<String, Long> starts = new TreeMap<>();
 
     private List<TopicFilter> filters = List.of();
     private @Nullable Tap tap;
@@ -202,7 +202,7 @@ final class Reading {
     return LEVEL_BYTES * filters.stream().mapToLong(each -> each.levels().size()).sum();
   }
 
-  private static long savedBytes(String text) {
+  static long savedBytes(String text) {
     return SAVED_NUMBERS_BYTES + (long) Utils.utf8Length(text);
   }
 

@@ -24,6 +24,11 @@ public interface Recipient extends Executor {
    */
   void onceSaved(Runnable task);
 
+  /** Charges the user's quota for a request that the node makes on the client's behalf. */
+  void chargeRequest(int bytes);
+
+  boolean isOverRequestQuota();
+
   long expirySeconds();
 
   /**

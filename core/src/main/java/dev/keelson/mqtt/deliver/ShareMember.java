@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.deliver;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.state.SharePosition;
 import dev.keelson.mqtt.state.StateReply;
@@ -13,6 +14,11 @@ import java.util.stream.Collectors;
 
 /** A session's part in a shared subscription: it reads the partitions that it is told to. */
 final class ShareMember {
+  /** Often enough to keep its place among the members. */
+  private static final long SLOW_REPORT_NANOS = Nanos.seconds(3);
+
+  private static final int POSITION_BYTES = 32;
+
   final Reading reading;
   private final Sources sources;
   private final Recipient client;
@@ -20,6 +26,7 @@ final class ShareMember {
   private final SessionName share;
   private final long member;
   private final Set<Long> everAssigned = new HashSet<>();
+  private long reportedNanos;
   private boolean isReporting;
   private boolean hasLeft;
 
@@ -34,6 +41,13 @@ final class ShareMember {
     member = session.hash();
   }
 
+  void tick() {
+    if ((!reading.cursors.isEmpty() && !client.isOverRequestQuota())
+        || sources.loops().nanos() - reportedNanos >= SLOW_REPORT_NANOS) {
+      report(() -> {});
+    }
+  }
+
   /** Says how far it has got, unless it is doing so. {@code then} runs if that is saved. */
   void report(Runnable then) {
     if (isReporting) {
@@ -41,6 +55,8 @@ final class ShareMember {
       return;
     }
     isReporting = true;
+    reportedNanos = sources.loops().nanos();
+    client.chargeRequest(POSITION_BYTES * reading.cursors.size());
     sources
         .state()
         .report(

@@ -235,6 +235,7 @@ public final class Subscriber {
     Reading reading = member == null ? own : member.reading;
     boolean isNew = reading.interests.put(interest.text(), interest) == null;
     if (isNew) {
+      bookmarks.onSubscribed(interest.text());
       // A partition that has appeared since the ends were asked for is newer than the subscription.
       partitions.forEach(
           (id, stream) -> reading.begin(interest, id, stream, ends.getOrDefault(id, 0L)));
@@ -283,7 +284,9 @@ public final class Subscriber {
         readings().stream()
             .filter(each -> !each.equals(reading))
             .map(Reading::weight)
-            .reduce(reading.weightWith(interest, partitions, ends), Weight::plus);
+            .reduce(
+                reading.weightWith(interest, partitions, ends).plus(bookmarks.weight()),
+                Weight::plus);
     return weight.savedBytes() <= MAX_SAVED_BYTES && hasRoomFor(weight);
   }
 
@@ -299,6 +302,7 @@ public final class Subscriber {
     var codes = new ArrayList<ReasonCode>();
     for (String text : texts) {
       codes.add(has(text) ? ReasonCode.SUCCESS : NO_SUCH_SUBSCRIPTION);
+      bookmarks.onUnsubscribed(text);
       if (own.interests.remove(text) != null) {
         outflow.retained.cancel(text);
         if (outflow.unacknowledged.mayNeed(text)) {
@@ -372,8 +376,7 @@ public final class Subscriber {
       if (sources.settled().isGone(cursor.partitionId)) {
         // What is under way at QoS 2 must never come again as a new message.
         Unacknowledged sent = outflow.unacknowledged;
-        bookmarks.put(
-            cursor.partitionId, sent.usesQos2 ? cursor.sentBelow : sent.doneBelow(cursor));
+        bookmarks.put(cursor, sent.usesQos2 ? cursor.sentBelow : sent.doneBelow(cursor));
       }
     }
     missing.forEach(this::extend);
@@ -389,9 +392,11 @@ public final class Subscriber {
     var fromStart = new ArrayList<Long>();
     partitions.forEach(
         (id, stream) -> {
-          Long marked = reading.equals(own) ? bookmarks.take(id) : null;
-          if (reading.cursorAt(id, stream, marked == null ? firstOffsetIn(id) : marked).readOffset
-              == 0) {
+          long firstOffset = firstOffsetIn(id);
+          if (reading.equals(own)) {
+            bookmarks.resume(own, id, stream, firstOffset);
+          }
+          if (reading.cursorAt(id, stream, firstOffset).readOffset == 0) {
             fromStart.add(id);
           }
         });
@@ -489,7 +494,7 @@ public final class Subscriber {
       recount();
     }
     outflow.tick();
-    shares.values().forEach(member -> member.report(() -> {}));
+    shares.values().forEach(ShareMember::tick);
     long sinceNanos = sources.loops().nanos() - savedNanos;
     if (sinceNanos > (hasNews || outflow.hasSent ? SAVE_GAP_NANOS : IDLE_SAVE_GAP_NANOS)) {
       savedNanos += sinceNanos;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.feed.StreamReads;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.record.ChangeLog;

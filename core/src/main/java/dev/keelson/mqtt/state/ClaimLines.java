@@ -12,7 +12,7 @@ final class ClaimLines {
   private static final long SILENCE_NANOS = Nanos.millis(1_500);
 
   /** No client gives a connection up sooner. */
-  private static final long RETRY_GAP_NANOS = Nanos.seconds(1);
+  static final long RETRY_GAP_NANOS = Nanos.seconds(1);
 
   private static final int MAX_GRANTS = 512;
 

@@ -3,6 +3,9 @@ package dev.keelson.mqtt.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.History;
+import dev.keelson.cluster.PausedCleanup;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -27,6 +30,13 @@ import org.apache.kafka.common.utils.Utils;
  */
 record DisplacedState(Loop loop, Cluster cluster, Partitions partitions, LeaderHandle leadership) {
   private static final long RETRY_NANOS = Nanos.millis(200);
+
+  /** Whether a recovery of the controller has lacked the topic, and its operator awaits a merge. */
+  static boolean isAwaited(Metadata metadata) {
+    return PausedCleanup.mayYetReturn(Topic.MQTT, metadata)
+        && History.idOf(metadata) != 0
+        && metadata.displacedFrom(Topic.MQTT).isEmpty();
+  }
 
   List<Long> partitionIds() {
     Topic own = cluster.metadata().topicOf(leadership.partitionId());

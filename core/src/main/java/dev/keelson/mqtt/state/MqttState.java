@@ -16,6 +16,7 @@ import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
 import dev.keelson.mqtt.feed.PageMaker;
+import dev.keelson.mqtt.feed.StreamReads;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.StoredMessage;
@@ -66,6 +67,7 @@ public final class MqttState {
   private final ServiceClock clock;
   private final long nodeBytes;
   private final Predicate<String> hasNoStream;
+  private final Predicate<String> isRevoked;
   private final long run;
   private final SettledMetadata settled;
   private @Nullable WillPublisher wills;
@@ -76,7 +78,8 @@ public final class MqttState {
 
   /**
    * {@code nodeBytes} is the heap for all the partitions that this node may come to lead. {@code
-   * hasNoStream} tells whether a user may neither read nor write any.
+   * hasNoStream} tells whether a user may neither read nor write any, and {@code isRevoked} whether
+   * it is a device that has been revoked by name.
    */
   public MqttState(
       Loop control,
@@ -85,7 +88,9 @@ public final class MqttState {
       Cluster cluster,
       PageMaker pages,
       long nodeBytes,
-      Predicate<String> hasNoStream) {
+      Predicate<String> hasNoStream,
+      Predicate<String> isRevoked) {
+    this.isRevoked = isRevoked;
     this.hasNoStream = hasNoStream;
     this.pages = pages;
     this.loops = control.loops();
@@ -130,6 +135,11 @@ public final class MqttState {
   /** Whether this node knows of the internal topic. Nothing can be asked before it does. */
   public boolean exists() {
     return !partitionIds().isEmpty();
+  }
+
+  /** Whether sessions that a recovery lacks may yet return. No client is told that it has none. */
+  public boolean awaitsLostSessions() {
+    return DisplacedState.isAwaited(cluster.metadata());
   }
 
   /** {@code home} runs tasks on the connection's loop. */
@@ -291,6 +301,7 @@ public final class MqttState {
               room,
               requireNonNull(wills),
               () -> cluster.metadata().isOn(Feature.SESSION_FENCES),
+              isRevoked,
               new StreamReads(loops.shardOf(partitionId), partitions, pages),
               settled,
               new DisplacedState(loops.shardOf(partitionId), cluster, partitions, leadership),

@@ -2,6 +2,7 @@ package dev.keelson.mqtt.state;
 
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
+import dev.keelson.mqtt.feed.StreamReads;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
@@ -235,6 +236,28 @@ final class RetainedKeeper {
     Kept found = read(value);
     if (!byTopic.containsKey(topic)) {
       put(topic, new Kept(found.user(), clock.millis(), found.stored()));
+    }
+  }
+
+  /**
+   * Takes a message from a returned stream, if its topic has an older one. A topic with none may
+   * have been cleared since. The message takes the older one's offset, which is before all newer
+   * ones.
+   */
+  void takeBack(StoredMessage returned) {
+    Kept old = byTopic.get(returned.message().topic());
+    if (old != null
+        && old.stored().place().equals(returned.place())
+        && old.stored().timeMillis() <= returned.timeMillis()) {
+      StoredMessage before = old.stored();
+      var stored =
+          new StoredMessage(
+              before.place(),
+              before.partitionId(),
+              before.offset(),
+              returned.timeMillis(),
+              returned.message());
+      put(returned.message().topic(), new Kept(old.user(), clock.millis(), stored));
     }
   }
 

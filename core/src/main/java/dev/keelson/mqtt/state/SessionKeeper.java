@@ -9,6 +9,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.will.WillPublisher;
 import dev.keelson.mqtt.will.WillQueue;
 import dev.keelson.partition.state.Fence;
+import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -28,6 +29,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +92,7 @@ final class SessionKeeper {
   }
 
   private final StateClock clock;
+  private final MajorityClock timeOfDay;
   private final WillPublisher wills;
   private final SessionFences fences;
   private final Consumer<Consumer<Boolean>> confirmLeadership;
@@ -112,12 +115,14 @@ final class SessionKeeper {
 
   SessionKeeper(
       StateClock clock,
+      MajorityClock timeOfDay,
       ChangeLog log,
       StateRoom room,
       WillPublisher wills,
       SessionFences fences,
       Consumer<Consumer<Boolean>> confirmLeadership) {
     this.clock = clock;
+    this.timeOfDay = timeOfDay;
     this.log = log;
     this.room = room;
     this.wills = wills;
@@ -135,7 +140,7 @@ final class SessionKeeper {
     clock.onLoaded(session == null ? 0 : session.changedMillis());
   }
 
-  StateReply claim(StateRequest.Claim claim) {
+  StateReply claim(StateRequest.Claim claim, BooleanSupplier mayOthersReturn) {
     SessionName name = claim.name();
     StoredSession old = sessions.get(name);
     if (withdrawn.contains(claim.connection())) {
@@ -144,7 +149,11 @@ final class SessionKeeper {
       return old.isHeld()
           ? new StateReply.Granted(old.isResumed(), old.contents(), standingOf(name), EMPTY)
           : StateReply.Plain.LOST;
-    } else if (claimants.isOvertaken(name, clock.awakeNanos() - claim.ageNanos())) {
+    } else if (claimants.isOvertaken(name, clock.awakeNanos() - claim.ageNanos())
+        || (old != null && isNewer(old, claim))) {
+      return StateReply.Plain.LOST;
+    } else if (old == null && !claim.terms().startsClean() && mayOthersReturn.getAsBoolean()) {
+      // A client that is told of no session drops its half, so the old one could not be resumed.
       return StateReply.Plain.LOST;
     } else if (!claimants.join(name, claim.connection(), clock.awakeNanos())) {
       return new StateReply.ClaimAgain(old == null ? 0 : old.connection(), FAREWELL_NANOS);
@@ -168,6 +177,13 @@ final class SessionKeeper {
     }
     return grant(
         claim, claim.terms().startsClean() || old.expiresMillis() <= nowMillis() ? null : old);
+  }
+
+  /** As {@link ClaimLines#isOvertaken}, for a grant that is not in this leader's memory. */
+  private boolean isNewer(StoredSession session, StateRequest.Claim claim) {
+    long ageMillis = timeOfDay.latestMillis() - session.beganMillis();
+    return ageMillis >= 0
+        && ageMillis < Nanos.toMillis(claim.ageNanos() - ClaimLines.RETRY_GAP_NANOS);
   }
 
   /**
@@ -225,7 +241,8 @@ final class SessionKeeper {
             claim.terms(),
             nowMillis(),
             0,
-            contents);
+            contents,
+            timeOfDay.earliestMillis() - Nanos.toMillis(claim.ageNanos()));
     if (!fits(claim.name(), session)
         && !(claim.terms().expirySeconds() == 0
             && claim.terms().will() == null
@@ -428,6 +445,16 @@ final class SessionKeeper {
     isSettled.accept(result == WillPublisher.Result.SETTLED);
   }
 
+  /** Ends some or all of the user's sessions that no connection holds. */
+  void endThoseOf(String user) {
+    sessions.entrySet().stream()
+        .filter(each -> each.getKey().user().equals(user) && !each.getValue().isHeld())
+        .map(Map.Entry::getKey)
+        .limit(MAX_CHANGES_PER_TICK)
+        .toList()
+        .forEach(name -> put(name, null));
+  }
+
   /** Takes a session from a connection that has not said goodbye. */
   private void dismiss(SessionName name) {
     StoredSession held = requireNonNull(sessions.get(name));
@@ -550,7 +577,8 @@ final class SessionKeeper {
               found.terms(),
               nowMillis(),
               found.revision(),
-              found.contents()));
+              found.contents(),
+              found.beganMillis()));
     }
   }
 
@@ -563,7 +591,7 @@ final class SessionKeeper {
     var forGood = new SessionTerms(false, Integer.MAX_VALUE, null);
     put(
         nameOfAdoption(partitionId),
-        new StoredSession(0, 0, false, forGood, nowMillis(), 0, EMPTY));
+        new StoredSession(0, 0, false, forGood, nowMillis(), 0, EMPTY, 0));
   }
 
   /** MQTT forbids a null character in a client id. */

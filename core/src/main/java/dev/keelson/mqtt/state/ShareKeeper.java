@@ -32,6 +32,7 @@ final class ShareKeeper {
 
   private static final int OVERHEAD_BYTES = 2_000;
   private static final int ENTRY_BYTES = 200;
+  private static final int MAX_ENDED_AT_ONCE = 1_024;
 
   private static final class Share {
     // These are saved.
@@ -187,6 +188,19 @@ final class ShareKeeper {
     sweptTo = next == null ? null : next.getKey();
     if (next != null && dropAbsent(next.getValue())) {
       save(next.getKey(), next.getValue());
+    }
+  }
+
+  /** Ends some or all of the user's shared subscriptions. */
+  void endThoseOf(String user) {
+    for (SessionName name :
+        shares.keySet().stream()
+            .filter(each -> each.user().equals(user))
+            .limit(MAX_ENDED_AT_ONCE)
+            .toList()) {
+      Share share = requireNonNull(shares.get(name));
+      share.endMillisByMember.clear();
+      save(name, share);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.feed.StreamReads;
 import dev.keelson.mqtt.will.WillPublisher;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.record.ChangeLog;
@@ -20,12 +21,15 @@ import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One leadership of one partition: it loads the state, and passes requests to the keepers. */
 final class StateLeader {
   private static final long TICK_NANOS = Nanos.millis(200);
   private static final long MAX_UNSENT_BYTES = 1 << 20;
   private static final int MAX_UNANSWERED = 8_192;
+  private static final double CROWDED = 0.6;
+  private static final long EVICTION_GAP_NANOS = Nanos.seconds(10);
 
   final StateRoom room;
   private final Loop loop;
@@ -37,6 +41,9 @@ final class StateLeader {
   private final ShareKeeper shares;
   private final SequencedSet<Consumer<StateReply>> unanswered = new LinkedHashSet<>();
   private final DisplacedState displaced;
+  private final ReturnedValues returned;
+  private final Predicate<String> isRevoked;
+  private long nextEvictionNanos;
   private boolean isLoaded;
   private boolean isAdopting;
 
@@ -48,6 +55,7 @@ final class StateLeader {
       StateRoom room,
       WillPublisher wills,
       BooleanSupplier areFencesOn,
+      Predicate<String> isRevoked,
       StreamReads streams,
       SettledMetadata metadata,
       DisplacedState displaced,
@@ -61,12 +69,15 @@ final class StateLeader {
     sessions =
         new SessionKeeper(
             clock,
+            displaced.partitions().clock(),
             log,
             room,
             wills,
             fences,
             done -> leadership.readIndex(leads -> loop.execute(() -> done.accept(leads))));
     retained = new RetainedKeeper(clock, log, room, streams, metadata);
+    returned = new ReturnedValues(displaced.cluster(), leadership, streams, retained::takeBack);
+    this.isRevoked = isRevoked;
     shares = new ShareKeeper(clock, log, room);
     log.load(
         this::replay,
@@ -96,7 +107,8 @@ final class StateLeader {
         };
     Consumer<StateReply> onceSaved = answer -> log.whenSaved(() -> reply.accept(answer));
     switch (request) {
-      case StateRequest.Claim claim -> onceSaved.accept(sessions.claim(claim));
+      case StateRequest.Claim claim ->
+          onceSaved.accept(sessions.claim(claim, this::maySessionsReturn));
       case StateRequest.Save save -> onceSaved.accept(sessions.save(save));
       case StateRequest.Leave leave -> onceSaved.accept(sessions.leave(leave));
       case StateRequest.Renew renewal -> sessions.renew(renewal, onceSaved);
@@ -144,6 +156,8 @@ final class StateLeader {
       retained.tick();
       shares.tick();
       adoptDisplaced();
+      returned.tick();
+      evictRevoked();
     }
     loop.schedule(TICK_NANOS, () -> tick(onOver));
   }
@@ -167,6 +181,24 @@ final class StateLeader {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean maySessionsReturn() {
+    return DisplacedState.isAwaited(displaced.cluster().metadata())
+        || !displaced.partitionIds().stream().allMatch(sessions::hasAdopted);
+  }
+
+  /** A stolen device would otherwise keep what it has taken until its sessions expire. */
+  private void evictRevoked() {
+    if (loop.nanos() >= nextEvictionNanos && room.fullness() > CROWDED) {
+      nextEvictionNanos = loop.nanos() + EVICTION_GAP_NANOS;
+      for (String user : room.largeUsers()) {
+        if (isRevoked.test(user)) {
+          sessions.endThoseOf(user);
+          shares.endThoseOf(user);
+        }
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
  * @param changedMillis on the clock of the partition's leaders. With no run, it is when the
  *     connection ended.
  * @param contents which only the holder's node understands
+ * @param beganMillis the time of day at which that connection first claimed it, or 0
  */
 record StoredSession(
     long run,
@@ -21,7 +22,8 @@ record StoredSession(
     SessionTerms terms,
     long changedMillis,
     long revision,
-    ByteBuffer contents) {
+    ByteBuffer contents,
+    long beganMillis) {
   private static final int OVERHEAD_BYTES = 400;
 
   boolean isHeld() {
@@ -48,7 +50,8 @@ record StoredSession(
         terms,
         isHeld() ? nowMillis : changedMillis,
         newRevision,
-        newContents);
+        newContents,
+        beganMillis);
   }
 
   StoredSession left(SessionTerms lastTerms, long nowMillis) {
@@ -59,7 +62,8 @@ record StoredSession(
         lastTerms,
         isHeld() ? nowMillis : changedMillis,
         revision,
-        contents);
+        contents,
+        beganMillis);
   }
 
   long weightBytes(SessionName name) {
@@ -76,6 +80,7 @@ record StoredSession(
         .number(changedMillis)
         .number(revision)
         .bytes(contents)
+        .ignorable(1, beganMillis, 0L, out::number)
         .end();
   }
 
@@ -88,6 +93,7 @@ record StoredSession(
             SessionTerms.read(in),
             in.number(),
             in.number(),
-            in.bytes()));
+            in.bytes(),
+            in.tagged(1, in::number, 0L)));
   }
 }

@@ -519,7 +519,9 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
       }
       if (state == State.OPEN) {
         writer.disconnect(reason);
-      } else if (state == State.CONNECTING && !reason.equals(ReasonCode.UNAVAILABLE)) {
+      } else if (state == State.CONNECTING
+          && !reason.equals(ReasonCode.UNAVAILABLE)
+          && !reason.equals(Conversation.SESSION_AWAITED)) {
         // Common clients give up after any CONNACK that refuses, but come back after a bare close.
         writer.refuse(reason);
       }

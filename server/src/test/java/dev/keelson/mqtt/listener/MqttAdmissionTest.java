@@ -9,12 +9,18 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.MqttSettings;
+import dev.keelson.mqtt.state.SessionHold;
+import dev.keelson.mqtt.state.SessionName;
+import dev.keelson.mqtt.state.SessionTerms;
+import dev.keelson.mqtt.state.StateReply;
 import dev.keelson.quota.Quotas;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders.ConnectBuilder;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -82,6 +88,50 @@ class MqttAdmissionTest {
     cluster.runFor(Nanos.seconds(5));
 
     assertThat(mqtt.resume(1, "truck", 10).soon()).containsExactly("PUBLISH scans/7 return");
+  }
+
+  @Test
+  void aLateClaimTakesNoNewerSessionFromANewLeader() {
+    mqtt.resume(1, "truck", 10).leave();
+    SimNode late = cluster.addNode();
+    cluster.runFor(Nanos.seconds(5));
+    var replies = new ArrayList<StateReply>();
+    late.loop()
+        .execute(
+            () -> {
+              SessionHold hold =
+                  mqtt.listenerOf(late)
+                      .broker
+                      .state()
+                      .hold(new SessionName(Quotas.ANONYMOUS, "truck"), late.loop());
+              late.loop()
+                  .schedule(
+                      Nanos.seconds(8),
+                      () ->
+                          hold.claim(new SessionTerms(true, 60, null), () -> false, replies::add));
+            });
+    cluster.runFor(Nanos.seconds(3));
+    mqtt.resume(1, "truck", 10).subscribe(1, "scans/7").leave();
+
+    cluster.nodes().subList(0, 3).forEach(SimNode::restart);
+    cluster.await("the late claim's answer", () -> !replies.isEmpty());
+
+    assertThat(replies).containsExactly(StateReply.Plain.LOST);
+  }
+
+  @Test
+  void sharedSubscriptionsReportsCountAgainstTheQuotaOfRequests() {
+    String[] filters =
+        IntStream.range(0, 10).mapToObj(i -> "$share/" + i + "/scans/#").toArray(String[]::new);
+    SimMqttClient worker = mqtt.connect(1).subscribe(0, filters);
+    limit(Quota.REQUEST_PERCENTAGE, 0.001);
+    cluster.runFor(Nanos.seconds(30));
+
+    cluster.publish("scans", "job");
+    assertThat(worker.soon()).as("the shares are kept").hasSize(10);
+    assertThat(mqtt.connect(1).send(Packets.publish("scans/7", "m", 1, 1)).soon())
+        .as("the user's answers")
+        .isEmpty();
   }
 
   @Test

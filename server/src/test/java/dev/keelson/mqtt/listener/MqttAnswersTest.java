@@ -4,6 +4,7 @@ import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.deliver.Interest;
 import dev.keelson.mqtt.topic.TopicFilter;
@@ -208,5 +209,17 @@ class MqttAnswersTest {
     }
 
     assertThat(office.isOpen()).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "TG1", failsWith = "the fast upload")
+  void slowUploadsHoldUpNoFastOneOfTheirSize() {
+    SimMqttClient depot = mqtt.connect(1);
+    byte[] photo = depot.encode(Packets.publish("scans/7", "x".repeat(900_000), 1, 1));
+    IntStream.range(0, 8).forEach(_ -> mqtt.connect(1).sendBytes(Arrays.copyOf(photo, 20_000)));
+
+    depot.sendBytes(Arrays.copyOf(photo, 20_000)).soon();
+
+    assertThat(depot.isBeingRead()).as("the fast upload").isTrue();
   }
 }

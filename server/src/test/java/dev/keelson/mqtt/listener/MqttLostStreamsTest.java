@@ -227,4 +227,26 @@ class MqttLostStreamsTest {
     mqtt.cluster.runFor(seconds(15));
     assertThat(client.received()).containsExactly("PUBLISH jobs healthy");
   }
+
+  @Test
+  void aRestoreBringsASubscriptionNothingFromBeforeItWasMade() {
+    SimMqtt mqtt = withBackup();
+    SimMqttClient first = mqtt.resume(1, "truck", 1).subscribe(1, "orders/7");
+    List.of("orders/7", "orders/7", "orders/8", "orders/9")
+        .forEach(topic -> mqtt.publish(topic, "old"));
+    first.next();
+    first.subscribe(1, "orders/8");
+    deleteOrders(mqtt.cluster);
+    first.subscribe(1, "orders/9").leave();
+
+    restoreOrders(mqtt.cluster, "orders");
+    List.of("orders/8", "orders/9").forEach(topic -> mqtt.publish(topic, "new"));
+
+    assertThat(truck(mqtt, 2).takeAll())
+        .containsExactly(
+            "PUBLISH orders/7 old",
+            "PUBLISH orders/7 old",
+            "PUBLISH orders/8 new",
+            "PUBLISH orders/9 new");
+  }
 }

@@ -2,15 +2,21 @@ package dev.keelson.mqtt.listener;
 
 import static dev.keelson.loop.Nanos.seconds;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.mqtt.state.SessionName;
+import dev.keelson.quota.Quotas;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MqttMergeTest {
@@ -19,7 +25,8 @@ class MqttMergeTest {
 
   @Test
   void sessionsAndRetainedMessagesReturnThoughAClientCameBeforeTheirNodes() {
-    mergeAfter(() -> mqtt.connect(4, Packets.resume(MQTT_5, "other").build()).soon());
+    mergeAfter(
+        () -> mqtt.connect(4, Packets.resume(MQTT_5, "other").cleanSession(true).build()).soon());
 
     assertThat(mqtt.connect(1).subscribe(1, "orders/limit").soon())
         .as("the retained messages")
@@ -39,14 +46,71 @@ class MqttMergeTest {
   }
 
   @Test
-  @KnownBug(id = "LE20", failsWith = "the retained message")
   void retainedMessageThatARecoveryGaveUpReturnsWithItsDisks() {
+    assertThat(retainedAfterTheReturn("orders/limit", List.of()))
+        .as("the retained message")
+        .containsExactly("PUBLISH orders/limit 50");
+  }
+
+  @Test
+  void retainedMessageThatReturnsUndoesNoNewerValueOrRemoval() {
+    assertThat(retainedAfterTheReturn("orders/limit", List.of("30")))
+        .containsExactly("PUBLISH orders/limit 30");
+    assertThat(retainedAfterTheReturn("orders/limit", List.of(""))).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "LE20", failsWith = "orders/limit 50")
+  void topicsFirstRetainedMessageThatARecoveryGaveUpReturnsToo() {
+    assertThat(retainedAfterTheReturn("orders/other", List.of()))
+        .containsExactly("PUBLISH orders/limit 50");
+  }
+
+  @Test
+  @KnownBug(id = "TF3", failsWith = "orders/7 return")
+  void sessionThatEndedLongBeforeTheMergeDoesNotReturn() {
+    mergeAfter(
+        () -> {
+          cluster.useSeedsFrom(4);
+          cluster.addNode(); // No tombstone goes while a replica is down.
+          cluster.runFor(seconds(30));
+          new Operator(cluster).resumeCleanup(cluster.node(4));
+          mqtt.connect(4, Packets.connect(MQTT_5, "truck").build()).leave();
+          int part = Math.floorMod(new SessionName(Quotas.ANONYMOUS, "truck").hash(), 16);
+          long partitionId = requireNonNull(cluster.metadata().topic(Topic.MQTT)).partitionId(part);
+          cluster.submit(
+              cluster.node(4),
+              new Command.Reassign(
+                  List.of(new Command.Reassignment(partitionId, List.of(4, 5, 6)))));
+          String neighbour =
+              Stream.iterate(0, i -> i + 1)
+                  .map(i -> "van-" + i)
+                  .filter(
+                      id -> Math.floorMod(new SessionName(Quotas.ANONYMOUS, id).hash(), 16) == part)
+                  .findFirst()
+                  .orElseThrow();
+          for (int i = 0; i < 50; i++) {
+            mqtt.connect(
+                    4,
+                    Packets.connect(MQTT_5, neighbour)
+                        .willFlag(true)
+                        .willTopic("vans")
+                        .willMessage(new byte[30_000])
+                        .build())
+                .leave();
+            cluster.runFor(seconds(30));
+          }
+        });
+
+    assertThat(truck().soon()).isEmpty();
+  }
+
+  /** The survivor has 80, and lacks the later 50. */
+  private static List<String> retainedAfterTheReturn(
+      String firstTopic, List<String> valuesMeanwhile) {
     Simulation three = Simulation.ofNodes(3).withStream("orders");
     var broker = new SimMqtt(three);
-    broker
-        .connect(1)
-        .send(Packets.message("orders/limit", "80", 1, 1).retained(true).build())
-        .next();
+    broker.connect(1).send(Packets.message(firstTopic, "80", 1, 1).retained(true).build()).next();
     three.runFor(seconds(2));
     three.node(3).crash();
     three.runFor(seconds(3));
@@ -58,26 +122,53 @@ class MqttMergeTest {
     three.node(3).start();
     three.runFor(seconds(5));
     new Operator(three).recover(three.node(3));
+    for (String value : valuesMeanwhile) {
+      three.node(2).wipe();
+      three.node(2).start();
+      three.runFor(seconds(30));
+      assertThat(
+              broker
+                  .connect(3)
+                  .send(Packets.message("orders/limit", value, 1, 1).retained(true).build())
+                  .next())
+          .isEqualTo("PUBACK 1");
+    }
     three.nodes().forEach(SimNode::start);
     three.runFor(seconds(30));
 
-    assertThat(broker.connect(1).subscribe(1, "orders/limit").soon())
-        .as("the retained message")
-        .containsExactly("PUBLISH orders/limit 50");
+    return broker.connect(1).subscribe(1, "orders/limit").soon();
   }
 
   @Test
-  @KnownBug(id = "OP12b", failsWith = "the old session's message")
   void sessionReturnsThoughItsOwnClientCameBeforeItsNodes() {
     mergeAfter(
         () ->
-            mqtt.connect(4, Packets.resume(MQTT_5, "truck").build())
+            mqtt.attempt(4, Packets.resume(MQTT_5, "truck").build())
                 .send(MqttMessage.DISCONNECT)
                 .soon());
 
     assertThat(truck().soon())
         .as("the old session's message")
         .containsExactly("PUBLISH orders/7 return");
+  }
+
+  @Test
+  void aClientGetsANewSessionOnceTheOperatorNoLongerWaitsForTheOldOnes() {
+    mergeAfter(
+        () -> {
+          assertThat(mqtt.attempt(4, Packets.resume(MQTT_5, "truck").build()).untilClosed())
+              .isEmpty();
+          new Operator(cluster).resumeCleanup(cluster.node(4));
+          cluster.runFor(seconds(1));
+          assertThat(mqtt.resume(4, "truck", 10).connAck().isSessionPresent()).isFalse();
+        });
+  }
+
+  @Test
+  void aNewClientGetsASessionOnceTheOldOnesAreBack() {
+    mergeAfter(() -> mqtt.connect(4, Packets.connect(MQTT_5, "other").build()).leave());
+
+    assertThat(mqtt.resume(4, "new", 10).connAck().isSessionPresent()).isFalse();
   }
 
   @Test

@@ -9,9 +9,11 @@ import com.sun.net.httpserver.HttpServer;
 import dev.keelson.KnownBug;
 import dev.keelson.access.Credential;
 import dev.keelson.access.Fleet;
+import dev.keelson.access.Revocation;
 import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Command;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.security.Issuers;
 import dev.keelson.security.TokenIssuer;
 import dev.keelson.sim.SimNode;
@@ -265,6 +267,36 @@ class MqttRightsTest {
                 .sum())
         .isLessThan(300_000);
     mqtt.connect(1, as("seven").build()).subscribe(1, filters);
+  }
+
+  @Test
+  void aRevokedDeviceGivesBackTheRoomThatItHasFilled() throws GeneralSecurityException {
+    TokenIssuer issuer = trustFleet();
+    String[] filters =
+        IntStream.range(0, 60).mapToObj(i -> "+/" + "f".repeat(990) + i).toArray(String[]::new);
+    IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> new SessionName("trucks:7", "idler-" + i))
+        .filter(name -> Math.floorMod(name.hash(), 16) == 0)
+        .limit(14)
+        .forEach(
+            name ->
+                mqtt.attempt(2, withToken(issuer, 600).clientId(name.clientId()).build())
+                    .send(Packets.subscribe(1, filters))
+                    .leave());
+    cluster.runFor(Nanos.seconds(30));
+    assertThat(fullness()).isGreaterThan(0.6);
+
+    change(new Revocation("trucks:7", null, null).put());
+    cluster.runFor(Nanos.seconds(30));
+
+    assertThat(fullness()).isLessThan(0.02);
+  }
+
+  private double fullness() {
+    return cluster.nodes().stream()
+        .mapToDouble(node -> mqtt.listenerOf(node).broker.state().fullness())
+        .max()
+        .orElseThrow();
   }
 
   private SimMqttClient connectWithWill(TokenIssuer issuer) {

@@ -1,7 +1,6 @@
-package dev.keelson.mqtt.state;
+package dev.keelson.mqtt.feed;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.mqtt.feed.PageMaker;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
@@ -11,11 +10,11 @@ import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 
 /** Reads users' streams for a keeper. Each answer comes in a later task of the keeper's loop. */
-record StreamReads(Loop loop, Partitions partitions, PageMaker pages) {
+public record StreamReads(Loop loop, Partitions partitions, PageMaker pages) {
   private static final int READ_BYTES = 256 << 10;
 
   /** Gives the end that the partition's leader confirms from now on, or -1. */
-  void findEnd(long partitionId, LongConsumer done) {
+  public void findEnd(long partitionId, LongConsumer done) {
     partitions.read(
         partitionId,
         Long.MAX_VALUE,
@@ -29,7 +28,7 @@ record StreamReads(Loop loop, Partitions partitions, PageMaker pages) {
   }
 
   /** Gives some messages, and the offset after them. That is {@code offset} if the read failed. */
-  void read(
+  public void read(
       String stream, long partitionId, long offset, ObjLongConsumer<List<StoredMessage>> done) {
     partitions.read(
         partitionId,

@@ -1,0 +1,15 @@
+# LE20: After a recovery, an older message stays retained
+
+**Found by** a tester, a model, on 0.4.0.
+
+**How it showed.** A topic's newer value came back with the lost disks, but new subscribers got the older one.
+
+**Cause.** Nothing takes back what `__mqtt` has lost.
+
+**Fix.** The leader of a recovered partition of `__mqtt` reads the returned streams, and retains a message there whose topic has an older one.
+
+**Cost.** Each such leader reads each returned stream once.
+
+**What is left.** A topic with no value is left alone, since it may have been cleared after the recovery, and that is remembered for only ten minutes. A message that its stream never lost is in no returned stream.
+
+**Test.** `MqttMergeTest.retainedMessageThatARecoveryGaveUpReturnsWithItsDisks` and `retainedMessageThatReturnsUndoesNoNewerValueOrRemoval`. `topicsFirstRetainedMessage…` is expected to fail.
