@@ -452,3 +452,5 @@ Models found these, as testers.
 - [TG5: Two new fields closed the links to nodes of 0.4.0](tg5-new-fields-close-old-links.md)
 - [MQ6: A restore brings a subscription messages from before it was made](mq6-bookmark-forgets-starts.md)
 - [LE20: After a recovery, an older message stays retained](le20-recovery-keeps-older-retained.md)
+- [TC7: A follower that fills up while the bucket is down stays full](tc7-full-follower-stays-full.md)
+- [TC5: A returned stream fills the disks](tc5-returned-stream-fills-disks.md)

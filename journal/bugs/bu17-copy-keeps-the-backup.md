@@ -8,8 +8,8 @@
 
 **Fix.** After its first point, a leader lists newer ones. If it then still commits an entry, they are no successor's, and it deletes them. A node that has noticed a copy goes on with no earlier chain.
 
-**Cost.** One listing for each partition at each election.
+Any other goes on with a chain only if the point has its log's digest, or the chain's last batch is in its log, byte for byte.
 
-**What is left.** If a copy at the same addresses goes unnoticed and its terms were lower, a compacted stream's backup can go on from the copy's.
+**Cost.** One listing for each partition at each election, and for a busy compacted one the download of its last copy. If that batch has been compacted since, the whole log is copied again.
 
-**Test.** `LostBucketTest.aPointThatACopyOfTheClusterLeftHidesNoLaterOne`.
+**Test.** `LostBucketTest.aPointThatACopyOfTheClusterLeftHidesNoLaterOne` and `aChainThatACopyOfTheClusterLeftIsNotBuiltOn`.

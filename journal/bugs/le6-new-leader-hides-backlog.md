@@ -6,10 +6,8 @@
 
 **Cause.** The ages of a compacted stream's backlog, and of the last cut, began again with each leader.
 
-**Fix.** A new leader dates them by the bucket's last point or cut.
+**Fix.** A new leader dates them by the bucket's last point or cut. If the bucket has answered nothing for 5 s, it cannot, and counts its backlog as overdue. A check that hangs for 15 s also degrades the status.
 
-**Cost.** None that was seen.
+**Cost.** With a bucket that takes over 5 s for each request, the status can be degraded just after an election.
 
-**What is left.** A bucket that hangs tells a new leader nothing. `HealthyBackupRunTest` found that, so a check that hangs for 15 s now degrades the status. Until then it can be healthy.
-
-**Test.** `SoundBackupTest.aNewLeaderDoesNotHideAStaleBackup`.
+**Test.** `SoundBackupTest.aNewLeaderDoesNotHideAStaleBackup` and `aNewLeaderKnowsHowOldTheLastPointIsThoughTheBucketHangs`.

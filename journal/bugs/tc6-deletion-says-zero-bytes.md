@@ -10,6 +10,6 @@
 
 **Cost.** None that was seen.
 
-**What is left.** It gives no size for that.
+It gives no size for the archive, since no interface has that figure. The size that it does give is that on the disks, as [the guide](../../docs/archive.md#what-is-kept-where) says.
 
 **Test.** `OperatorIT`.

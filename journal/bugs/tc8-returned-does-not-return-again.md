@@ -4,12 +4,10 @@
 
 **How it showed.** After a recovery of a returned stream, its lost messages did not come back from the bucket.
 
-**Cause.** Its backup is made of copies: see [TC1](tc1-recovery-deletes-copies.md).
+**Cause.** Its backup was made of copies: see [TC1](tc1-recovery-deletes-copies.md). And an object of its origin that had a receipt was forgotten until the origin's next recovery.
 
-**Fix.** The same.
+**Fix.** Copies are returned too. Given-up objects stay listed with their receipts, so the rule for set-aside files decides when they are due again.
 
-**Cost.** None that was seen.
+**Cost.** A node remembers the name of each given-up object of the partitions that it has led.
 
-**What is left.** What it loses before its first upload returns only if its origin is recovered too. The origin's objects keep those messages.
-
-**Test.** `RecoveredBackupTest.whatAReturnedStreamLosesInARecoveryReturnsAgain`.
+**Test.** `RecoveredBackupTest.whatAReturnedStreamLosesInARecoveryReturnsAgain` and `whatAReturnedStreamLosesBeforeItsUploadReturnsFromItsOriginsObjects`.

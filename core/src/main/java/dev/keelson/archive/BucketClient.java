@@ -36,6 +36,8 @@ public final class BucketClient {
   private final AtomicLong badReads = new AtomicLong();
   private final AtomicLong losses = new AtomicLong();
   private final Map<String, Bucket> otherBuckets = new ConcurrentHashMap<>();
+  private final AtomicLong callsUnderWay = new AtomicLong();
+  private volatile long silentSinceNanos;
   private volatile Bucket bucket;
   private volatile String clusterFolder = "";
   private volatile String markerKey = "";
@@ -65,11 +67,17 @@ public final class BucketClient {
   /** {@code done} runs later on the caller's loop, with null if the job has failed. */
   public <T> void call(Job<T> job, Consumer<@Nullable T> done) {
     Loop caller = loops.current();
+    if (callsUnderWay.get() == 0) {
+      silentSinceNanos = loops.nanos();
+    }
+    callsUnderWay.incrementAndGet();
     settings
         .threads()
         .execute(
             () -> {
               T result = attempt(job);
+              silentSinceNanos = loops.nanos();
+              callsUnderWay.decrementAndGet();
               caller.execute(() -> done.accept(result));
             });
   }
@@ -160,6 +168,11 @@ public final class BucketClient {
   /** Whether a check has long had no answer. A folder's calls have no timeout. */
   public boolean isHanging() {
     return isHanging;
+  }
+
+  /** Whether calls have been under way for so long, and none has ended. */
+  public boolean isSilentFor(long nanos) {
+    return callsUnderWay.get() > 0 && loops.nanos() - silentSinceNanos > nanos;
   }
 
   public void setHanging(boolean hanging) {

@@ -141,7 +141,7 @@ final class Leader implements Role {
 
   int sendSnapshot(Progress follower) {
     Raft.check(
-        follower.awaitsSnapshot || follower.next <= log.baseIndex(),
+        follower.awaitsSnapshot || follower.next <= snapshotBase(),
         "a snapshot goes only where it is needed");
     long base = snapshotBase();
     follower.probed(host.nanos());

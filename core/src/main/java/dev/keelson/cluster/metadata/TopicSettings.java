@@ -102,6 +102,11 @@ public final class TopicSettings {
     return new TopicSettings(Map.of(RETENTION_MS, -1L), false, origin);
   }
 
+  public TopicSettings withLocalRetentionOf(TopicSettings other) {
+    return withSettingOf(other, TopicSetting.LOCAL_RETENTION_MS)
+        .withSettingOf(other, TopicSetting.LOCAL_RETENTION_BYTES);
+  }
+
   /** These settings after some changes, in order. The result may meet an {@link #objection}. */
   public TopicSettings with(List<SettingEdit> edits) {
     var changed = new TreeMap<>(overrides);
@@ -178,7 +183,7 @@ public final class TopicSettings {
         return objection;
       }
     }
-    if (returnedFrom != null && !equals(forReturned(returnedFrom))) {
+    if (returnedFrom != null && !equals(forReturned(returnedFrom).withLocalRetentionOf(this))) {
       return "A returned stream's settings cannot change: it keeps all until it is appended or deleted.";
     } else if (number(MIN_COMPACTION_LAG_MS) > number(MAX_COMPACTION_LAG_MS)) {
       return "min.compaction.lag.ms cannot be more than max.compaction.lag.ms.";
@@ -293,7 +298,7 @@ public final class TopicSettings {
 
   /** Kafka's default of -2 means as much as the retention keeps, and so sets no further limit. */
   private @Nullable LocalRetention deriveLocalRetention() {
-    return isReadOnly() || compacts() || value(TopicSetting.REMOTE_LOG_COPY_DISABLE).equals(true)
+    return internal || compacts() || value(TopicSetting.REMOTE_LOG_COPY_DISABLE).equals(true)
         ? null
         : new LocalRetention(
             Math.max(-1, number(TopicSetting.LOCAL_RETENTION_MS)),

@@ -251,6 +251,9 @@ final class SetAsideSender {
       if (metadata.topic(name) == null && metadata.pendingDeletions().of(name).isEmpty()) {
         var settings =
             TopicSettings.forReturned(new TopicSettings.Origin(origin.id(), origin.name()));
+        if (metadata.isOn(Feature.TIERED_RETURNS)) {
+          settings = settings.withLocalRetentionOf(origin.settings());
+        }
         return new Command.CreateTopics(
             List.of(new NewTopic(name, origin.partitions(), NewTopic.DEFAULT_REPLICAS, settings)));
       }

@@ -10,11 +10,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -23,10 +24,14 @@ import java.util.stream.Stream;
  * they come back from the bucket. A receipt beside an object says that it has been gone through.
  */
 final class GivenUpObjects implements SetAsideFiles {
-  /**
-   * An object or a copy of another history that has no receipt for its partition's last recovery.
-   */
-  record GivenUp(long log, String object) implements Name {
+  /** An object or a copy of another history, and the version in its last receipt. */
+  record GivenUp(long log, String object, long comparedVersion) implements Name {
+    private static final Pattern VERSION = Pattern.compile("[1-8]\\d{18}|\\d{1,18}");
+
+    GivenUp(long log, String object) {
+      this(log, object, NEVER_COMPARED);
+    }
+
     /** No recovery's own, since none vouches for any part of the object. */
     @Override
     public long recoveryVersion() {
@@ -34,23 +39,29 @@ final class GivenUpObjects implements SetAsideFiles {
     }
 
     @Override
-    public long comparedVersion() {
-      return NEVER_COMPARED;
-    }
-
-    @Override
     public String name() {
       return "the archive's object partitions/" + log + "/" + object;
     }
 
-    String receipt(long version) {
-      return object + ".returned-" + version;
+    private String receiptPrefix() {
+      return object + ".returned-";
+    }
+
+    /** Takes note of a name in the same folder, if that is one of its receipts. */
+    GivenUp seeing(String listed) {
+      String version =
+          listed.startsWith(receiptPrefix()) ? listed.substring(receiptPrefix().length()) : "";
+      return VERSION.matcher(version).matches() ? comparedAt(Long.parseLong(version)) : this;
+    }
+
+    private GivenUp comparedAt(long version) {
+      return new GivenUp(log, object, Math.max(comparedVersion, version));
     }
   }
 
   private final BucketClient client;
   private final SetAsideFiles files;
-  private final Set<GivenUp> objects = new LinkedHashSet<>();
+  private final Map<String, GivenUp> byName = new LinkedHashMap<>();
   private Runnable onAdded = () -> {};
 
   GivenUpObjects(BucketClient client, SetAsideFiles files) {
@@ -59,7 +70,10 @@ final class GivenUpObjects implements SetAsideFiles {
   }
 
   void add(Collection<GivenUp> found) {
-    if (objects.addAll(found)) {
+    found.forEach(
+        each ->
+            byName.merge(each.name(), each, (known, _) -> known.comparedAt(each.comparedVersion)));
+    if (!found.isEmpty()) {
       onAdded.run();
     }
   }
@@ -72,7 +86,8 @@ final class GivenUpObjects implements SetAsideFiles {
 
   @Override
   public void list(Consumer<List<? extends Name>> done) {
-    files.list(own -> done.accept(Stream.<Name>concat(own.stream(), objects.stream()).toList()));
+    files.list(
+        own -> done.accept(Stream.<Name>concat(own.stream(), byName.values().stream()).toList()));
   }
 
   /** An object's positions are offsets. */
@@ -136,9 +151,10 @@ final class GivenUpObjects implements SetAsideFiles {
       try {
         for (Chain.Copy copy : RestorePoint.read(bucket, folder, point).point().chain().copies()) {
           var given = new GivenUp(log, copy.name());
-          if (!bucket.has(folder, given.receipt(history))) {
-            copies.add(given);
+          for (String receipt : bucket.listAll(folder, given.receiptPrefix())) {
+            given = given.seeing(receipt);
           }
+          copies.add(given);
         }
       } catch (Bucket.BadObjectException e) {
         client.noteDamage(e);
@@ -153,10 +169,11 @@ final class GivenUpObjects implements SetAsideFiles {
       files.markCompared(file, recoveryVersion, done);
       return;
     }
-    objects.remove(given);
+    byName.put(given.name(), new GivenUp(given.log, given.object, recoveryVersion));
     client.call(
         bucket -> {
-          bucket.put(client.folderOf(given.log) + given.receipt(recoveryVersion), List.of());
+          bucket.put(
+              client.folderOf(given.log) + given.receiptPrefix() + recoveryVersion, List.of());
           return true;
         },
         _ -> done.run());

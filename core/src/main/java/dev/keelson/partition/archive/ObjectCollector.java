@@ -145,8 +145,8 @@ final class ObjectCollector {
             && name.history() < sweep.history
             && !sweep.index.isOwn(name, sweep.history)) {
           givenUp.add(new GivenUp(sweep.partitionId, text));
-        } else if (!givenUp.isEmpty() && text.equals(givenUp.getLast().receipt(sweep.history))) {
-          givenUp.removeLast();
+        } else if (!givenUp.isEmpty()) {
+          givenUp.add(givenUp.removeLast().seeing(text));
         }
       }
     }

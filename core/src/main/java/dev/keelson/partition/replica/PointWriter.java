@@ -16,8 +16,10 @@ import dev.keelson.partition.archive.ChainUpload;
 import dev.keelson.partition.archive.CutMember;
 import dev.keelson.partition.archive.RestorePoint;
 import dev.keelson.partition.archive.Stamp;
+import dev.keelson.partition.state.LogDigest;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,6 +47,7 @@ final class PointWriter implements CutMember {
   /** A restore reads copies one by one, so a chain with this many more than it needs is renewed. */
   private static final int SPARE_COPIES = 64;
 
+  private static final int RETRIES_OF_SILENCE = 5;
   private static final long UNCHANGED = Long.MIN_VALUE;
 
   /** A point is due when these have changed. */
@@ -57,6 +60,15 @@ final class PointWriter implements CutMember {
       ByteBuffer state,
       boolean needsCut,
       long atNanos) {}
+
+  /**
+   * An earlier leader's chain.
+   *
+   * @param lastBatch what this log must have for the chain to be of it, or null if that is certain
+   */
+  private record FoundChain(Chain chain, @Nullable ByteBuffer lastBatch) {
+    static final FoundChain NONE = new FoundChain(Chain.startingAt(0, false), null);
+  }
 
   /** A point that is stored. Once its term is over, another leader may delete it. */
   static final class Written {
@@ -80,6 +92,7 @@ final class PointWriter implements CutMember {
   private final RecoveryPoint recovery;
   private final long member;
   private final long termStartOffset;
+  private final LogDigest termStartDigest;
   private final Runnable onStep;
   private Stamp stamp;
   private @Nullable Written written;
@@ -122,6 +135,7 @@ final class PointWriter implements CutMember {
     recovery = requireNonNull(replica.assignment()).recovery();
     member = replica.member();
     termStartOffset = replica.state().endOffset();
+    termStartDigest = replica.state().logDigest();
     bucketLosses = archive.client().losses();
     stamp = new Stamp(recovery.version(), replica.raft().term(), 0);
 
@@ -138,8 +152,20 @@ final class PointWriter implements CutMember {
     return written;
   }
 
-  /** For how long the newest point has been out of date, or -1. */
+  /**
+   * For how long the newest point has been out of date, or -1. If a silent bucket keeps a new
+   * leader from knowing, it counts as overdue.
+   */
   long behindMillis() {
+    boolean isUnknown =
+        written == null
+            && termStartOffset > 0
+            && archive.client().isSilentFor(RETRIES_OF_SILENCE * settings.retryNanos());
+    return Math.max(
+        knownBehindMillis(), isUnknown ? Nanos.toMillis(settings.maxBehindNanos()) + 1 : -1);
+  }
+
+  private long knownBehindMillis() {
     return changedAtNanos == UNCHANGED ? -1 : Nanos.toMillis(loop.nanos() - changedAtNanos);
   }
 
@@ -305,20 +331,53 @@ final class PointWriter implements CutMember {
     }
   }
 
+  /** A copy of the cluster may have left a chain with other messages, even in the same terms. */
   private void lookUpLastPoint() {
-    String folder = folder();
     run(
-        0,
-        bucket -> RestorePoint.newestWhole(recovery, bucket, folder),
+        Math.min(settings.copyBytes(), replica.log().sizeBytes()),
+        this::findChain,
         found -> {
           hasLookedUp = true;
-          chain = found.map(last -> last.point().chain()).orElse(Chain.startingAt(0, false));
-          dateBacklogFrom(Math.max(chain.endOffset(), recovery.resumeOffset()));
-          if (archive.client().wasUsedByCopy()
-              || found.filter(last -> last.term() >= stamp.term()).isPresent()) {
-            chain = Chain.startingAt(0, false); // It may have another log's messages.
-          }
+          dateBacklogFrom(Math.max(found.chain.endOffset(), recovery.resumeOffset()));
+          goOnFrom(archive.client().wasUsedByCopy() ? FoundChain.NONE : found);
         });
+  }
+
+  private void goOnFrom(FoundChain found) {
+    ByteBuffer batch = found.lastBatch;
+    chain = batch == null ? found.chain : FoundChain.NONE.chain;
+    if (batch != null && !isOver() && found.chain.endOffset() <= replica.state().endOffset()) {
+      isConfirming = true;
+      replica
+          .log()
+          .readPiece(
+              Payload.baseOffset(batch),
+              1,
+              own -> {
+                isConfirming = false;
+                chain = own.payloads().contains(batch) ? found.chain : chain;
+              });
+    }
+  }
+
+  /** Blocks. */
+  private FoundChain findChain(Bucket bucket) throws IOException {
+    RestorePoint last =
+        RestorePoint.newestWhole(recovery, bucket, folder())
+            .map(RestorePoint.Stored::point)
+            .orElse(null);
+    if (last == null) {
+      return FoundChain.NONE;
+    } else if (last.chain().copies().isEmpty()
+        || last.leadersState().logDigest().equals(termStartDigest)) {
+      return new FoundChain(last.chain(), null);
+    }
+    try {
+      List<ByteBuffer> batches = last.chain().copies().getLast().read(bucket, folder());
+      return batches.isEmpty() ? FoundChain.NONE : new FoundChain(last.chain(), batches.getLast());
+    } catch (Bucket.BadObjectException _) {
+      return FoundChain.NONE;
+    }
   }
 
   /** A message that the last point lacks has waited since it was stored, whoever led then. */
@@ -331,7 +390,7 @@ final class PointWriter implements CutMember {
       long nowMillis = replica.log().serviceMillis();
       long ageMillis =
           nowMillis - Math.min(nowMillis, replica.log().ages().storedMillis(offset + 1));
-      changedAtNanos = loop.nanos() - Nanos.millis(Math.max(ageMillis, behindMillis()));
+      changedAtNanos = loop.nanos() - Nanos.millis(Math.max(ageMillis, knownBehindMillis()));
     }
   }
 

@@ -94,6 +94,7 @@ final class Replicator {
       return !isBehind()
           || (!wasBehind
               && follower.isStreaming()
+              && !needsSnapshot()
               && peerFitness == Fitness.FIT
               && replica.log().cached(follower.nextIndex()) != null);
     }
@@ -103,8 +104,11 @@ final class Replicator {
           || (follower.isStreaming() && follower.nextIndex() <= replica.raft().sendableIndex());
     }
 
+    /** A full follower can learn in no other way that the bucket has what fills its disk. */
     private boolean needsSnapshot() {
-      return follower.awaitsSnapshot() || follower.nextIndex() <= replica.log().baseIndex();
+      return follower.awaitsSnapshot()
+          || follower.nextIndex() <= replica.log().baseIndex()
+          || (fullDisk != null && follower.nextIndex() <= replica.skippableIndex());
     }
 
     /** Whether the partition has committed without this follower. */

@@ -8,6 +8,7 @@ import static dev.keelson.partition.archive.TieredStream.healthOf;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -313,6 +315,24 @@ class LostBucketTest {
     assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aChainThatACopyOfTheClusterLeftIsNotBuiltOn(int ownMessages) {
+    TieredStream copy = RestoreTest.compacted();
+    RestoreTest.put(copy, "depot", "the copy's");
+    copy.cluster.runFor(seconds(3));
+    TieredStream state = RestoreTest.compacted();
+    IntStream.range(0, ownMessages).forEach(i -> RestoreTest.put(state, "key" + i, "real"));
+    state.cluster.runFor(seconds(3));
+    state.cluster.nodes().forEach(SimNode::crash);
+    state.bucket.objects.keySet().removeIf(key -> key.contains("/partitions/"));
+    copy.bucket.objects.forEach(state.bucket.objects::putIfAbsent);
+    state.cluster.nodes().forEach(SimNode::start);
+    state.cluster.runFor(seconds(10));
+
+    assertThat(restored(state.cluster).readAll(NAME)).isEqualTo(state.texts);
+  }
+
   @Test
   void deletingAStreamEmptiesAFullBucket() {
     stream.withHistory(10).bucket.isFull = true;
@@ -321,5 +341,15 @@ class LostBucketTest {
 
     assertThat(stream.keys()).isEmpty();
     assertThat(requireNonNull(healthOf(cluster.node(1)).problem())).contains("full");
+  }
+
+  @Test
+  @KnownBug(id = "PU3", failsWith = "the expired objects")
+  void expiredObjectsLeaveAFullBucket() {
+    stream.withHistory(10).bucket.isFull = true;
+    cluster.trimBefore(stream.partitionId, 10);
+    cluster.runFor(seconds(10));
+
+    assertThat(stream.keys()).as("the expired objects").isEmpty();
   }
 }

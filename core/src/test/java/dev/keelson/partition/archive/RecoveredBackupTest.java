@@ -7,7 +7,7 @@ import static dev.keelson.partition.archive.TieredStream.NAME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
+import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Topic;
@@ -88,6 +88,37 @@ class RecoveredBackupTest {
   }
 
   @Test
+  void whatAReturnedStreamLosesBeforeItsUploadReturnsFromItsOriginsObjects() {
+    var stream = SoundBackupTest.atProductionPace();
+    Simulation cluster = stream.cluster;
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    Operator operator =
+        recoverAfter(
+            cluster,
+            () -> {
+              for (int objects = 0; objects < 2; objects++) {
+                stream.publish(1);
+                cluster.runFor(seconds(60));
+              }
+              stream.bucket.hidden.add(stream.keys().getLast());
+            });
+    long returned = cluster.partitionOf(RETURNED);
+    cluster.submit(new Command.Reassign(List.of(new Command.Reassignment(returned, List.of(1)))));
+    cluster.runFor(seconds(60));
+    stream.bucket.hidden.clear();
+    cluster.runFor(seconds(3));
+    assertThat(operator.returnedOf(NAME)).isEqualTo(stream.texts);
+
+    cluster.node(1).wipe();
+    cluster.node(1).start();
+    cluster.runFor(seconds(10));
+    operator.recover(cluster.node(3));
+    cluster.runFor(seconds(60));
+
+    assertThat(operator.returnedOf(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
   void aRestoreJustAfterAnAppendHasTheReturnedMessages() {
     var stream = SoundBackupTest.atProductionPace();
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
@@ -128,7 +159,6 @@ class RecoveredBackupTest {
   }
 
   @Test
-  @KnownBug(id = "TC5", failsWith = "to be less than")
   void aReturnedStreamKeepsNoMoreOnItsNodesThanItsOrigin() {
     var stream = new TieredStream(3);
     recoverAfter(stream.cluster, () -> stream.publish(300));
@@ -137,5 +167,9 @@ class RecoveredBackupTest {
 
     assertThat(requireNonNull(stream.cluster.leaderOf(RETURNED).log(returned)).sizeBytes())
         .isLessThan(30_000);
+    stream.cluster.submit(
+        ReturnedStreams.append(requireNonNull(stream.cluster.metadata().topic(RETURNED))));
+    stream.cluster.runFor(seconds(30));
+    stream.assertWhole();
   }
 }

@@ -383,7 +383,6 @@ class SoundBackupTest {
   }
 
   @Test
-  @KnownBug(id = "LE6", failsWith = "to be greater than")
   void aNewLeaderKnowsHowOldTheLastPointIsThoughTheBucketHangs() {
     var stream = atProductionPace();
     stream.set(TopicSetting.CLEANUP_POLICY, "compact");

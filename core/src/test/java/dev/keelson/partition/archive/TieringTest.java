@@ -5,7 +5,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.TieredStream.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.archive.SimBucket;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
@@ -250,7 +249,6 @@ class TieringTest {
   }
 
   @Test
-  @KnownBug(id = "TC7", failsWith = "its durable index")
   void aFollowerThatFilledUpWhileTheBucketWasDownCatchesUp() {
     var stream = new TieredStream(3);
     SimNode follower = stream.cluster.followersOf(NAME).getFirst();
