@@ -454,3 +454,13 @@ Models found these, as testers.
 - [LE20: After a recovery, an older message stays retained](le20-recovery-keeps-older-retained.md)
 - [TC7: A follower that fills up while the bucket is down stays full](tc7-full-follower-stays-full.md)
 - [TC5: A returned stream fills the disks](tc5-returned-stream-fills-disks.md)
+- [OP5b: An append doubles what was sent again after partitions were added](op5b-append-doubles-retry-after-growth.md)
+- [J20: An append doubles a retry that comes after it](j20-retry-after-append.md)
+- [J17: A merge leaves a stand-in's reader out of range](j17-reader-of-a-stand-in.md)
+- [J8: A first node that goes back to when it was alone acknowledges astray](j8-first-node-goes-back.md)
+- [J9: A key has no value after a recovery passes over damage](j9-damaged-value-on-the-survivor.md)
+- [J10: A cut-off node acknowledges messages of a stream that is being deleted](j10-acknowledged-during-a-deletion.md)
+- [J13: A true retry gets 409 if its original is gone](j13-retry-of-an-expired-message.md)
+- [J18: A delayed attempt at a refused message is stored later](j18-delayed-attempt-after-a-refusal.md)
+- [J34: Behind a proxy, a node on loopback is open to DNS rebinding](j34-rebinding-behind-a-proxy.md)
+- [J22: A half-stored batch keeps only each key's order if partitions are added](j22-half-stored-batch-and-growth.md)

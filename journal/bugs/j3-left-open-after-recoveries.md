@@ -25,5 +25,3 @@ J9's record is on no disk, and the message that replaced it is returned.
 | J7 | Sync the copy before the log is cut. | A truncation would have to wait for a disk, and a full one would keep its replica behind. |
 | J14 | Ask every partition before each publish that does not follow on. | It would also refuse messages that are resent after a restore. |
 | J19 | Compare the last shared batch before a digest is adopted. | A new message between nodes. A snapshot leaves nothing to compare. |
-| J20 | Append under the producer's own number, and let the ledger spill into more values. | A new format. Keyed devices are not covered. |
-| J22 | Finish the batch in its closed homes. | A late attempt could then store a message twice. |

@@ -9,7 +9,7 @@ Likewise, a resend whose original has expired gets `sequence-used` with the high
 **Cause.** [A partition sees only some of a device's numbers](../keyed-numbering.md), so none knows that one is missing.
 
 **Fix.** A device's row counts its messages in the partition, in a column that such rows did not use, so no format changes. After a loss, a node adds up the counts before it first stores for a device (`LossAudit`).
-A sum below the next number proves a hole. The gap then names the lowest number that a cut partition can have lost, and `sequence-used` leads no further than that.
+A sum below the next number proves a hole. The gap then names the lowest number that any partition can have lost, and `sequence-used` leads no further than that.
 A device is told until it has stored something in a cut partition, or has gone back as it was told. So a hole that nothing can fill does not stop it.
 
 To refuse every device's first publish after a restore would need no count. But it would send each device with one key back to 0.

@@ -12,6 +12,9 @@ It takes a survivor whose partitions are ahead of its metadata: any returning no
 
 **Fix.** They are refused only while cleanup is paused. To resume it is the operator's word that no node will return, so a leader whose log has a wider spread then adds the partitions (`LostPartitions`).
 
-**What is left.** If two growths were lost, only the last is made again, and a retry from between them can be stored twice.
+A partition remembers every spread that it has had, and the stream gets them all back. So a retry from between two lost growths is sought in its home of that time (`aRetryFromBetweenTwoLostGrowthsIsStoredOnce`).
+
+**What is left.** The wait during the pause, which has no fix. A message is new, or it is the retry of one in a lost partition that will return. The nodes that are up see the same, and to store it would store it twice.
+A spread that only one partition knows comes back only once that partition has a leader.
 
 **Tests.** `KeyedPublishTest.numberedPublishesGoOnAfterARecoveryHasLostAddedPartitions`. `numberedPublishesGoOnOnceLostPartitionsAreAddedAgain` shows the remedy during the pause.

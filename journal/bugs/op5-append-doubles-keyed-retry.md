@@ -10,6 +10,6 @@
 
 **Cost.** A SHA-256 of each such message.
 
-**What is left.** OP5b. A batch has a one-way hash of the device's ID and the number of partitions. So nothing that is stored links a lost message to a retry from after partitions were added. Number and content alone would drop another device's equal message. A fix takes a new format.
+**What was left.** [OP5b](op5b-append-doubles-retry-after-growth.md).
 
-**Test.** `PublishAfterLossTest.appendLeavesOutKeyedRetriesThatWereCutIntoOtherBatches`. `appendLeavesOutKeyedRetriesFromAfterPartitionsWereAdded` is expected to fail.
+**Test.** `PublishAfterLossTest.appendLeavesOutKeyedRetriesThatWereCutIntoOtherBatches`.

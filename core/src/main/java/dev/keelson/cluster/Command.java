@@ -114,9 +114,25 @@ public sealed interface Command {
    * Raises a topic's number of partitions to {@code total}.
    *
    * @param placedOn the nodes of each new partition; or empty for the controller to choose
+   * @param usedCounts counts over which keys were spread, though the metadata may have lost that
    */
-  record AddPartitions(UUID topic, int total, List<List<Integer>> placedOn, boolean validateOnly)
+  record AddPartitions(
+      UUID topic,
+      int total,
+      List<List<Integer>> placedOn,
+      boolean validateOnly,
+      List<Integer> usedCounts)
       implements Command {
+    /** Makes up for the growths that a partition's log tells of. The counts ascend. */
+    public static AddPartitions through(UUID topic, List<Integer> counts) {
+      return new AddPartitions(topic, counts.getLast(), List.of(), false, counts);
+    }
+
+    public AddPartitions(
+        UUID topic, int total, List<List<Integer>> placedOn, boolean validateOnly) {
+      this(topic, total, placedOn, validateOnly, List.of());
+    }
+
     public AddPartitions(UUID topic, int total) {
       this(topic, total, List.of(), false);
     }

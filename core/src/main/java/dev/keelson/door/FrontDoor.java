@@ -9,6 +9,7 @@ import dev.keelson.loop.WaitingLine;
 import dev.keelson.partition.Partitions;
 import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
+import dev.keelson.record.Home;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;

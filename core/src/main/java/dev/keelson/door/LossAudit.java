@@ -1,6 +1,7 @@
 package dev.keelson.door;
 
 import dev.keelson.partition.Outcome;
+import dev.keelson.record.Home;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

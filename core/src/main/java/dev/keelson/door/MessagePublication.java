@@ -8,6 +8,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.WaitingLine;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.state.Fence;
+import dev.keelson.record.Home;
 import dev.keelson.record.Refusal;
 import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;

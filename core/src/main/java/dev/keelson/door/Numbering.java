@@ -1,12 +1,9 @@
 package dev.keelson.door;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Partitions;
 import dev.keelson.quota.Quotas;
-import dev.keelson.schema.Digests;
-import java.nio.ByteBuffer;
+import dev.keelson.record.Home;
 
 /**
  * A self-named producer, and the numbers that it has given a request's messages.
@@ -36,17 +33,7 @@ public record Numbering(long key, int user, int sequence, int firstSpread) {
   /** Stored in every replica's table of producers, so it must never change. */
   public static long keyOf(String user, String producerId) {
     // The length keeps ("ab", "c") apart from ("a", "bc").
-    return hash("http " + user.length() + " " + user + producerId);
-  }
-
-  /** The key under which the producer is stored while keys are spread over so many partitions. */
-  long keyAt(int spread) {
-    return spread <= 1 || isNone() ? key : hash("spread " + spread + " " + key);
-  }
-
-  private static long hash(String name) {
-    long key = ByteBuffer.wrap(Digests.sha256().digest(name.getBytes(UTF_8))).getLong();
-    return key == Partitions.NO_PRODUCER ? key - 1 : key;
+    return Home.keyNamed("http " + user.length() + " " + user + producerId);
   }
 
   public boolean isNone() {

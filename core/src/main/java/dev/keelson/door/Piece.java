@@ -7,6 +7,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.state.SpreadNumbers;
+import dev.keelson.record.Home;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.Refusal;
 import dev.keelson.record.SenderRules;
@@ -64,7 +65,10 @@ final class Piece extends OfferedBatch {
     this.indexes = indexes;
     numbering = publication.numbering;
     fence = publication.fence;
-    producerKey = numbering.keyAt(home.spread());
+    producerKey =
+        home.producerKey(
+            numbering.key(),
+            home.spread() > 1 && requireNonNull(publication.topic()).linksProducerKeys());
   }
 
   /** Makes the batch that Kafka's producer would. {@code all} are the request's messages. */

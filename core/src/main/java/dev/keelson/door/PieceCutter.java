@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.Piece.Role;
 import dev.keelson.partition.Partitions;
+import dev.keelson.record.Home;
 import dev.keelson.record.Refusal;
 import dev.keelson.record.decode.RecordReader;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package dev.keelson.door;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.record.Home;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;

@@ -9,6 +9,7 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.SpreadNumbers;
 import dev.keelson.quota.QuotaMeter;
+import dev.keelson.record.Home;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -90,10 +91,9 @@ final class Survey {
     if (namedPartition > 0) {
       spreads = List.of(0);
     } else if (areKeysSpread && topic.partitions() > 1) {
-      spreads = new ArrayList<>(ONLY_THE_FIRST);
-      spreads.addAll(topic.earlierCounts());
-      spreads.removeIf(earlier -> earlier < numbering.firstSpread());
-      spreads.add(topic.partitions());
+      int first = Math.min(numbering.firstSpread(), topic.partitions());
+      spreads = topic.spreads();
+      spreads.removeIf(earlier -> earlier < first);
     } else {
       spreads = ONLY_THE_FIRST;
     }
@@ -342,16 +342,12 @@ final class Survey {
 
   /**
    * No hole that can be filled lies below this, once all homes have answered. A partition loses
-   * only the end of its log, and so only numbers beyond all that it has.
+   * only the end of its log, and so only numbers beyond all that it has. One that was never cut
+   * counts too, since it may replace one that was lost whole.
    */
   int lowestPossibleHole() {
     var nextByPartition = new HashMap<Integer, Integer>();
-    nextByHome.forEach(
-        (home, next) -> {
-          if (wasCut(home)) {
-            nextByPartition.merge(home.partition(), next, Math::max);
-          }
-        });
+    nextByHome.forEach((home, next) -> nextByPartition.merge(home.partition(), next, Math::max));
     return nextByPartition.values().stream().reduce(highestNext, Math::min);
   }
 
@@ -432,7 +428,7 @@ final class Survey {
       var sender = new BatchSender(numbering.user(), true, spread(), 0);
       for (Home home : wave) {
         quota.chargeRequest(0);
-        long key = numbering.keyAt(home.spread());
+        long key = home.producerKey(numbering.key(), topic.linksProducerKeys());
         ByteBuffer batch = Payload.selfNamed(key, question);
         Payload.setJudgedLongBefore(batch, door.cluster.metadata().version());
         door.partitions.publish(

@@ -47,8 +47,8 @@ public interface LeaderHandle {
   /** Those of these producer IDs that the partition knows as self-named, as a device's are. */
   void selfNamedAmong(List<Long> producerIds, Consumer<List<Long>> done);
 
-  /** The most partitions over which keys have been spread, as the log has it. */
-  void spread(Consumer<Integer> done);
+  /** The counts of partitions over which keys have been spread, as the log has it, from 1 up. */
+  void spreads(Consumer<List<Integer>> done);
 
   /** Those that have committed, and at the end the one that the next batch would pass. */
   void milestones(Consumer<? super Milestones> done);
@@ -67,6 +67,12 @@ public interface LeaderHandle {
    * batch is saved, so is every earlier one that was not refused.
    */
   void append(ByteBuffer batch, Consumer<Outcome> done);
+
+  /**
+   * As {@link #append}. But if the batch is a self-named producer's, and follows on from what a
+   * loss has left of it, the batch counts as that producer's, so that a retry is a duplicate.
+   */
+  void appendInTurn(ByteBuffer batch, Consumer<Outcome> done);
 
   /**
    * Answers true only if every deletion that takes effect from now on goes by settings that the

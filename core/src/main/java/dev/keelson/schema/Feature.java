@@ -28,6 +28,7 @@ public enum Feature {
   RESTORED_TRANSACTIONS(6, "a transaction goes on in a stream that is deleted and restored"),
   ARCHIVE_FLOORS(
       6, "a late deletion in the bucket takes nothing that `stream restore` brought back"),
+  LINKED_PRODUCER_KEYS(6, "an append knows a retry from after partitions were added"),
   NAME_ENDS(6, "a stream that is made again begins beyond the offsets that its name has had"),
   MILESTONES(6, "an MQTT session knows where a grant or added partitions took effect in a stream"),
   CLAIMS_BY_SALT(6, "a will is stored with nothing that derives from its sender's password"),

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -58,7 +59,7 @@ class NamesakeTest {
 
       assertThat(leadership().startOffset()).isEqualTo(2L * life);
       assertThat(leadership().endOffset()).isEqualTo(2L * life);
-      assertThat(readAt(1)).isInstanceOf(ReadResult.Batches.class);
+      assertThat(readAt("scans", 1)).isInstanceOf(ReadResult.Batches.class);
     }
   }
 
@@ -148,7 +149,7 @@ class NamesakeTest {
     cluster.node(2).start();
     operator.awaitWhole();
 
-    assertThat(readAt(0)).isInstanceOf(ReadResult.Batches.class);
+    assertThat(readAt("scans", 0)).isInstanceOf(ReadResult.Batches.class);
     assertThat(cluster.readAll("scans")).containsExactly("new");
   }
 
@@ -181,8 +182,8 @@ class NamesakeTest {
     assertThat(operator.readByOffset("alone").firstKey()).as("the first offset").isPositive();
   }
 
-  @Test
-  void displacedStreamLeavesNoOffsetToItsFormerName() {
+  /** Returns the last offset of the stream that stood in for "lost". */
+  private long displaceAStandIn() {
     cluster.node(3).crash();
     cluster.runFor(seconds(10));
     var lost = new Command.NewTopic("lost", 1, 1, TopicSettings.DEFAULT);
@@ -200,23 +201,40 @@ class NamesakeTest {
     cluster.node(2).start();
     cluster.await("the merge", () -> cluster.metadata().topic("lost.displaced") != null);
     operator.awaitWhole();
-    long used = operator.readByOffset("lost.displaced").lastKey();
+    cluster.forgetName("lost");
+    return operator.readByOffset("lost.displaced").lastKey();
+  }
+
+  @Test
+  @KnownBug(id = "J17", failsWith = "the stand-in's reader")
+  void readerOfAStandInGoesOnInTheStreamThatGotItsNameBack() {
+    long used = displaceAStandIn();
+    operator.save("lost", "new");
+
+    assertThat(readAt("lost", used + 1))
+        .as("the stand-in's reader")
+        .isInstanceOf(ReadResult.Batches.class);
+  }
+
+  @Test
+  void displacedStreamLeavesNoOffsetToItsFormerName() {
+    long used = displaceAStandIn();
     delete("lost.displaced");
     delete("lost");
 
-    cluster.withTopics(List.of(lost));
+    cluster.withStream("lost");
     operator.save("lost", "new");
 
     assertThat(operator.readByOffset("lost").firstKey()).as("the first offset").isGreaterThan(used);
   }
 
-  private ReadResult readAt(long offset) {
+  private ReadResult readAt(String stream, long offset) {
     var results = new ArrayList<ReadResult>();
     cluster
         .leaderOf("scans")
         .<ReadResult>request(
             (core, reply) ->
-                core.partitions().read(cluster.partitionOf("scans"), offset, 1_000, 0, reply),
+                core.partitions().read(cluster.partitionOf(stream), offset, 1_000, 0, reply),
             new ReadResult.Unavailable(),
             results::add);
     cluster.await("the read", () -> !results.isEmpty());

@@ -24,6 +24,7 @@ import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.ForgottenBelow;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.raft.Entry;
+import dev.keelson.record.Home;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.Refusal;
 import dev.keelson.sim.SimLoop;
@@ -35,6 +36,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device that has one counter, and whose keys choose the partitions. */
 class KeyedPublishTest {
@@ -444,10 +447,11 @@ class KeyedPublishTest {
     assertThat(stream.connect(3).publish(0, SCANS[0])).isInstanceOf(Outcome.class);
   }
 
-  @Test
-  @KnownBug(id = "N72", failsWith = "each message once")
-  void aRetryFromBetweenTwoLostGrowthsIsStoredOnce() {
-    loseAnAddedPartitionInARecoveryOfTheController(4, true);
+  @ParameterizedTest(name = "cleanup resumes: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRetryFromBetweenTwoLostGrowthsIsStoredOnce(boolean resumes) {
+    loseAnAddedPartitionInARecoveryOfTheController(4, resumes);
+    stream.growTo(4);
 
     stream
         .connect(3)

@@ -28,7 +28,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 /** A simulated cluster with the stream "scans", whose messages are written {@code KEY=TEXT}. */
 final class KeyedStream {
   private static final Release OLD = new Release("old", new Range(4, 4), new Range(4, 4));
-  private static final Release NEW = new Release("new", new Range(4, 5), new Range(4, 5));
+  static final Release NEW = new Release("new", new Range(4, 5), new Range(4, 5));
 
   final Simulation cluster;
   private final Map<Integer, Release> releases = new HashMap<>();

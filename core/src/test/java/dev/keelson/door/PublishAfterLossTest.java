@@ -10,8 +10,10 @@ import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.Outcome;
+import dev.keelson.record.Home;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -23,15 +25,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PublishAfterLossTest {
   private static final List<Integer> REPLICAS = List.of(4, 5, 3);
 
-  private final Simulation cluster =
-      Simulation.ofNodes(5)
-          .withTopics(
-              List.of(
-                  new Command.NewTopic(
-                      "scans", 2, 3, TopicSettings.DEFAULT, List.of(REPLICAS, REPLICAS))));
-  private final KeyedStream stream = new KeyedStream(cluster);
-  private final Operator operator = new Operator(cluster);
-  private final KeyedStream.Client device = stream.connect(1);
+  private Simulation cluster;
+  private KeyedStream stream;
+  private Operator operator;
+  private KeyedStream.Client device;
+
+  PublishAfterLossTest() {
+    beginWith(2);
+  }
+
+  private void beginWith(int partitions) {
+    beginWith(partitions, Simulation.ofNodes(5));
+  }
+
+  private void beginWith(int partitions, Simulation nodes) {
+    var placed = Collections.nCopies(partitions, REPLICAS);
+    var scans = new Command.NewTopic("scans", partitions, 3, TopicSettings.DEFAULT, placed);
+    cluster = nodes.withTopics(List.of(scans));
+    stream = new KeyedStream(cluster);
+    operator = new Operator(cluster);
+    device = stream.connect(1);
+  }
 
   @Test
   void nodeThatSawNumbersSavedTellsOfTheGapOnceTheyAreLost() {
@@ -66,8 +80,39 @@ class PublishAfterLossTest {
   }
 
   @Test
+  void deviceThatRetriesAfterTheAppendIsToldOfDuplicatesAndGoesOn() {
+    beginWith(1);
+    device.publish(0, keyed(0, 2));
+    lose(() -> IntStream.range(1, 10).forEach(i -> device.publish(2 * i, keyed(2 * i, 2))));
+    appendWhatReturns();
+
+    assertThat(device.publish(2, keyed(2, 18))).isInstanceOf(Outcome.Duplicate.class);
+    assertThat(device.publish(5, "truck=other")).isEqualTo(new Outcome.Reused(5, 20));
+    assertThat(device.publish(20, keyed(20, 1))).isInstanceOf(Outcome.Saved.class);
+    assertThat(stream.readAll()).containsExactly(keyed(0, 21));
+  }
+
+  @ParameterizedTest(name = "from {0}")
+  @ValueSource(ints = {1, 2})
+  void appendLeavesOutKeyedRetriesFromAfterPartitionsWereAdded(int partitions) {
+    beginWith(partitions);
+    assertOnceAfterALossAGrowthAndAnAppend();
+  }
+
+  @Test
   @KnownBug(id = "OP5b", failsWith = "each message once")
-  void appendLeavesOutKeyedRetriesFromAfterPartitionsWereAdded() {
+  void appendLeavesOutRetriesFromAfterAGrowthInAStreamOfLevel5() {
+    beginWith(2, Simulation.setup(5).releases(_ -> KeyedStream.NEW).start());
+    assertOnceAfterALossAGrowthAndAnAppend();
+  }
+
+  @Test
+  void appendLeavesOutRetriesFromAfterTheFirstGrowthInAStreamOfLevel5() {
+    beginWith(1, Simulation.setup(5).releases(_ -> KeyedStream.NEW).start());
+    assertOnceAfterALossAGrowthAndAnAppend();
+  }
+
+  private void assertOnceAfterALossAGrowthAndAnAppend() {
     lose(() -> device.publish(0, keyed(0, 20)));
     stream.growTo(3);
     assertThat(device.publish(0, keyed(0, 20))).isInstanceOf(Outcome.Saved.class);

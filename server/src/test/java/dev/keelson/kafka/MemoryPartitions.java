@@ -332,8 +332,13 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
-    public void spread(Consumer<Integer> done) {
-      done.accept(0);
+    public void appendInTurn(ByteBuffer batch, Consumer<Outcome> done) {
+      append(batch, done);
+    }
+
+    @Override
+    public void spreads(Consumer<List<Integer>> done) {
+      done.accept(List.of(1));
     }
 
     @Override

@@ -51,7 +51,7 @@ final class RestorePlan {
 
   private record Task(Topic topic, long partitionId) {}
 
-  private record Planted(RecoveryPoint point, int spread, boolean fitsCut) {}
+  private record Planted(RecoveryPoint point, List<Integer> spreads, boolean fitsCut) {}
 
   private final RestoreOrder run;
   private final BucketClient client;
@@ -62,7 +62,7 @@ final class RestorePlan {
   private final Consumer<Result> done;
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
   private final Map<Long, RecoveryPoint> points = new HashMap<>();
-  private final Map<UUID, Integer> spreads = new TreeMap<>();
+  private final Map<UUID, Set<Integer>> spreads = new TreeMap<>();
   private final Set<String> outsideCut = new TreeSet<>();
   private final int partitions;
   private final long usedTerm;
@@ -117,9 +117,11 @@ final class RestorePlan {
             if (!planted.fitsCut) {
               outsideCut.add(task.topic.name());
             }
-            if (planted.spread > task.topic.partitions()) {
-              spreads.merge(task.topic.id(), planted.spread, Math::max);
-            }
+            planted.spreads.stream()
+                .filter(spread -> !task.topic.spreads().contains(spread))
+                .forEach(
+                    lost ->
+                        spreads.computeIfAbsent(task.topic.id(), _ -> new TreeSet<>()).add(lost));
             goOn();
           });
     } else if (points.size() == partitions) {
@@ -134,7 +136,9 @@ final class RestorePlan {
                       all,
                       spreads.entrySet().stream()
                           .<Command>map(
-                              each -> new Command.AddPartitions(each.getKey(), each.getValue()))
+                              each ->
+                                  Command.AddPartitions.through(
+                                      each.getKey(), List.copyOf(each.getValue())))
                           .toList(),
                       List.copyOf(outsideCut))));
     }
@@ -190,7 +194,7 @@ final class RestorePlan {
     Stamp inCut = transactions == null ? null : transactions.points().get(id);
     return new Planted(
         before.restored(origin == null ? before.version() : 0, term, found.isPresent(), cut),
-        state.logSpread(),
+        state.logSpreads(),
         transactions == null || found.map(stored -> stored.fits(inCut)).orElse(inCut == null));
   }
 

@@ -284,7 +284,13 @@ final class ControllerLogic {
     // Kafka reserves the lowest ids, and avoids those whose base 64 starts with a dash.
     var id = new UUID(random.nextLong(1, Long.MAX_VALUE), random.nextLong());
     return grow(
-        new Topic(topic.name(), id, List.of(), topic.settings()),
+        new Topic(
+            topic.name(),
+            id,
+            List.of(),
+            topic.settings(),
+            List.of(),
+            delta.committed().isOn(Feature.LINKED_PRODUCER_KEYS)),
         topic.partitions(),
         replicas,
         topic.placedOn());
@@ -346,9 +352,13 @@ final class ControllerLogic {
   }
 
   private Verdict addPartitions(Command.AddPartitions add) {
-    Topic topic = delta.topic(add.topic());
-    if (topic == null) {
+    Topic known = delta.topic(add.topic());
+    if (known == null) {
       return Verdict.NOT_FOUND;
+    }
+    Topic topic = known.havingSpreadOver(add.usedCounts());
+    if (add.total() <= topic.partitions() && !topic.equals(known)) {
+      return done(new Change.TopicPut(topic));
     }
     if (topic.settings().returnedFrom() != null) {
       Topic origin = ReturnedStreams.originOf(topic, delta.committed());

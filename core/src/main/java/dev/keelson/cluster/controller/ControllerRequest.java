@@ -265,10 +265,11 @@ public sealed interface ControllerRequest {
               .flag(validateOnly);
       case Command.DeleteTopics(var topics) ->
           out.constant(CommandKind.DELETE_TOPICS).list(topics, out::uuid);
-      case Command.AddPartitions(var topic, int total, var placedOn, boolean validateOnly) ->
-          writeNodeLists(
-                  out.constant(CommandKind.ADD_PARTITIONS).uuid(topic).number(total), placedOn)
-              .flag(validateOnly);
+      case Command.AddPartitions add -> {
+        out.constant(CommandKind.ADD_PARTITIONS).uuid(add.topic()).number(add.total());
+        writeNodeLists(out, add.placedOn()).flag(add.validateOnly());
+        out.ignorable(1, add.usedCounts(), List.<Integer>of(), all -> out.list(all, out::number));
+      }
       case Command.AlterSettings alter ->
           out.constant(CommandKind.ALTER_SETTINGS)
               .uuid(alter.topic())
@@ -335,7 +336,12 @@ public sealed interface ControllerRequest {
               new Command.CreateTopics(in.list(() -> readNewTopic(in)), in.flag());
           case DELETE_TOPICS -> new Command.DeleteTopics(in.list(in::uuid));
           case ADD_PARTITIONS ->
-              new Command.AddPartitions(in.uuid(), in.integer(), readNodeLists(in), in.flag());
+              new Command.AddPartitions(
+                  in.uuid(),
+                  in.integer(),
+                  readNodeLists(in),
+                  in.flag(),
+                  in.tagged(1, () -> in.list(in::integer), List.of()));
           case ALTER_SETTINGS ->
               new Command.AlterSettings(in.uuid(), in.list(() -> ChangeFormat.readEdit(in)));
           case REASSIGN ->

@@ -44,6 +44,7 @@ public final class ChangeFormat {
         write(out.list(topic.partitionIds(), out::number), topic.settings());
         out.tagged(
             1, topic.earlierCounts(), List.<Integer>of(), counts -> out.list(counts, out::number));
+        out.tagged(2, topic.linksProducerKeys(), false, out::flag);
       }
       case Change.TopicDeleted(var id) -> out.constant(Kind.TOPIC_DELETED).uuid(id);
       case Change.Placed(Placement placement) -> write(out, placement);
@@ -146,7 +147,8 @@ public final class ChangeFormat {
                       in.uuid(),
                       in.list(in::number),
                       readSettings(in),
-                      in.tagged(1, () -> in.list(in::integer), List.of())));
+                      in.tagged(1, () -> in.list(in::integer), List.of()),
+                      in.tagged(2, in::flag, false)));
           case TOPIC_DELETED -> new Change.TopicDeleted(in.uuid());
           case PLACED -> new Change.Placed(readPlacement(in));
           case VALUE_PUT -> new Change.ValuePut(in.text(), in.bytes());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  *     id is never used again.
  * @param earlierCounts the numbers of partitions, above 1, over which keys have been spread before
  *     partitions were added. The oldest comes first.
+ * @param linksProducerKeys whether a device's key in one spread tells its keys in the others
  */
 public record Topic(
     String name,
     UUID id,
     List<Long> partitionIds,
     TopicSettings settings,
-    List<Integer> earlierCounts) {
+    List<Integer> earlierCounts,
+    boolean linksProducerKeys) {
   /** The internal topic that holds the consumer groups. */
   public static final String GROUPS = "__consumer_offsets";
 
@@ -43,15 +46,15 @@ public record Topic(
   private static final int MAX_STEM_CHARS = 230;
 
   public Topic(String name, UUID id, List<Long> partitionIds, TopicSettings settings) {
-    this(name, id, partitionIds, settings, List.of());
+    this(name, id, partitionIds, settings, List.of(), false);
   }
 
   public Topic withName(String newName) {
-    return new Topic(newName, id, partitionIds, settings, earlierCounts);
+    return new Topic(newName, id, partitionIds, settings, earlierCounts, linksProducerKeys);
   }
 
   public Topic withSettings(TopicSettings newSettings) {
-    return new Topic(name, id, partitionIds, newSettings, earlierCounts);
+    return new Topic(name, id, partitionIds, newSettings, earlierCounts, linksProducerKeys);
   }
 
   /**
@@ -62,7 +65,26 @@ public record Topic(
     if (areKeysSpread && partitions() > 1) {
       counts.add(partitions());
     }
-    return new Topic(name, id, List.copyOf(allIds), settings, List.copyOf(counts));
+    return new Topic(
+        name, id, List.copyOf(allIds), settings, List.copyOf(counts), linksProducerKeys);
+  }
+
+  /** Adds to the {@link #earlierCounts} those of these that can be among them. */
+  public Topic havingSpreadOver(List<Integer> counts) {
+    var all = new TreeSet<>(earlierCounts);
+    counts.stream().filter(count -> count > 1 && count < partitions()).forEach(all::add);
+    return new Topic(name, id, partitionIds, settings, List.copyOf(all), linksProducerKeys);
+  }
+
+  /** A new list of 1, the {@link #earlierCounts}, and the present count. */
+  public List<Integer> spreads() {
+    var all = new ArrayList<Integer>(earlierCounts.size() + 2);
+    all.add(1);
+    all.addAll(earlierCounts);
+    if (partitions() > 1) {
+      all.add(partitions());
+    }
+    return all;
   }
 
   /** Kafka's rule, so that every topic can be reached through both the Kafka protocol and HTTP. */

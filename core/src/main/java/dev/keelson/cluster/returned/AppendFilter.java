@@ -11,10 +11,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>a batch that an interrupted attempt has appended;
  *   <li>a message that its producer has retried: with the same content and number, or with the same
- *       content and time in a later epoch, which is how a Kafka client goes on after a gap.
+ *       content and time in a later epoch, which is how a Kafka client goes on after a gap. A
+ *       device's retry may be in one of its {@link LaterHomes}.
  * </ul>
  *
  * <p>Whatever cannot be decoded, or does not fit in memory, is appended.
@@ -41,6 +45,8 @@ final class AppendFilter {
   private record Message(int index, long byNumber, long byTime, long epoch, long timeMillis) {}
 
   private final long seed;
+  private final LaterHomes laterHomes;
+  private final Set<Long> otherPartitionIds = new TreeSet<>();
 
   // Each is looked up by a hash. The origin's batches change only what the window has put there.
   private final Long2LongHashMap appendedBatches = new Long2LongHashMap(ABSENT);
@@ -53,8 +59,14 @@ final class AppendFilter {
   private long oldestMillis = Long.MAX_VALUE;
 
   /** {@code seed} keeps a publisher from choosing messages whose hashes collide. */
-  AppendFilter(long seed) {
+  AppendFilter(long seed, LaterHomes laterHomes) {
     this.seed = seed;
+    this.laterHomes = laterHomes;
+  }
+
+  /** The origin's other partitions that may have retries of the window's messages. */
+  List<Long> otherPartitionIds() {
+    return List.copyOf(otherPartitionIds);
   }
 
   boolean isFull() {
@@ -90,6 +102,25 @@ final class AppendFilter {
             epochs.put(message.byTime, message.epoch);
           }
         });
+    forEachMovedRetry(
+        batch,
+        (retry, place) -> {
+          if (messages < MAX_MESSAGES) {
+            messages++;
+            numbers.put(retry.byNumber, AWAITED);
+            devices.add(place.producerId());
+            if (place.partition() != laterHomes.partition()) {
+              otherPartitionIds.add(laterHomes.stream().partitionId(place.partition()));
+            }
+          }
+        });
+  }
+
+  /** Takes a batch of one of the {@link #otherPartitionIds}. */
+  void seeElsewhere(ByteBuffer batch) {
+    if (devices.contains(RecordBatches.view(batch).producerId())) {
+      forEachMessage(batch, this::noteInOrigin);
+    }
   }
 
   /**
@@ -128,6 +159,13 @@ final class AppendFilter {
           kept.set(message.index, !isRetried(message));
           noteInOrigin(message);
         });
+    forEachMovedRetry(
+        batch,
+        (retry, _) -> {
+          if (numbers.get(retry.byNumber) == FOUND) {
+            kept.clear(retry.index);
+          }
+        });
     long fingerprint = Chunks.fingerprintOf(batch);
     long copies = appendedBatches.get(fingerprint);
     if (copies > 0) {
@@ -163,7 +201,7 @@ final class AppendFilter {
     try (RecordReader records = RecordReader.ofStored(batch)) {
       for (int index = 0; records.next(); index++) {
         if (isOfDevice) {
-          visitor.accept(ofDevice(index, header.producerId(), records));
+          visitor.accept(ofDevice(index, header.producerId(), records.contentDigest(), records));
         } else if (records.recordBytes() <= MAX_DECODED_BYTES) {
           visitor.accept(ofKafkaClient(index, header, records));
         }
@@ -173,9 +211,34 @@ final class AppendFilter {
     }
   }
 
+  /**
+   * Gives each message as it would be in each later home. The origin may have lost all it knew of a
+   * device, so every producer counts as one: what is derived from another's ID matches nothing.
+   */
+  private void forEachMovedRetry(ByteBuffer batch, BiConsumer<Message, LaterHomes.Place> visitor) {
+    var header = RecordBatches.view(batch);
+    if (!header.hasProducerId() || !laterHomes.mayExist()) {
+      return;
+    }
+    try (RecordReader keys = RecordReader.ofStored(batch);
+        RecordReader records = RecordReader.ofStored(batch)) {
+      for (int index = 0; keys.next() && records.next(); index++) {
+        if (keys.recordBytes() <= MAX_DECODED_BYTES) {
+          byte[] key = Utils.toNullableArray(keys.fields().key());
+          long digest = records.contentDigest();
+          for (LaterHomes.Place place : laterHomes.of(header.producerId(), key)) {
+            visitor.accept(ofDevice(index, place.producerId(), digest, records), place);
+          }
+        }
+      }
+    } catch (IOException _) {
+      // The rest of the batch matches nothing.
+    }
+  }
+
   /** A device's epoch only tells how its request was cut, so it counts as 0. */
-  private Message ofDevice(int index, long producerId, RecordReader record) throws IOException {
-    long content = Hash.of(Hash.of(seed, producerId), record.contentDigest());
+  private Message ofDevice(int index, long producerId, long digest, RecordReader record) {
+    long content = Hash.of(Hash.of(seed, producerId), digest);
     long identity = Hash.of(content, record.sequence());
     return new Message(index, identity, identity, 0, record.timeMillis());
   }

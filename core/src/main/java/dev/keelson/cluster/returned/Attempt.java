@@ -16,6 +16,7 @@ import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -90,10 +91,11 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
   }
 
   /** If this fails, any of the batches may have been saved, but none in a later leadership. */
-  void append(LeaderHandle leader, List<ByteBuffer> batches, Runnable done) {
+  void append(
+      BiConsumer<ByteBuffer, Consumer<Outcome>> leader, List<ByteBuffer> batches, Runnable done) {
     var outcomes = new ArrayList<Outcome>();
     for (ByteBuffer batch : batches) {
-      leader.append(
+      leader.accept(
           batch,
           outcome -> {
             outcomes.add(outcome);

@@ -2,12 +2,15 @@ package dev.keelson.cluster.returned;
 
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -63,17 +66,30 @@ record ReturnedAppender(
   }
 
   private void beginWindow() {
+    Topic stream = attempt.cluster().metadata().topicOf(origin.partitionId());
     if (ledger.isAppended()) {
       done.run();
+    } else if (stream == null) {
+      attempt.fail("The stream has been deleted.");
     } else {
-      var filter = new AppendFilter(attempt.loop().random().nextLong());
+      var laterHomes = new LaterHomes(stream, stream.numberOf(origin.partitionId()));
+      var filter = new AppendFilter(attempt.loop().random().nextLong(), laterHomes);
       readWindow(filter, ledger.appendedOffset);
     }
   }
 
   private void readWindow(AppendFilter filter, long offset) {
     if (offset >= ledger.endOffset || filter.isFull()) {
-      findStart(filter, start -> readOrigin(filter, start, () -> appendUpTo(filter, offset)));
+      Runnable append = () -> appendUpTo(filter, offset);
+      readOthers(
+          filter,
+          filter.otherPartitionIds().iterator(),
+          () ->
+              findStart(
+                  filter,
+                  origin.partitionId(),
+                  ledger.originOffset,
+                  start -> readOrigin(filter, start, append)));
       return;
     }
     boolean isFirst = offset == ledger.appendedOffset;
@@ -92,21 +108,52 @@ record ReturnedAppender(
                         () -> readWindow(filter, chunk.nextOffset))));
   }
 
+  private void readOthers(AppendFilter filter, Iterator<Long> partitionIds, Runnable then) {
+    if (partitionIds.hasNext()) {
+      long id = partitionIds.next();
+      Runnable next = () -> readOthers(filter, partitionIds, then);
+      findStart(
+          filter, id, Long.MAX_VALUE, start -> readOther(filter, id, start, Long.MAX_VALUE, next));
+    } else {
+      then.run();
+    }
+  }
+
+  /** Reads to where the first page says that the partition ends. Devices have no transactions. */
+  private void readOther(AppendFilter filter, long id, long offset, long endOffset, Runnable then) {
+    if (offset >= endOffset) {
+      then.run();
+      return;
+    }
+    attempt.read(
+        id,
+        offset,
+        Isolation.STORED,
+        page ->
+            onWorker(
+                () -> page.batches().forEach(filter::seeElsewhere),
+                () ->
+                    readOther(
+                        filter,
+                        id,
+                        page.nextOffset(),
+                        Math.min(endOffset, page.endOffset()),
+                        then)));
+  }
+
   /** A retry is no older than its message, unless clocks differ, and follows what was kept. */
-  private void findStart(AppendFilter filter, Consumer<Long> then) {
-    Placement placement = attempt.cluster().metadata().placement(origin.partitionId());
+  private void findStart(AppendFilter filter, long partitionId, long atMost, Consumer<Long> then) {
+    Placement placement = attempt.cluster().metadata().placement(partitionId);
     if (placement == null || !filter.looksAtMessages()) {
-      then.accept(ledger.originOffset);
+      then.accept(atMost);
       return;
     }
     List<RecoveryPoint.Cut> cuts = placement.recovery().cuts();
-    long latest =
-        Math.min(
-            ledger.originOffset, cuts.isEmpty() ? Long.MAX_VALUE : cuts.getLast().savedOffset());
+    long latest = Math.min(atMost, cuts.isEmpty() ? Long.MAX_VALUE : cuts.getLast().savedOffset());
     attempt
         .partitions()
         .findByTime(
-            origin.partitionId(),
+            partitionId,
             filter.oldestMillis(),
             found ->
                 found.ifPresentOrElse(
@@ -165,8 +212,10 @@ record ReturnedAppender(
   }
 
   private void append(List<ByteBuffer> batches, Runnable then) {
-    if (ReturnedStreams.takesAppends(attempt.cluster().metadata().topicOf(origin.partitionId()))) {
-      attempt.append(origin, batches, then);
+    Topic stream = attempt.cluster().metadata().topicOf(origin.partitionId());
+    if (stream != null && ReturnedStreams.takesAppends(stream)) {
+      attempt.append(
+          stream.partitions() == 1 ? origin::appendInTurn : origin::append, batches, then);
     } else {
       attempt.fail("The stream is now compacted.");
     }

@@ -67,7 +67,8 @@ final class ReturnedWriter {
               batches.add(item.batch());
             }
           }
-          attempt.append(leader, batches, () -> attempt.submit(ledger.nextRevision(), done));
+          attempt.append(
+              leader::append, batches, () -> attempt.submit(ledger.nextRevision(), done));
         };
     attempt.flush(leader, () -> ledger.catchUp(attempt, saveWhatIsNew));
   }

@@ -124,8 +124,8 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
   }
 
   @Override
-  public void spread(Consumer<Integer> done) {
-    onShard(reply -> reply.accept(replica.state().logSpread()), done);
+  public void spreads(Consumer<List<Integer>> done) {
+    onShard(reply -> reply.accept(replica.state().logSpreads()), done);
   }
 
   @Override
@@ -278,6 +278,15 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
   @Override
   public void append(ByteBuffer batch, Consumer<Outcome> done) {
     write(Entry.Kind.DATA, Payload.of(Partitions.NO_PRODUCER, batch), done);
+  }
+
+  @Override
+  public void appendInTurn(ByteBuffer batch, Consumer<Outcome> done) {
+    ByteBuffer payload = Payload.of(Partitions.NO_PRODUCER, batch);
+    if (Payload.producerId(payload) >= 0) {
+      Payload.setProducerKey(payload, Payload.producerId(payload)); // The appender decides.
+    }
+    write(Entry.Kind.DATA, payload, done);
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,10 @@ public final class PartitionState {
 
   private static final int DIGEST = 10;
   private static final int FENCES = 20;
+  private static final int EARLIER_SPREADS = 21;
   private static final int MILESTONES = 25;
+
+  private static final List<Integer> UNSPREAD = List.of(1);
 
   /** Where a batch stands in its producer's sequence. */
   public sealed interface SequenceCheck {
@@ -97,7 +101,7 @@ public final class PartitionState {
 
   private record Indexed(long index, UnaryOperator<ArchiveIndex> change) implements Summary {}
 
-  private record Spread(long index, int partitions) implements Summary {}
+  private record Spread(long index, List<Integer> spreads) implements Summary {}
 
   private record Raised(long index, Fences fences) implements Summary {}
 
@@ -153,8 +157,8 @@ public final class PartitionState {
   private long forgettingIdleIndex;
   private ForgottenBelow forgetsAheadBelow = ForgottenBelow.NOBODY;
   private boolean hasSections;
-  private int spread = 1;
-  private int logSpread = 1;
+  private List<Integer> spreads = UNSPREAD;
+  private List<Integer> logSpreads = UNSPREAD;
   private Epoch logEpoch = epochs.last();
 
   /** The producers as of the applied index. Only this method may use the field. */
@@ -282,7 +286,16 @@ public final class PartitionState {
 
   /** The newest {@link PartitionCommand.KeysSpread} in the log, committed or not, or else 1. */
   public int logSpread() {
-    return logSpread;
+    return logSpreads.getLast();
+  }
+
+  /** 1, and then each {@link #logSpread} that the log has had. */
+  public List<Integer> logSpreads() {
+    return logSpreads;
+  }
+
+  private static List<Integer> followedBy(List<Integer> spreads, int last) {
+    return Stream.concat(spreads.stream(), Stream.of(last)).distinct().toList();
   }
 
   /** The newest {@link PartitionCommand.AdmitSince} in the log, committed or not. */
@@ -505,7 +518,8 @@ public final class PartitionState {
       case PartitionCommand.AdmitSince(long version) -> new Admits(index, version);
       case PartitionCommand.ForgetProducer(long key) -> new ForgotOne(index, key);
       case PartitionCommand.ProducersOf(int user) -> new Declared(index, user);
-      case PartitionCommand.KeysSpread(int partitions) -> new Spread(index, partitions);
+      case PartitionCommand.KeysSpread(int partitions) ->
+          new Spread(index, followedBy(logSpreads, partitions));
       case PartitionCommand.Uploaded(var object, long clockMillis) ->
           new Indexed(index, before -> before.offer(object, clockMillis, serviceMillis));
       case PartitionCommand.Untrim(long offset) -> new Untrimmed(index, offset);
@@ -552,7 +566,7 @@ public final class PartitionState {
         forgettingIdleIndex = summary.index();
       }
       case ForgotOne forgot -> forgettingIndex = forgot.index;
-      case Spread raised -> logSpread = raised.partitions;
+      case Spread raised -> logSpreads = raised.spreads;
       case Allowed _, Untrimmed _, Declared _, Indexed _ -> {}
     }
   }
@@ -576,7 +590,7 @@ public final class PartitionState {
     forgettingIndex = 0;
     forgettingIdleIndex = 0;
     logEpoch = epochs.last();
-    logSpread = spread;
+    logSpreads = spreads;
     long batch = firstUncommitted;
     for (; batch < batches.end() && batches.index(batch) <= index; batch++) {
       countUncommitted(batch);
@@ -612,7 +626,7 @@ public final class PartitionState {
       isInexact |=
           entry.kind() == Entry.Kind.DATA
               && (Payload.isTransactional(payload)
-                  || (logSpread > 1 && Payload.isSelfNamed(payload))
+                  || (logSpread() > 1 && Payload.isSelfNamed(payload))
                   || (Payload.producerEpoch(payload) > 0 && Payload.sequence(payload) == 0));
       if (entry.kind() == Entry.Kind.DATA
           && producers().get(Payload.producerKey(payload)) != null) {
@@ -713,7 +727,7 @@ public final class PartitionState {
         case ForgotOne forgot -> producers().forget(forgot.key);
         case Declared declared -> producers().declare(declared.user);
         case Spread raised -> {
-          spread = raised.partitions;
+          spreads = raised.spreads;
           allowSections();
         }
         case Untrimmed lowered ->
@@ -815,12 +829,28 @@ public final class PartitionState {
         || producers().get(producerId | Long.MIN_VALUE) != null;
   }
 
+  /** Whether the batch is that producer's next. Where numbers are spread, no partition can tell. */
+  boolean expectsNext(long key, ByteBuffer payload) {
+    indexUncommitted();
+    Producer producer = logSpread() == 1 ? inLog(key) : null;
+    return producer != null
+        && producer.isAt(Payload.producerEpoch(payload), Payload.sequence(payload));
+  }
+
+  /** Whether a recovery or a restore left the producer at this number, and it has saved no more. */
+  boolean wasCutAt(long key, int sequence) {
+    Producer saved = producers().get(key);
+    return saved != null
+        && saved.next() == sequence
+        && producers().lastOffsetOf(key) < resumeOffset;
+  }
+
   /** {@code recalled} is the producer's last batch from before it left memory. */
   public SequenceCheck checkSequence(ByteBuffer payload, @Nullable ByteBuffer recalled) {
     long key = Payload.producerKey(payload);
     if (key == Partitions.NO_PRODUCER) {
       return SequenceCheck.NEXT;
-    } else if (Payload.spread(payload) > 0 && Payload.spread(payload) < logSpread) {
+    } else if (Payload.spread(payload) > 0 && Payload.spread(payload) < logSpread()) {
       return new SequenceCheck.Fenced();
     } else if (Payload.spread(payload) > 1) {
       if (Payload.producerEpoch(payload) == SpreadNumbers.HOW_MANY) {
@@ -963,13 +993,16 @@ public final class PartitionState {
           archive.readAt(serviceMillis),
           ArchiveIndex.EMPTY,
           index -> index.write(sections));
-      sections.tagged(SPREAD, spread, 1, sections::number);
+      sections.tagged(SPREAD, spreads.getLast(), 1, sections::number);
       sections.tagged(ADMITS_SINCE, admitsSince, 0L, sections::number);
       sections.tagged(TRANSACTIONS, transactions, null, all -> all.write(sections));
 
       var digest = new LogDigest(digestSinceIndex, digestSum);
       sections.tagged(DIGEST, digest, null, each -> each.write(sections));
       sections.tagged(FENCES, fences, Fences.NONE, all -> all.write(sections));
+      List<Integer> earlier = spreads.subList(0, Math.max(1, spreads.size() - 1));
+      sections.ignorable(
+          EARLIER_SPREADS, earlier, UNSPREAD, all -> sections.list(all, sections::number));
       sections.tagged(MILESTONES, milestones, Milestones.NONE, all -> all.write(sections)).end();
     }
     int offsets = (hasSections ? 8 : 0) + (isCompacted() ? 40 : 16);
@@ -1006,13 +1039,16 @@ public final class PartitionState {
       sections.tagged(PRODUCER_KINDS, () -> state.producers().decodeKinds(sections));
       state.archive =
           sections.tagged(ARCHIVE, () -> ArchiveIndex.read(sections), ArchiveIndex.EMPTY);
-      state.spread = sections.tagged(SPREAD, sections::integer, 1);
+      int spread = sections.tagged(SPREAD, sections::integer, 1);
       state.admitsSince = sections.tagged(ADMITS_SINCE, sections::number, 0L);
       state.transactions =
           sections.tagged(TRANSACTIONS, () -> PartitionTransactions.read(sections));
 
       state.setDigest(sections.tagged(DIGEST, () -> LogDigest.read(sections), state.logDigest()));
       state.fences = sections.tagged(FENCES, () -> Fences.read(sections), Fences.NONE);
+      List<Integer> earlier =
+          sections.tagged(EARLIER_SPREADS, () -> sections.list(sections::integer), UNSPREAD);
+      state.spreads = spread == 1 ? UNSPREAD : followedBy(earlier, spread);
       state.milestones =
           sections.tagged(MILESTONES, () -> Milestones.read(sections), Milestones.NONE);
       sections.end();

@@ -3,9 +3,12 @@ package dev.keelson.cluster.returned;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.clients.SimBatches;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -46,7 +49,11 @@ class AppendFilterTest {
   }
 
   private static List<String> appended(ByteBuffer returned, ByteBuffer... inOrigin) {
-    var filter = new AppendFilter(1);
+    var filter =
+        new AppendFilter(
+            1,
+            new LaterHomes(
+                new Topic("scans", new UUID(0, 1), List.of(1L), TopicSettings.DEFAULT), 0));
     filter.expect(returned, true);
     Stream.of(inOrigin).forEach(batch -> filter.see(batch, Long.MAX_VALUE));
     return filter.whatIsLeftOf(returned).map(SimBatches::texts).orElse(List.of());

@@ -1,0 +1,53 @@
+package dev.keelson.record;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.partition.Partitions;
+import dev.keelson.schema.Digests;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a message belongs while its stream's keys are spread over so many partitions. A partition
+ * knows a producer as a different one for each spread.
+ *
+ * @param spread 0 if the client has named a partition that counts by itself
+ */
+public record Home(int spread, int partition) {
+  /** The choice of Kafka's default partitioner. A message without a key goes to partition 0. */
+  public static Home of(byte @Nullable [] key, int spread) {
+    return new Home(
+        spread, key == null || spread == 1 ? 0 : BuiltInPartitioner.partitionForKey(key, spread));
+  }
+
+  /**
+   * The key under which this home knows a self-named producer. It must never change.
+   *
+   * @param firstKey its key in the first spread
+   * @param isLinked whether the stream's keys can be turned back into the first
+   */
+  public long producerKey(long firstKey, boolean isLinked) {
+    if (spread <= 1 || firstKey == Partitions.NO_PRODUCER) {
+      return firstKey;
+    }
+    return isLinked ? firstKey ^ mask() : keyNamed("spread " + spread + " " + firstKey);
+  }
+
+  /** The first keys that a producer with this ID here can have. Empty if that cannot be told. */
+  public List<Long> firstKeysOf(long producerId, boolean isLinked) {
+    long first = producerId ^ mask();
+    return spread <= 1 || isLinked ? List.of(first, first ^ Long.MIN_VALUE) : List.of();
+  }
+
+  private long mask() {
+    return spread <= 1 ? 0 : spread * 0x9e3779b97f4a7c15L;
+  }
+
+  /** A producer's key that no client can choose. */
+  public static long keyNamed(String name) {
+    long key = ByteBuffer.wrap(Digests.sha256().digest(name.getBytes(UTF_8))).getLong();
+    return key == Partitions.NO_PRODUCER ? key - 1 : key;
+  }
+}

@@ -1,0 +1,21 @@
+# J20: An append doubles a retry that comes after it
+
+**Found by** a model, by reading.
+
+**How it showed.** A device was away from before a recovery until after the append. It was told of a gap and sent its lost messages again, which the stream then had twice.
+
+**Cause.** An appended batch counted as no producer's.
+
+**Fix.** In part. In a stream of one partition, a device's batches count as its own again if they follow on from what the loss left (`ReturnedNumbers`).
+
+**What is left.** The first version took any batch that had the expected number. The first two rows made it narrower, since a duplicate is better than a loss.
+
+| case | why it is not covered |
+|---|---|
+| The device has written since the loss. | It may have given the lost numbers to new messages. Its next one, if equal to a returned one, would be dropped as a retry. |
+| The stream has several partitions. | An append to one would pass for the device's own write, and [hide a hole](n71-keyed-device-is-not-told.md) in another. |
+| A Kafka client, or a device that lost everything | A returned batch lacks its producer's key. To carry it takes a new format, which is not built. |
+| A retry during the append | It is stored after the append has read the stream. Not tried. |
+| Over 120 ranges, or a lost ledger | Not tried. |
+
+**Test.** `PublishAfterLossTest.deviceThatRetriesAfterTheAppendIsToldOfDuplicatesAndGoesOn`. `ReturnedMessagesTest.retryThatComesAfterAnAppendIsStoredOnce` is expected to fail.
