@@ -464,3 +464,4 @@ Models found these, as testers.
 - [J18: A delayed attempt at a refused message is stored later](j18-delayed-attempt-after-a-refusal.md)
 - [J34: Behind a proxy, a node on loopback is open to DNS rebinding](j34-rebinding-behind-a-proxy.md)
 - [J22: A half-stored batch keeps only each key's order if partitions are added](j22-half-stored-batch-and-growth.md)
+- [TN5: Appended messages return again after `stream restore`](tn5-restored-stream-has-no-ledger.md)

@@ -13,6 +13,7 @@ import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.ValueFamily.Values;
 import dev.keelson.schema.Decoder;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * deletes it, or has it appended to its origin.
  */
 public final class ReturnedStreams {
+  private static final int MAX_BYTES_OF_DELETED_LEDGERS = 256 << 10;
+
   private ReturnedStreams() {}
 
   /** Any loop may ask. */
@@ -113,16 +116,44 @@ public final class ReturnedStreams {
         .findFirst();
   }
 
-  /** Removes the values that end with a stream. */
+  /**
+   * Removes the values that end with a stream. Its ledgers stay if it can be restored, since the
+   * set-aside files do. But the backup may lack what an unfinished append has recorded.
+   */
   public static void onDeletion(Topic topic, MetadataDelta delta) {
-    topic.partitionIds().stream()
-        .filter(id -> LEDGERS.has(delta, id))
-        .forEach(id -> delta.add(LEDGERS.delete(id)));
+    List<Long> withLedgers =
+        topic.partitionIds().stream().filter(id -> LEDGERS.has(delta, id)).toList();
+    if (!withLedgers.isEmpty()) {
+      if (ValueFamily.ARCHIVE.has(delta, ValueFamily.ONLY)
+          && of(topic, delta.committed()).filter(each -> isBeingAppended(each, delta)).isEmpty()) {
+        trimLedgersOfDeletedStreams(delta);
+      } else {
+        withLedgers.forEach(id -> delta.add(LEDGERS.delete(id)));
+      }
+    }
     if (APPENDED.has(delta, topic.name())) {
       delta.add(APPENDED.delete(topic.name()));
     }
     if (isBeingAppended(topic, delta)) {
       delta.add(APPEND_ORDERS.delete(requireNonNull(topic.settings().returnedFrom()).name()));
+    }
+  }
+
+  /** Keeps those of the newest partitions. */
+  private static void trimLedgersOfDeletedStreams(MetadataDelta delta) {
+    List<Long> newestFirst =
+        LEDGERS.names(delta.committed()).stream()
+            .map(Long::valueOf)
+            .filter(id -> delta.committed().placement(id) == null && delta.placement(id) == null)
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    long bytes = 0;
+    for (long id : newestFirst) {
+      ByteBuffer ledger = LEDGERS.get(delta, id);
+      bytes += ledger == null ? 0 : ledger.remaining();
+      if (ledger != null && bytes > MAX_BYTES_OF_DELETED_LEDGERS) {
+        delta.add(LEDGERS.delete(id));
+      }
     }
   }
 

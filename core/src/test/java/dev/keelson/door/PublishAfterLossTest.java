@@ -31,7 +31,7 @@ class PublishAfterLossTest {
   private KeyedStream.Client device;
 
   PublishAfterLossTest() {
-    beginWith(2);
+    beginWith(2, Simulation.ofNodes(5));
   }
 
   private void beginWith(int partitions) {

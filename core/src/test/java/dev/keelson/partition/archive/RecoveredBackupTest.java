@@ -60,6 +60,42 @@ class RecoveredBackupTest {
   }
 
   @Test
+  void whatWasAppendedDoesNotReturnAgainAfterADeletionIsUndone() {
+    var stream = new TieredStream(3);
+    Simulation cluster = stream.cluster;
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(1);
+    cluster.runFor(seconds(2));
+    cluster.node(3).crash();
+    cluster.runFor(seconds(3));
+    stream.publish(3);
+    var operator = new Operator(cluster);
+    Runnable giveUpTwoAndBringThemBack =
+        () -> {
+          cluster.node(1).crash();
+          cluster.node(2).crash();
+          cluster.node(3).start();
+          cluster.runFor(seconds(5));
+          operator.recover(cluster.node(3));
+          cluster.nodes().forEach(SimNode::start);
+          operator.awaitWhole();
+          cluster.runFor(seconds(60));
+        };
+    giveUpTwoAndBringThemBack.run();
+    cluster.submit(ReturnedStreams.append(ReturnedStreams.allIn(cluster.metadata()).getFirst()));
+    cluster.await("the append", () -> ReturnedStreams.allIn(cluster.metadata()).isEmpty());
+    cluster.submit(
+        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic(NAME)).id())));
+    cluster.runFor(seconds(3));
+    RestoreTest.undelete(stream, NAME);
+    cluster.runFor(seconds(5));
+
+    giveUpTwoAndBringThemBack.run();
+
+    assertThat(operator.readWithReturned(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
   void whatAReturnedStreamLosesInARecoveryReturnsAgain() {
     var stream = new TieredStream(3);
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
