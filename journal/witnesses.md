@@ -27,15 +27,15 @@ It can end in two ways, and A checks both. The controller records a return, and 
 
 ## The model
 
-`RestartModel` has one partition and one message. Its faults are reboots, rollbacks and clones, in any order with all other steps. `RestartModelTest` searches it whole, and shows a loss for each of 20 rules that is left out.
+`RestartModel` has one partition and one message. Its faults are reboots, rollbacks and clones, in any order with all other steps. `RestartModelTest` searches it whole, and shows a loss for each of 23 rules that is left out.
 
 | scope | faults | states | runs |
 |---|---|---|---|
 | no witness, with any steps between a comparison's two reports | 2 | 12,598 | always |
 | stop marks, with a holder that has no replica | 2 | about 400,000 | always |
 | absences | 2 | about 1,000,000 | always |
-| absences, with a swap | 1 | 207,286 | always |
-| absences, with a swap | 2 | about 30,000,000 | with `-Dmodel.deep=true` |
+| absences, with a swap | 1 | 206,994 | always |
+| absences, with a swap | 2 | 32,059,671 | with `-Dmodel.deep=true` |
 | both | 2 | about 4,000,000 | with `-Dmodel.deep=true` |
 | absences, with [a clone and a rollback](clones.md) | 2 | 3,287,588 | with `-Dmodel.deep=true` |
 
@@ -57,9 +57,7 @@ Each needs two volumes to be restored or cloned. In each, the majority that goes
 | A and B save it while C is cut off, and both go back to just before. | all three | A and B lost power just before. No copy of the message exists anywhere. |
 | A and B are cloned, and the clones save it with C, cut off from the originals. | the originals | C has died. And to the clones and C, A and B have rebooted. |
 
-No swap begins in the model once a clone takes part. Without that limit it finds a loss with no witness involved: A's clone compares logs with B and C, a newcomer D that has met only the original leads and saves on the original and B, and the clone serves with C. The model is coarser than the code here, and this has not been tried in the simulator.
-
-A third, a clone beside a peer that goes back, [has been ended](clones.md).
+A third, a clone beside a peer that goes back, [has been ended](clones.md). So has a fourth, [a new voter that serves with the original](bugs/co11-new-voter-serves-with-an-original.md).
 
 ## What is left
 

@@ -1,5 +1,7 @@
 package dev.keelson.peer;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.nio.ByteBuffer;
 
 /**
@@ -38,6 +40,10 @@ public final class DurableMark {
     return position;
   }
 
+  public boolean isOfSameRun(DurableMark other) {
+    return node == other.node && incarnation == other.incarnation && boot.equals(other.boot);
+  }
+
   /** Returns whether the mark has moved. It never moves back. */
   public boolean advanceTo(long heardPosition) {
     if (heardPosition <= position) {
@@ -53,6 +59,20 @@ public final class DurableMark {
         .putLong(boot.number())
         .putLong(boot.id())
         .putLong(position);
+  }
+
+  public static byte[] encodeAll(List<DurableMark> marks) {
+    var out = ByteBuffer.allocate(BYTES * marks.size());
+    marks.forEach(mark -> mark.encode(out));
+    return out.array();
+  }
+
+  public static List<DurableMark> decodeAll(ByteBuffer in) {
+    var marks = new ArrayList<DurableMark>();
+    while (in.hasRemaining()) {
+      marks.add(decode(in));
+    }
+    return marks;
   }
 
   public static DurableMark decode(ByteBuffer in) {

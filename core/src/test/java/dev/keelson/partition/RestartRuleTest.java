@@ -686,6 +686,56 @@ class RestartRuleTest extends OnePartition {
     assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
   }
 
+  /** Nodes 7 and 8 never meet the clone, and the controller is down while it runs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void originalDoesNotMisleadReplicasThatWereAddedAfterItsCloneRan(boolean newcomersRestart) {
+    var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 6)));
+    cluster = Simulation.ofNodes(8).withTopics(List.of(scans));
+    suspect = cluster.node(5);
+    List<SimNode> oldPeers = List.of(cluster.node(4), cluster.node(6));
+    List<SimNode> newcomers = cluster.nodes().subList(6, 8);
+    cluster.runFor(seconds(3));
+    oldPeers.forEach(SimNode::pause);
+    List<Integer> grown = List.of(4, 5, 6, 7, 8);
+    cluster.submit(new Command.Reassign(List.of(new Command.Reassignment(partitionId(), grown))));
+    cluster.runFor(millis(300));
+    cluster.nodes().subList(0, 3).forEach(SimNode::crash);
+    newcomers.forEach(node -> node.host().isolate());
+    suspect.crash();
+    oldPeers.forEach(SimNode::resume);
+    SimDisk.Backup original = suspect.disk().backup();
+    suspect.restartOnSnapshot(original);
+    cluster.runFor(seconds(5));
+    assertThat(suspect.replicas().isAnyInDoubt()).isFalse();
+    newcomers.forEach(suspect::cutFrom);
+    newcomers.forEach(node -> node.host().rejoin());
+    cluster.await("the growth", () -> cluster.votersOf(partitionId()).equals(List.of(grown)));
+    cluster.runFor(seconds(1));
+    suspect.crash();
+    SimDisk.Backup clone = suspect.disk().backup();
+
+    cluster.network().heal();
+    oldPeers.forEach(node -> node.host().isolate());
+    if (newcomersRestart) {
+      newcomers.forEach(SimNode::restart);
+    }
+    suspect.tamper(disk -> disk.revertWithMemoryTo(original));
+    suspect.start();
+    cluster.runFor(seconds(10));
+    boolean isSaved =
+        cluster.runUntil(cluster.publish(cluster.node(7), "scans", PARCEL)::isSaved, seconds(10));
+    newcomers.forEach(SimNode::crash);
+    suspect.crash();
+
+    suspect.tamper(disk -> disk.revertWithMemoryTo(clone));
+    oldPeers.forEach(node -> node.host().rejoin());
+    suspect.start();
+    cluster.runFor(seconds(10));
+
+    assertThat(isSaved && leaderNow() != null).as("a leader that lacks the parcel").isFalse();
+  }
+
   @Test
   void nodeThatFindsTheStartOfACloneGivesUpItsIncarnation() {
     String key = STARTS.key(suspect.id());

@@ -1,5 +1,6 @@
 package dev.keelson.partition.host;
 
+import dev.keelson.partition.leadership.Introductions;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.Slices;
@@ -126,6 +127,7 @@ final class Shard {
   private final RememberedProducers producers;
   private final Replication replication;
   private final LeaderBalancer balancer;
+  private final Introductions introductions;
   private final DamageRepair repairs;
   private final CommitConflicts conflicts;
   private final Cleanup.Shared forCleanup;
@@ -166,6 +168,7 @@ final class Shard {
         new RememberedProducers(
             loop, links, node.directory, node.producerRoom, replicas, this::replica);
     balancer = new LeaderBalancer(loop, links, node.directory, node.events, node.balancing);
+    introductions = new Introductions(links, this::reconfigure);
     elections = new ElectionThrottle<>(all, balancer.maxElectionsAtOnce());
     repairs =
         new DamageRepair(
@@ -408,6 +411,13 @@ final class Shard {
             isAdmissionDue = false;
             elections.review(loop.nanos(), Hosted::retryElection);
           });
+    }
+  }
+
+  private void reconfigure(Replica replica) {
+    Hosted hosted = byPartition.get(replica.partitionId());
+    if (hosted != null && hosted.replica == replica) {
+      hosted.reconfigure(false);
     }
   }
 
@@ -656,7 +666,7 @@ final class Shard {
     void reconfigure(boolean reportDue) {
       Assignment assignment = replica.assignment();
       if (replica.raft().isLeader()
-          && Reconfiguration.advance(replica, links, producers.moving()::fitOn)
+          && Reconfiguration.advance(replica, links, producers.moving()::fitOn, introductions)
           && assignment != null
           && reportDue) {
         node.directory.settled(replica.partitionId(), assignment.version());

@@ -48,13 +48,13 @@ public final class Reconfiguration {
   }
 
   /** Takes the next step, if there is one. Returns whether a move has been completed. */
-  public static boolean advance(Replica replica, LoopLinks links, RoomCheck room) {
+  public static boolean advance(Replica replica, LoopLinks links, RoomCheck room, Introductions introductions) {
     Assignment assignment = replica.assignment();
     // A leader whose metadata is behind must not undo the changes that an earlier leader made.
     return assignment != null
         && replica.raft().canChangeMembership()
         && assignment.version() >= replica.raft().membership().version()
-        && new Reconfiguration(replica, assignment, links).advance(room);
+        && new Reconfiguration(replica, assignment, links).advance(room, introductions);
   }
 
   /** Whether the leader has no slot, and the next step is to remove it. */
@@ -87,7 +87,7 @@ public final class Reconfiguration {
         && new Reconfiguration(replica, assignment, links).allSlotsVote();
   }
 
-  private boolean advance(RoomCheck room) {
+  private boolean advance(RoomCheck room, Introductions introductions) {
     Membership next = nextStep(room);
     boolean arrived =
         assignment.moving()
@@ -98,7 +98,7 @@ public final class Reconfiguration {
     if (next == null && arrived && now.version() < assignment.version()) {
       next = now; // The version must be in the log before anyone deletes a replica.
     }
-    if (next != null) {
+    if (next != null && introductions.allow(replica, next)) {
       raft.changeMembership(next, assignment.version());
     }
     return next == null && arrived;

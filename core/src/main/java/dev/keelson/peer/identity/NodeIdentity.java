@@ -1,5 +1,6 @@
 package dev.keelson.peer.identity;
 
+import java.util.stream.Stream;
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.DurableMark;
@@ -46,7 +47,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     /** See {@link #hasNotedAllRuns}. */
     void onRunNoted();
 
-    /** Any link to the node must be closed, since it is of a rival history. */
+    /** Any link to the node must be closed, since it is of a rival history, or has a clone. */
     void onRival(int node);
   }
 
@@ -58,6 +59,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   private final PeerTable table;
   private final Listener listener;
   private final RollbackDetector rollbackDetector;
+  private final HeardRuns heardRuns;
   private final RestartWait restartWait;
   private final StopMarks stopMarks;
   private final Absences absences;
@@ -85,6 +87,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     this.table = table;
     this.listener = listener;
     rollbackDetector = new RollbackDetector(settings.node(), loop, store);
+    heardRuns = new HeardRuns(store, table, rollbackDetector, listener::onRival);
     long run = rollbackDetector.boot().number();
     restartWait = new RestartWait(loop, store, run, settings.restartWaitNanos());
     stopMarks = new StopMarks(store, rollbackDetector, restartWait);
@@ -150,6 +153,10 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   public Absences absences() {
     return absences;
+  }
+
+  public HeardRuns heardRuns() {
+    return heardRuns;
   }
 
   StopMarks stopMarks() {
@@ -278,7 +285,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   @Override
   public Hello hello(long session, int to) {
     table.noteDurablePositionOf(to);
-    return hello(session, to, rollbackDetector.marksOf(to));
+    return hello(session, to, Stream.concat(rollbackDetector.marksOf(to).stream(), heardRuns.of(to)).toList());
   }
 
   private Hello hello(long session, int to, List<DurableMark> marks) {
@@ -382,6 +389,10 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     DurableMark mark =
         rollbackDetector.open(
             hello.node(), hello.incarnation(), hello.boot(), listener::onRunNoted);
+    heardRuns.onLinkUp(hello);
+    if (heardRuns.exposes(hello)) {
+      loop.schedule(0, () -> listener.onRival(hello.node()));
+    }
     return new PeerProgress() {
       @Override
       public void onDurablePosition(long position) {

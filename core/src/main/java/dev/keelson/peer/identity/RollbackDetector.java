@@ -142,7 +142,7 @@ final class RollbackDetector {
     // A first run is no clone's.
     if (boot.number() > 1) {
       unnotedRuns.add(mark);
-      byte[] memo = encode(unsavedRuns);
+      byte[] memo = DurableMark.encodeAll(unsavedRuns);
       if (memo.length <= Store.MAX_MEMO_BYTES) {
         store.putMemo(memo, noted);
       }
@@ -204,18 +204,12 @@ final class RollbackDetector {
     savesUnderWay++;
     store.putNote(
         MARKS_NOTE,
-        encode(marks.values().stream().flatMap(List::stream).toList()),
+        DurableMark.encodeAll(marks.values().stream().flatMap(List::stream).toList()),
         () -> {
           savesUnderWay--;
           unsavedRuns.removeAll(newRuns);
           whenDurable.run();
         });
-  }
-
-  private static byte[] encode(List<DurableMark> marks) {
-    var out = ByteBuffer.allocate(DurableMark.BYTES * marks.size());
-    marks.forEach(mark -> mark.encode(out));
-    return out.array();
   }
 
   private ByteBuffer note(String key) {

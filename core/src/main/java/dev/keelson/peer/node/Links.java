@@ -1,5 +1,8 @@
 package dev.keelson.peer.node;
 
+import java.nio.ByteBuffer;
+import dev.keelson.peer.DurableMark;
+import dev.keelson.peer.Introduction;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
@@ -124,10 +127,16 @@ public final class Links implements Peers {
                         view()));
     witness = new Witness(table, rpc(), identity);
     addListener(new WitnessedLinks());
+    rpc().respond(Service.INTRODUCTION, Introduction::decode, this::answer);
     orderlyStop = new OrderlyStop(loop, store, table, bootstrapRpc, identity);
     identity.start(manager::listen);
     lastTickNanos = loop.nanos();
     loop.every(TICK_NANOS, this::tick);
+  }
+
+  private void answer(int leader, Introduction request, Consumer<ByteBuffer> reply) {
+    byte[] known = DurableMark.encodeAll(of(loop).laterRunsOf(request.nodes()));
+    identity.heardRuns().hear(request.runs(), () -> reply.accept(ByteBuffer.wrap(known)));
   }
 
   private void tick() {
@@ -201,6 +210,7 @@ public final class Links implements Peers {
         absences().shutOut(),
         identity.hasNotedAllRuns(),
         identity.lastRuns(),
+        identity.heardRuns().all(),
         absences().metadataVersion());
   }
 

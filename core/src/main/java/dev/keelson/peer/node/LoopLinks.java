@@ -1,5 +1,6 @@
 package dev.keelson.peer.node;
 
+import java.util.stream.Stream;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.peer.DurableMark;
@@ -46,6 +47,7 @@ public final class LoopLinks {
       Map<Integer, List<Absences.ShutOut>> shutOut,
       boolean hasNotedAllRuns,
       Map<Integer, List<DurableMark>> lastRuns,
+      List<DurableMark> heardRuns,
       long metadataVersion) {}
 
   /** This process's first link to one run of a peer. They are numbered from 1. */
@@ -175,6 +177,14 @@ public final class LoopLinks {
   /** The last run that this disk has met of each of the node's incarnations. */
   public List<DurableMark> lastRunsOf(int node) {
     return view.lastRuns.getOrDefault(node, List.of());
+  }
+
+  /** The runs of these nodes that this disk has met or heard of. A first run is no clone's. */
+  public List<DurableMark> laterRunsOf(List<Integer> nodes) {
+    return Stream.concat(
+            nodes.stream().flatMap(node -> lastRunsOf(node).stream()), view.heardRuns.stream())
+        .filter(run -> nodes.contains(run.node()) && run.boot().number() > 1)
+        .toList();
   }
 
   /** Up to this version, the metadata has shown no clone that this node must give way to. */

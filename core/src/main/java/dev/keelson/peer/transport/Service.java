@@ -51,7 +51,9 @@ public enum Service {
   /** Leaders lend each other the room of an absent node. It takes wire version 6. */
   ABSENT_ROOM,
   /** Asks a leader for its partition's milestones. Only feature level 6 sends it. */
-  MILESTONES(0);
+  MILESTONES(0),
+  /** Tells a new voter of the other voters' runs. It takes wire version 6. */
+  INTRODUCTION;
 
   private final int partitionIdAt;
 

@@ -35,15 +35,18 @@ class MoveTest {
           .orElseThrow();
   private final SimProducer producer = cluster.producer("scans").sendSteadily(50, 100);
 
-  /** A power cut is silent, so the leader goes on to promote a learner that is gone. */
-  @Test
-  void newcomerThatIsLostAsItReplacesALostReplicaTakesNothingWithIt() {
+  /** A power cut is silent. It comes just before the promotion, or before word of that arrives. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newcomerThatIsLostAsItReplacesALostReplicaTakesNothingWithIt(boolean isPromoted) {
     lose(leaving);
     cluster.await("a learner", () -> !membership().learners().isEmpty());
     cluster.runFor(millis(190));
+    if (isPromoted) {
+      cluster.await("its promotion", () -> votes(newcomer));
+    }
 
     lose(newcomer);
-    cluster.await("its promotion", () -> votes(newcomer));
     cluster.runFor(seconds(2));
 
     assertThat(producer.timings()).allMatch(timing -> timing.waitNanos() < millis(20));

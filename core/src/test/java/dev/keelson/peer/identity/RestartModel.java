@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +48,9 @@ final class RestartModel {
     WITNESS_IS_THE_ONE_THAT_THE_DISK_NAMES(Scope.CLONE_AND_ROLLBACK, "AB"),
     RETURN_IS_SAVED_BEFORE_THE_REPORT(Scope.CLONE_AND_ROLLBACK, "AC"),
     WORD_OF_A_RETURN_COUNTS_ONCE_THE_START_IS_SEEN(Scope.CLONE_AND_ROLLBACK, "AB"),
-    SUCCESSOR_REPORTS_TOO(Scope.MOVES, "A");
+    SUCCESSOR_REPORTS_TOO(Scope.MOVES, "A"),
+    NEWCOMER_IS_TOLD_OF_THE_VOTERS_RUNS(Scope.MOVES, "A"),
+    LEADER_PASSES_ON_ITS_FOLLOWERS_MEETINGS(Scope.MOVES, "A");
 
     final Scope scope;
     final String victims;
@@ -619,20 +620,30 @@ final class RestartModel {
       level.swap = CALLED_OFF;
       out.accept(new Step("%s and %s call the swap off", p, q), level);
     }
-    boolean mayBegin = s.swap == NONE && !hasCloneThatTakesPart(s);
-    for (int d = 0; d < s.processes.length && mayBegin; d++) {
+    for (int d = 0; d < s.processes.length && s.swap == NONE; d++) {
       if (s.node(d) == FOURTH && s.areLinked(p, d)) {
-        State next = catchUp(level, d, p);
+        State next = introduce(catchUp(level, d, p), d, p);
+        if (leftOut != Rule.LEADER_PASSES_ON_ITS_FOLLOWERS_MEETINGS) {
+          next = introduce(next, d, q);
+        }
         next.swap = SWAPPING;
         out.accept(new Step("%s lets %s share the vote of C", p, d), next);
       }
     }
   }
 
-  /** A newcomer could serve with its original, witness or not. See journal/witnesses.md. */
-  private boolean hasCloneThatTakesPart(State s) {
-    return IntStream.range(nodes, s.processes.length)
-        .anyMatch(p -> (s.cloned >> s.node(p) & 1) != 0 && s.is(p, Field.TRUSTED));
+  /** The code keeps the newcomer's own mark as well, and so refuses more. */
+  private State introduce(State s, int newcomer, int voter) {
+    State next = s;
+    for (int node = 0; node < FOURTH; node++) {
+      int named = node == s.node(voter) ? 0 : s.get(voter, MET.get(node));
+      if (!holds(
+          Rule.NEWCOMER_IS_TOLD_OF_THE_VOTERS_RUNS,
+          s.descendsFrom(s.get(newcomer, MET.get(node)) - 1, named))) {
+        next = next.with(newcomer, MET.get(node), named);
+      }
+    }
+    return next;
   }
 
   /** During a swap a comparison also takes the successor's report, though that is no witness. */

@@ -1,0 +1,17 @@
+# CO11: A new voter served with the original of a clone
+
+**Found by** `RestartModel`, once it had moves. The simulator then showed it in the code.
+
+**How it showed.** A's clone compared its log with B's and C's, and took part. The partition then got the replicas D and E, which could not reach the clone. They saved a message with the original, and the clone elected a log without it, together with B and C.
+The controller was down, or it would have told the original of its clone.
+
+**Cause.** A comparison makes the voters of its time remember the clone. Later voters were told nothing.
+
+**Fix.** Just before a leader gives a learner a vote, it asks a majority of the voters which runs of the members they know, and passes those on (`Introductions`). The learner saves any that it has not met (`HeardRuns`), and shows them in its handshakes, so the original gives up its votes.
+The leader's own meetings are not enough: it may have been out while the clone compared logs with a witness.
+
+**Cost.** Two round trips for each new voter, and a write if a run is news to it. It takes wire version 6, so a node of 0.4.0 neither tells nor is told.
+
+**What is left.** The model takes the question and the change for one step. A clone that meets a voter and ends its comparison in the milliseconds between the two is not passed on. The leader asks again if it has met any new run meanwhile.
+
+**Test.** `RestartRuleTest.originalDoesNotMisleadReplicasThatWereAddedAfterItsCloneRan`. The model no longer leaves the case out, and loses a message without either half of the rule.
