@@ -40,9 +40,9 @@ My first guess was that only a replica that has restarted can be unsure. The fol
 
 ## What it does not do
 
-An ordinary long absence can also end in a snapshot that has forgotten the epoch, and the whole log is then kept. So a file goes when its messages would have expired, after a week at most, or when the disk is full.
+An ordinary long absence can also end in a snapshot that has forgotten the epoch, and the whole log is then kept. So a file goes when its messages would have expired, after a week at most, or if it is large and the disk is full.
 
-Nothing waits for the copy, since a commit may need this replica at once, and its disk may be slow or full. The warning comes first. So if the node fails again before the file is synced, or has no room, the offsets are reported and the messages are gone.
+At first nothing waited for the copy, and a full disk kept none. [That could lose it](bugs/j7-discarded-copy-is-lost.md).
 
 A machine that went back can also write other entries under the same term and index. [A digest of the log](one-term-twice.md) finds those.
 

@@ -247,6 +247,7 @@ Models found these, as testers.
 - [TD6: On full disks, sessions could not resume and transactions could not end](td6-full-disk-stops-readers.md)
 - [CO3: A power cut during a rebuild left partitions waiting for the dead node](co3-power-cut-during-a-rebuild.md)
 - [CO11: A new voter served with the original of a clone](co11-new-voter-serves-with-an-original.md)
+- [J7: The copy of what a leader lacked was lost](j7-discarded-copy-is-lost.md)
 - [J35 to J54: Stalls that are still open](j35-open-stalls.md)
 - [CO6: Many descriptions showed healthy partitions with no leader](co6-descriptions-fake-an-outage.md)
 - [CO7: A retry got 503 when its leader's disk froze](co7-retry-refused-at-hand-off.md)

@@ -40,6 +40,12 @@ final class Follower implements Role {
 
   private @Nullable RefusedPreVote refused;
 
+  /**
+   * Asks for the entries that were dropped while the log could not be cut. Sent at once, it would
+   * only have the leader send them again and again.
+   */
+  private @Nullable AppendRejected dropped;
+
   Follower(Raft raft, long leader, long leaderlessFromNanos) {
     this.raft = raft;
     this.log = raft.log;
@@ -75,7 +81,9 @@ final class Follower implements Role {
     leaderCommit = Math.max(leaderCommit, append.commit());
     long prevIndex = append.prevIndex();
     if (!holds(prevIndex, append.prevTerm())) {
-      reject(prevIndex, append.prevTerm());
+      if (dropped == null || append.probe()) {
+        reject(prevIndex, append.prevTerm());
+      }
       return;
     }
     for (int i = 0; i < append.entries().size(); i++) {
@@ -85,7 +93,13 @@ final class Follower implements Role {
           return;
         }
         if (entry.index() <= log.lastIndex()) {
-          raft.truncateAfter(entry.index() - 1);
+          long kept = entry.index() - 1;
+          if (!raft.stateMachine.mayTruncateAfter(kept)) {
+            dropped = new AppendRejected(raft.term(), entry.index(), kept, log.termAt(kept));
+            return;
+          }
+          dropped = null;
+          raft.truncateAfter(kept);
         }
         raft.append(entry);
       }
@@ -104,6 +118,13 @@ final class Follower implements Role {
     raft.host.send(leader, new AppendRejected(raft.term(), prevIndex, hint, log.termAt(hint)));
   }
 
+  void askAgain() {
+    if (dropped != null) {
+      raft.host.send(leader, dropped);
+      dropped = null;
+    }
+  }
+
   private void install(InstallSnapshot install) {
     leaderCommit = Math.max(leaderCommit, install.stateIndex());
     if (install.baseIndex() > log.commitIndex()
@@ -112,6 +133,10 @@ final class Follower implements Role {
       if (raft.stateMachine.isContradictedBy(install) && contradictsCommitted(log.commitIndex())) {
         return;
       }
+      if (!raft.stateMachine.mayInstall(install)) {
+        return; // The leader probes again.
+      }
+      dropped = null;
       raft.memberships.reset(install.membership());
       raft.stateMachine.install(install);
       raft.host.changed();

@@ -172,6 +172,13 @@ public final class Raft {
     role.onDurable();
   }
 
+  /** See {@link StateMachine#mayTruncateAfter}. */
+  public void onReadyToCut() {
+    if (role instanceof Follower follower) {
+      follower.askAgain();
+    }
+  }
+
   public void onLinkChanged(long member) {
     role.onLinkChanged(member);
   }
@@ -399,7 +406,6 @@ public final class Raft {
 
   void truncateAfter(long index) {
     check(index >= log.commitIndex(), "committed entries stay");
-    stateMachine.truncatingAfter(index);
     log.truncateAfter(index);
     memberships.truncateAfter(index);
     stateMachine.truncatedAfter(index);

@@ -18,8 +18,18 @@ public interface StateMachine {
   /** The entry is now the last in the log. It has not committed. */
   void appended(Entry entry);
 
-  /** The entries after {@code index} are about to leave the log, and can still be read. */
-  default void truncatingAfter(long index) {}
+  /**
+   * Whether the entries after {@code index} may leave the log now. If not, {@link Raft#onReadyToCut}
+   * follows.
+   */
+  default boolean mayTruncateAfter(long index) {
+    return true;
+  }
+
+  /** As {@link #mayTruncateAfter}, for a snapshot that would replace the whole log. */
+  default boolean mayInstall(Message.InstallSnapshot install) {
+    return true;
+  }
 
   /** The entries after {@code index} have left the log without committing. */
   void truncatedAfter(long index);

@@ -308,9 +308,10 @@ public interface StoredLog extends Log {
   /**
    * Copies the messages after {@code index} into files for an operator, which expire, and returns
    * whether there are any. The index is the commit index or later, or is below the base and stands
-   * for the whole log. The caller may remove the messages at once.
+   * for the whole log. If there are any, {@code done} later hears whether the copy is durable, or
+   * there was no room for it.
    */
-  boolean keepCopyAfter(long index);
+  boolean keepCopyAfter(long index, Consumer<Boolean> done);
 
   /** Removes the log and its files. The owner hears nothing more. */
   void delete();

@@ -363,13 +363,34 @@ class RestartRuleTest extends OnePartition {
     assertTheLeaderKeepsTheParcelAndSaysSo();
   }
 
-  @Test
-  @KnownBug(id = "J7", failsWith = "the last copy")
-  void lastCopyOfASavedMessageIsKeptOnAFullDisk() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 50, 500})
+  void lastCopyOfASavedMessageIsKeptThoughItsNodeFailsAgainAsItsLogIsCut(int afterMillis) {
     goOnWithoutTheParcelAfter(SimNode::cutPower);
-    leader.disk().setCapacityBytes(leader.disk().usedBytes() + (1 << 20));
+    leader.disk().setSegmentSyncNanos(seconds(1));
     leader.start();
+    cluster.await(
+        "the event",
+        () -> leader.events().stream().anyMatch(each -> each.kind() == NodeEvent.Kind.DISCARDED));
+    cluster.runFor(millis(afterMillis));
+    leader.cutPower();
+    leader.start();
+    cluster.runFor(seconds(20));
+
+    assertThat(Operator.discardedOn(leader)).contains(PARCEL);
+  }
+
+  /** A follower that is full from the start is sent no entries, so its log is cut only later. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void lastCopyOfASavedMessageIsKeptOnAFullDisk(int fullAfterSeconds) {
+    goOnWithoutTheParcelAfter(SimNode::cutPower);
+    leader.start();
+    cluster.runFor(seconds(fullAfterSeconds));
+    leader.disk().setCapacityBytes(leader.disk().usedBytes() + (1 << 20));
     cluster.runFor(seconds(120));
+    leader.disk().setCapacityBytes(1L << 40);
+    cluster.runFor(seconds(20));
 
     assertThat(Operator.discardedOn(leader)).as("the last copy").contains(PARCEL);
   }
@@ -432,10 +453,9 @@ class RestartRuleTest extends OnePartition {
     assertTheLeaderKeepsTheParcelAndSaysSo();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void discardedMessagesGoWhenTheyExpireOrTheDiskFills(boolean fills) {
-    var edit = SettingEdit.set(TopicSetting.RETENTION_MS, fills ? -1 : 90_000);
+  @Test
+  void discardedMessagesGoWhenTheyExpire() {
+    var edit = SettingEdit.set(TopicSetting.RETENTION_MS, 90_000);
     cluster.submit(
         new Command.AlterSettings(
             requireNonNull(cluster.metadata().topic("scans")).id(), List.of(edit)));
@@ -444,9 +464,6 @@ class RestartRuleTest extends OnePartition {
     assertTheLeaderKeepsTheParcelAndSaysSo();
 
     leader.restart();
-    if (fills) {
-      leader.disk().setCapacityBytes(leader.disk().usedBytes() + (1 << 20));
-    }
     cluster.runFor(seconds(120));
 
     assertThat(Operator.discardedOn(leader)).isEmpty();

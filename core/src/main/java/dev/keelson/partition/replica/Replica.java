@@ -160,7 +160,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     this.standing = new Standing.Comparing(new LogComparison(this, links, directory));
     this.givenUp = new GivenUpEntries(this);
     this.tiered = new TieredLog(loop, archive, log, this::state);
-    this.discarded = new DiscardedMessages(log, listener::onDiscarded);
+    this.discarded = new DiscardedMessages(log, listener::onDiscarded, () -> raft().onReadyToCut());
 
     Snapshot snapshot = log.recoveredSnapshot();
     Membership membership = Membership.NONE;
@@ -842,20 +842,26 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     if (isController() || state.endOffset() == 0 || install.stateIndex() < stateIndex()) {
       return false;
     }
-    ByteBuffer in = install.state().duplicate();
-    PartitionState leaders =
-        PartitionState.decode(install.stateIndex(), in.position(in.position() + Long.BYTES));
+    PartitionState leaders = stateOf(install);
     return leaders.endOffset() < state.endOffset()
         || leaders.epochs().contradicts(state.epochs(), state.endOffset() - 1);
+  }
+
+  private static PartitionState stateOf(Message.InstallSnapshot install) {
+    ByteBuffer in = install.state().duplicate();
+    return PartitionState.decode(install.stateIndex(), in.position(in.position() + Long.BYTES));
+  }
+
+  @Override
+  public boolean mayInstall(Message.InstallSnapshot install) {
+    return log.endOffset() == 0 || discarded.mayInstall(state, stateOf(install));
   }
 
   @Override
   public void install(Message.InstallSnapshot install) {
     ByteBuffer in = install.state().duplicate();
     var base = new StoredLog.Base(install.baseIndex(), install.baseTerm(), in.getLong());
-    PartitionState leaders = PartitionState.decode(install.stateIndex(), in);
-    discarded.beforeSnapshot(state, leaders);
-    state = leaders;
+    state = PartitionState.decode(install.stateIndex(), in);
     differsFromLeader = false;
     state.resumeAt(log.serviceMillis(), false);
     mayKeepItsEpoch = false;
@@ -877,8 +883,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   }
 
   @Override
-  public void truncatingAfter(long index) {
-    discarded.beforeTruncationAfter(index);
+  public boolean mayTruncateAfter(long index) {
+    return discarded.mayTruncateAfter(index);
   }
 
   @Override

@@ -538,8 +538,8 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
   }
 
   @Override
-  public boolean keepCopyAfter(long index) {
-    return cutter.keepCopyAfter(this, index);
+  public boolean keepCopyAfter(long index, Consumer<Boolean> done) {
+    return cutter.keepCopyAfter(this, index, done);
   }
 
   /** See {@link Cut#apply}. {@code segment} is null if the point is beyond all segments. */

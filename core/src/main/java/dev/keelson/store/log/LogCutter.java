@@ -36,6 +36,7 @@ public final class LogCutter {
   private static final Logger LOG = LoggerFactory.getLogger(LogCutter.class);
   private static final long LONGEST_KEPT_MILLIS = Duration.ofDays(7).toMillis();
   private static final long RETRY_NANOS = Nanos.millis(100);
+  private static final long ROOM_RETRY_NANOS = Nanos.seconds(2);
 
   private final Loop loop;
   private final Disk disk;
@@ -46,6 +47,7 @@ public final class LogCutter {
   private final FreeSpace space;
   private final SetAsideFolder folder;
   private final Consumer<Runnable> checkpoint;
+  private boolean lackedRoom;
 
   /**
    * @param worker the thread that deletes segments
@@ -102,8 +104,7 @@ public final class LogCutter {
     }
   }
 
-  /** No commit waits for the copy, so neither a slow disk nor a full one holds up the log. */
-  boolean keepCopyAfter(DiskLog log, long index) {
+  boolean keepCopyAfter(DiskLog log, long index, Consumer<Boolean> done) {
     long expiredOffset =
         log.retention().byAgeAlone().dueOffset(log.state(), contents.serviceMillis());
     var cut =
@@ -113,7 +114,8 @@ public final class LogCutter {
     }
     long bytes = cut.bodies.stream().mapToLong(ByteBuffer::remaining).sum();
     boolean hasRoom = space.claimFiles(2) && space.claim(2 * (bytes + FreeSpace.BLOCK_BYTES));
-    LOG.warn(
+    if (hasRoom || !lackedRoom) {
+      LOG.warn(
         "The leader of partition {} lacks this node's messages from offset {} up to {}. None of them"
             + " was acknowledged, unless a machine was taken back together with its memory. {}",
         log.id(),
@@ -121,9 +123,18 @@ public final class LogCutter {
         log.endOffset(),
         hasRoom
             ? "They are kept for a while as %s/stream%d-*.discarded-*.".formatted(disk, log.id())
-            : "The disk has no room to keep them.");
+            : "Such replicas stay behind until the disk has room for a copy.");
+    }
+    lackedRoom = !hasRoom;
     if (hasRoom) {
-      worker.call(cut::setAside, _ -> folder.noteDiscarded());
+      worker.call(
+          cut::setAside,
+          _ -> {
+            folder.noteDiscarded();
+            done.accept(true);
+          });
+    } else {
+      loop.schedule(ROOM_RETRY_NANOS, () -> done.accept(false));
     }
     return true;
   }

@@ -1,5 +1,7 @@
 package dev.keelson.store.log;
 
+import dev.keelson.store.disk.FreeSpace;
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.loop.Loop;
@@ -11,7 +13,6 @@ import dev.keelson.store.segment.SetAsideFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -26,7 +27,7 @@ public final class SetAsideFolder implements SetAsideFiles {
   private final Disk disk;
   private final DiskWorkers.Worker worker;
   private final LongSupplier serviceMillis;
-  private final BooleanSupplier isFull;
+  private final LongSupplier maxDiscardedBytes;
   private boolean isSweepDue;
   private boolean hasAny;
   private Runnable listener = () -> {};
@@ -37,13 +38,13 @@ public final class SetAsideFolder implements SetAsideFiles {
       Disk disk,
       DiskWorkers.Worker worker,
       LongSupplier serviceMillis,
-      BooleanSupplier isFull)
+      LongSupplier maxDiscardedBytes)
       throws IOException {
     this.loop = loop;
     this.disk = disk;
     this.worker = worker;
     this.serviceMillis = serviceMillis;
-    this.isFull = isFull;
+    this.maxDiscardedBytes = maxDiscardedBytes;
     hasAny = !SetAsideFile.allOn(disk).isEmpty();
     if (!discarded().isEmpty()) {
       sweepLater();
@@ -62,21 +63,40 @@ public final class SetAsideFolder implements SetAsideFiles {
     }
   }
 
-  /** Discarded messages are only a precaution, so a full disk does not keep them. */
   private void sweep() {
     isSweepDue = false;
-    long nowMillis = isFull.getAsBoolean() ? Long.MAX_VALUE : serviceMillis.getAsLong();
+    long nowMillis = serviceMillis.getAsLong();
+    long maxBytes = maxDiscardedBytes.getAsLong();
     worker.call(
         () -> {
-          for (String name : discarded()) {
-            if (SetAsideFile.expiryOf(name) <= nowMillis) {
-              LOG.info("Deleting {}, since it has expired or the disk is full", name);
-              disk.delete(name);
-            }
-          }
+          deleteDiscarded(nowMillis, maxBytes);
           return discarded();
         },
         left -> left.stream().findAny().ifPresent(_ -> sweepLater()));
+  }
+
+  /** The largest files go first. They are whole logs, which any long absence can leave. */
+  private void deleteDiscarded(long nowMillis, long maxBytes) throws IOException {
+    long keptBytes = 0;
+    for (Sized file :
+        discarded().stream().map(this::sized).sorted(comparingLong(Sized::bytes)).toList()) {
+      if (SetAsideFile.expiryOf(file.name) <= nowMillis || keptBytes + file.bytes > maxBytes) {
+        LOG.info("Deleting {}, since it has expired or the disk is full", file.name);
+        disk.delete(file.name);
+      } else {
+        keptBytes += file.bytes;
+      }
+    }
+  }
+
+  private record Sized(String name, long bytes) {}
+
+  private Sized sized(String name) {
+    try (Disk.File file = disk.open(name)) {
+      return new Sized(name, Math.max(file.size(), FreeSpace.BLOCK_BYTES));
+    } catch (IOException _) {
+      return new Sized(name, 0);
+    }
   }
 
   private List<String> discarded() throws IOException {

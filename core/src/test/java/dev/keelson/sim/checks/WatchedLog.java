@@ -180,8 +180,8 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
-  public boolean keepCopyAfter(long index) {
-    return log.keepCopyAfter(index);
+  public boolean keepCopyAfter(long index, Consumer<Boolean> done) {
+    return log.keepCopyAfter(index, done);
   }
 
   private final class WatchedCut implements Cut {
