@@ -18,10 +18,10 @@ The simulator cannot take a running process back, so the other two ways have no 
 With every probe, a leader sends its sum at its last index (`LeadersDigest`). The follower compares its own as it commits that index.
 If they differ it has [diverged](../docs/recovery.md#replicas-that-disagree): it says so, sets its log aside, and its messages are returned. The comparison for that goes by the batches' checksums, and not by terms.
 
-A sum names the index at which it began, since a snapshot of 0.3.0 has none and a recovery cuts logs. A follower whose sum began elsewhere adopts its leader's.
+A sum names the index at which it began, since a snapshot of 0.3.0 has none. A follower whose sum began elsewhere adopts its leader's.
 
 ## What it does not do
 
-- A follower that must adopt its leader's sum is not checked that time. That is so at its first probe after the upgrade or a recovery, and after each restart until the feature level is 5.
+- A follower that must adopt its leader's sum is not checked that time. That is so at its first probe after the upgrade, and after each restart until the feature level is 5.
 - A replica that returns so late that it is sent a snapshot is judged by leader epochs alone, which can repeat too. By then its messages have expired at the leader, or are in the archive.
 - If the replica that was away wins an election before it has followed, it is the other two that set their logs aside, and the partition needs a recovery.

@@ -248,6 +248,8 @@ Models found these, as testers.
 - [CO3: A power cut during a rebuild left partitions waiting for the dead node](co3-power-cut-during-a-rebuild.md)
 - [CO11: A new voter served with the original of a clone](co11-new-voter-serves-with-an-original.md)
 - [J7: The copy of what a leader lacked was lost](j7-discarded-copy-is-lost.md)
+- [J19: A recovery hid that two replicas differ](j19-recovery-forgets-the-digest.md)
+- [J21: One wrong clock had an idle producer's retry stored again](j21-wrong-clock-hides-a-retry.md)
 - [J35 to J54: Stalls that are still open](j35-open-stalls.md)
 - [CO6: Many descriptions showed healthy partitions with no leader](co6-descriptions-fake-an-outage.md)
 - [CO7: A retry got 503 when its leader's disk froze](co7-retry-refused-at-hand-off.md)

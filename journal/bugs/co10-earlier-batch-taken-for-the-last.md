@@ -10,6 +10,6 @@
 
 **Cost.** Each producer takes a slot in compaction's map, and a segment is rewritten when a batch in it is first superseded. It needs level 6, since [0.4.0 misreads the mark](tk1-mark-written-at-level-5.md).
 
-**What is left.** Batches that were compacted below level 6 get their marks only when their producer writes again. A Kafka client that is told to start from 0 does so by itself, and sends what it still holds as new.
+**What is left.** Batches that were compacted below level 6 get their marks only when their producer writes again. No later pass can mend that: once the last batch is gone, the log is the same as if it had never been sent, and the retry is then a new message that must be stored. A Kafka client that is told to start from 0 does so by itself, and sends what it still holds as new.
 
 **Test.** `ForgottenProducerTest.earlierBatchIsNotTakenForTheLastOnceCompactionHasRemovedThat`.

@@ -1,8 +1,8 @@
 package dev.keelson.peer;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.nio.ByteBuffer;
 
 /**
  * The highest position up to which a node has said that its write-ahead log is durable, during one

@@ -19,8 +19,8 @@ public interface StateMachine {
   void appended(Entry entry);
 
   /**
-   * Whether the entries after {@code index} may leave the log now. If not, {@link Raft#onReadyToCut}
-   * follows.
+   * Whether the entries after {@code index} may leave the log now. If not, {@link
+   * Raft#onReadyToCut} follows.
    */
   default boolean mayTruncateAfter(long index) {
     return true;

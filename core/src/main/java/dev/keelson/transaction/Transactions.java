@@ -432,8 +432,8 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   /** It names its coordinator's partition. */
-  private static long newProducerId(Loop loop, int partition) {
-    long random = ProducerIds.issue(loop.wallMillis(), loop.random());
+  private long newProducerId(Loop loop, int partition) {
+    long random = ProducerIds.issue(partitions.clock().earliestMillis(), loop.random());
     return random - random % PARTITIONS + partition;
   }
 

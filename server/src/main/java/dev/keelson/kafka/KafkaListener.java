@@ -120,7 +120,7 @@ public final class KafkaListener implements ApiRegistry {
     this.produce = new ProduceApi(loop, partitions, routing);
     register(produce);
     var producers = new ProducerConnections();
-    producerIds = new InitProducerIdApi(loop, producers);
+    producerIds = new InitProducerIdApi(loop, partitions, producers);
     register(producerIds);
     register(
         new FetchApi(

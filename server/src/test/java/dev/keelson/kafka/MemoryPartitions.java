@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
@@ -49,6 +50,11 @@ final class MemoryPartitions implements Partitions {
   private final List<Consumer<LeaderHandle>> listeners = new ArrayList<>();
   private Runnable onCutOff = () -> {};
   private long tickets;
+  private final MajorityClock clock;
+
+  MemoryPartitions(Loop loop) {
+    clock = new MajorityClock(loop);
+  }
 
   Led lead(long partitionId, int epoch) {
     var leadership = new Led(partitionId, epoch);
@@ -123,7 +129,7 @@ final class MemoryPartitions implements Partitions {
 
   @Override
   public MajorityClock clock() {
-    throw new UnsupportedOperationException();
+    return clock;
   }
 
   @Override

@@ -41,7 +41,7 @@ final class TestKafkaListener {
   private List<AclOperation> allowed = List.of();
   final Scheduler time = new Scheduler(1);
   final SimLoop loop = new SimLoop(time);
-  final MemoryPartitions memoryPartitions = new MemoryPartitions();
+  final MemoryPartitions memoryPartitions = new MemoryPartitions(loop);
   final ScriptedCluster cluster = new ScriptedCluster(loop);
   final Queue<Runnable> background = new ArrayDeque<>();
   final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true, true);

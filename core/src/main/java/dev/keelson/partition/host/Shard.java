@@ -1,6 +1,5 @@
 package dev.keelson.partition.host;
 
-import dev.keelson.partition.leadership.Introductions;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.Slices;
@@ -18,6 +17,7 @@ import dev.keelson.partition.fetch.ColdReadThrottle;
 import dev.keelson.partition.fetch.LocalFollower;
 import dev.keelson.partition.fetch.LocalLeader;
 import dev.keelson.partition.fetch.ReadRounds;
+import dev.keelson.partition.leadership.Introductions;
 import dev.keelson.partition.leadership.LeaderBalancer;
 import dev.keelson.partition.leadership.Reconfiguration;
 import dev.keelson.partition.produce.LeaderAppender;

@@ -48,7 +48,8 @@ public final class Reconfiguration {
   }
 
   /** Takes the next step, if there is one. Returns whether a move has been completed. */
-  public static boolean advance(Replica replica, LoopLinks links, RoomCheck room, Introductions introductions) {
+  public static boolean advance(
+      Replica replica, LoopLinks links, RoomCheck room, Introductions introductions) {
     Assignment assignment = replica.assignment();
     // A leader whose metadata is behind must not undo the changes that an earlier leader made.
     return assignment != null

@@ -9,7 +9,6 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Reason;
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.ProducerIds;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.partition.produce.ProducerRecall.Finding;
@@ -373,7 +372,7 @@ public final class LeaderAppender {
     boolean isSelfNamed = Payload.isSelfNamed(payload);
     if (state.producersForgottenBelow().of(isSelfNamed) <= state.startOffset()
         || !state.isBeyondMemory(payload)
-        || (!isSelfNamed && ProducerIds.isRecent(Payload.producerId(payload), loop.wallMillis()))) {
+        || (!isSelfNamed && producers.isRecent(Payload.producerId(payload)))) {
       return Finding.NOTHING;
     } else if (!knowsAllCommitted()) {
       return null;

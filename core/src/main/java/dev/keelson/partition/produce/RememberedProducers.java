@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.ProducerIds;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.produce.InheritedPositions.Position;
 import dev.keelson.partition.replica.ForgottenProducers;
@@ -117,6 +118,11 @@ public final class RememberedProducers {
 
   ProducerRecall newRecall(Replica replica, boolean isForSelfNamed, Runnable onFound) {
     return new ProducerRecall(scans, selfNamedInLogs, replica, isForSelfNamed, onFound);
+  }
+
+  /** Whether a Kafka producer is too young to have left memory, by most nodes' clocks. */
+  boolean isRecent(long producerId) {
+    return ProducerIds.isRecent(producerId, links.clock().latestMillis());
   }
 
   /** See {@link Directory#placeOf}. */

@@ -609,11 +609,15 @@ public final class PartitionState {
     private final Map<Long, BatchStart> firstByProducer = new HashMap<>();
     private final List<PartitionCommand.Archived> confirmations = new ArrayList<>();
     private long seenIndex;
+    private long seenDigestSum;
     private boolean isInexact;
 
     public void see(Entry entry) {
       ByteBuffer payload = entry.payload();
       seenIndex = entry.index();
+      if (entry.kind() == Entry.Kind.DATA) {
+        seenDigestSum += LogDigest.of(entry.index(), Payload.batchChecksum(payload));
+      }
       if (entry.kind() == Entry.Kind.COMMAND) {
         switch (PartitionCommand.decode(payload)) {
           case PartitionCommand.Copied _ -> {} // The copies are there in any history.
@@ -662,7 +666,10 @@ public final class PartitionState {
     public void rewindTo(long index, long offset) {
       appliedIndex = index;
       endOffset = offset;
-      setDigest(new LogDigest(index, 0));
+      setDigest(
+          index < digestSinceIndex
+              ? new LogDigest(index, 0)
+              : new LogDigest(digestSinceIndex, digestSum - seenDigestSum));
       archive = earlierArchive();
       epochs.rewind(offset);
       milestones = milestones.cutAt(offset);

@@ -124,7 +124,8 @@ public final class LoneRuns {
   /** A peer forgets an incarnation only after it has met several later ones. */
   private boolean provesRollback(List<DurableMark> marks) {
     return marks.stream().anyMatch(rollbacks::provesLoss)
-        || (marks.stream().map(DurableMark::incarnation).distinct().count() >= RollbackDetector.MARKS_KEPT_PER_NODE
+        || (marks.stream().map(DurableMark::incarnation).distinct().count()
+                >= RollbackDetector.MARKS_KEPT_PER_NODE
             && marks.stream().allMatch(mark -> mark.incarnation() != store.incarnation()));
   }
 }

@@ -1,6 +1,5 @@
 package dev.keelson.peer.identity;
 
-import java.util.stream.Stream;
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.DurableMark;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -285,7 +285,10 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   @Override
   public Hello hello(long session, int to) {
     table.noteDurablePositionOf(to);
-    return hello(session, to, Stream.concat(rollbackDetector.marksOf(to).stream(), heardRuns.of(to)).toList());
+    return hello(
+        session,
+        to,
+        Stream.concat(rollbackDetector.marksOf(to).stream(), heardRuns.of(to)).toList());
   }
 
   private Hello hello(long session, int to, List<DurableMark> marks) {

@@ -1,14 +1,13 @@
 package dev.keelson.peer.node;
 
-import java.nio.ByteBuffer;
-import dev.keelson.peer.DurableMark;
-import dev.keelson.peer.Introduction;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.peer.Address;
+import dev.keelson.peer.DurableMark;
 import dev.keelson.peer.Founding;
 import dev.keelson.peer.FoundingResult;
+import dev.keelson.peer.Introduction;
 import dev.keelson.peer.LinkRounds;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.PeerSettings;
@@ -35,6 +34,7 @@ import dev.keelson.peer.transport.PeerTable;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Range;
 import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -122,6 +122,7 @@ public final class Links implements Peers {
                         wireVersions,
                         ceiling(),
                         restartWait(),
+                        clock(),
                         manager.rpcOf(owner),
                         this::withdraw,
                         view()));

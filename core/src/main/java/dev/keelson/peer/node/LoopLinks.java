@@ -1,11 +1,11 @@
 package dev.keelson.peer.node;
 
-import java.util.stream.Stream;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.peer.DurableMark;
 import dev.keelson.peer.LinkRounds;
 import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.peer.health.OwnHealth;
 import dev.keelson.peer.health.SickNodeDetector;
 import dev.keelson.peer.health.Sickness;
@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,7 @@ public final class LoopLinks {
   private final Range wireVersions;
   private final TermCeiling ceiling;
   private final RestartWait restartWait;
+  private final MajorityClock clock;
   private final PeerRpc rpc;
   private final Runnable withdraw;
   private final List<Peers.Listener> listeners = new ArrayList<>();
@@ -79,6 +81,7 @@ public final class LoopLinks {
       Range wireVersions,
       TermCeiling ceiling,
       RestartWait restartWait,
+      MajorityClock clock,
       PeerRpc rpc,
       Runnable withdraw,
       View first) {
@@ -87,6 +90,7 @@ public final class LoopLinks {
     this.wireVersions = wireVersions;
     this.ceiling = ceiling;
     this.restartWait = restartWait;
+    this.clock = clock;
     this.rpc = rpc;
     this.withdraw = withdraw;
     view = first;
@@ -208,6 +212,10 @@ public final class LoopLinks {
 
   public int self() {
     return self;
+  }
+
+  public MajorityClock clock() {
+    return clock;
   }
 
   public PeerRpc rpc() {

@@ -116,14 +116,14 @@ public final class LogCutter {
     boolean hasRoom = space.claimFiles(2) && space.claim(2 * (bytes + FreeSpace.BLOCK_BYTES));
     if (hasRoom || !lackedRoom) {
       LOG.warn(
-        "The leader of partition {} lacks this node's messages from offset {} up to {}. None of them"
-            + " was acknowledged, unless a machine was taken back together with its memory. {}",
-        log.id(),
-        cut.offset(),
-        log.endOffset(),
-        hasRoom
-            ? "They are kept for a while as %s/stream%d-*.discarded-*.".formatted(disk, log.id())
-            : "Such replicas stay behind until the disk has room for a copy.");
+          "The leader of partition {} lacks this node's messages from offset {} up to {}. None of them"
+              + " was acknowledged, unless a machine was taken back together with its memory. {}",
+          log.id(),
+          cut.offset(),
+          log.endOffset(),
+          hasRoom
+              ? "They are kept for a while as %s/stream%d-*.discarded-*.".formatted(disk, log.id())
+              : "Such replicas stay behind until the disk has room for a copy.");
     }
     lackedRoom = !hasRoom;
     if (hasRoom) {

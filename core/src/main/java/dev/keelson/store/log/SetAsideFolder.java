@@ -1,6 +1,5 @@
 package dev.keelson.store.log;
 
-import dev.keelson.store.disk.FreeSpace;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.store.SetAsideFiles;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.segment.SetAsideFile;
 import java.io.IOException;
 import java.util.List;

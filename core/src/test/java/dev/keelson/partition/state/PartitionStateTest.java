@@ -53,7 +53,22 @@ class PartitionStateTest {
         .isEqualTo(new SequenceCheck.Repeat(wrap - 1, true));
   }
 
-  /** A recovery makes digests begin at different indexes. */
+  @Test
+  void replicaThatARecoveryCutsBackStillHasItsEarlierBatchesCompared() {
+    save(batch(1, 0, 0, 1));
+    LogDigest survivors = state.logDigest();
+    ByteBuffer givenUp = batch(1, 0, 1, 1);
+    save(givenUp);
+    var undo = state.new Undo();
+    undo.see(new Entry(2, 1, Entry.Kind.DATA, 1, 0, givenUp));
+
+    undo.rewindTo(1, 1);
+
+    assertThat(state.reconcile(new LogDigest(0, survivors.sum() + 1))).isFalse();
+    assertThat(state.reconcile(survivors)).isTrue();
+  }
+
+  /** An upgrade from 0.3.0 makes digests begin at different indexes. */
   @Test
   @KnownBug(id = "J19", failsWith = "the logs pass for the same")
   void leaderWithOtherBatchesIsFoundOutThoughItsDigestBeganElsewhere() {

@@ -4,6 +4,7 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.ProducerConnections;
 import dev.keelson.loop.Loop;
+import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ProducerIds;
 import dev.keelson.record.RecordBatches;
 import java.util.function.BiConsumer;
@@ -17,6 +18,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
  */
 public final class InitProducerIdApi implements Api<InitProducerIdRequestData> {
   private final Loop loop;
+  private final Partitions partitions;
   private final ProducerConnections producers;
   private BiConsumer<Call, InitProducerIdRequestData> transactional =
       (call, _) ->
@@ -25,9 +27,10 @@ public final class InitProducerIdApi implements Api<InitProducerIdRequestData> {
                   .setErrorCode(RecordBatches.NO_TRANSACTIONS.code())
                   .setProducerEpoch((short) -1));
 
-  public InitProducerIdApi(Loop loop, ProducerConnections producers) {
+  public InitProducerIdApi(Loop loop, Partitions partitions, ProducerConnections producers) {
     this.producers = producers;
     this.loop = loop;
+    this.partitions = partitions;
   }
 
   @Override
@@ -41,7 +44,8 @@ public final class InitProducerIdApi implements Api<InitProducerIdRequestData> {
       producers.gotProducerId(call);
       call.reply(
           new InitProducerIdResponseData()
-              .setProducerId(ProducerIds.issue(loop.wallMillis(), loop.random())));
+              .setProducerId(
+                  ProducerIds.issue(partitions.clock().earliestMillis(), loop.random())));
     } else {
       transactional.accept(call, request);
     }
