@@ -71,18 +71,20 @@ class MqttPresenceTest {
 
   @Test
   void aGoodbyeBehindABurstCountsThoughItsClientIsBackAtOnce() {
-    sendStatesAndGoodbye(80);
+    connect(1, "status/8");
+    cluster.nodes().forEach(node -> node.disk().setSyncNanos(Nanos.millis(20)));
+    sendStatesAndGoodbye(false);
 
-    connect(2, "status/7").send(retained("status/7", "newest", 1)).soon();
+    connect(2, "status/7").send(retained("status/7", "newest", 1)).next();
 
-    assertThat(mqtt.values("status")).hasSize(81).endsWith("state 79", "newest");
+    assertThat(mqtt.values("status")).hasSize(601).endsWith("state 599", "newest");
   }
 
   @Test
   void aGoodbyeCancelsTheWillThoughTheMessagesBeforeItCannotBeStored() {
     connect(1, "status/8").send(retained("status/8", "makes the state", 1)).soon();
     cluster.nodes().forEach(node -> node.disk().setSyncNanos(Nanos.millis(200)));
-    sendStatesAndGoodbye(600);
+    sendStatesAndGoodbye(true);
 
     connect(2, "status/7");
     cluster.runFor(Nanos.seconds(20));
@@ -90,10 +92,12 @@ class MqttPresenceTest {
     assertThat(mqtt.values("status")).contains("state 0").doesNotContain("state 599", "offline");
   }
 
-  private void sendStatesAndGoodbye(int states) {
-    var packets = new MqttMessage[states + 1];
-    Arrays.setAll(packets, i -> retained("status/7", "state " + i, 0));
-    packets[states] = MqttMessage.DISCONNECT;
+  /** More than a connection's window. */
+  private void sendStatesAndGoodbye(boolean areRetained) {
+    var packets = new MqttMessage[601];
+    Arrays.setAll(
+        packets, i -> Packets.message("status/7", "state " + i, 0, 1).retained(areRetained).build());
+    packets[600] = MqttMessage.DISCONNECT;
     connect(1, "status/7").send(packets).hangUp();
   }
 
