@@ -469,3 +469,5 @@ Models found these, as testers.
 - [J34: Behind a proxy, a node on loopback is open to DNS rebinding](j34-rebinding-behind-a-proxy.md)
 - [J22: A half-stored batch keeps only each key's order if partitions are added](j22-half-stored-batch-and-growth.md)
 - [TN5: Appended messages return again after `stream restore`](tn5-restored-stream-has-no-ledger.md)
+- [TM7: Slow HTTP readers shut out every larger read on their node](tm7-slow-readers-shut-out-others.md)
+- [TM9: The console's reset of a group is refused on an idle connection](tm9-console-reset-refused.md)

@@ -163,6 +163,10 @@ public final class ReservationPool {
     return !waiters.isEmpty();
   }
 
+  public long limitBytes() {
+    return shares.getFirst().limitBytes();
+  }
+
   public long usedBytes() {
     return shares.getFirst().usedBytes();
   }
@@ -289,7 +293,7 @@ public final class ReservationPool {
   /** Null if another loop has taken the room at the same moment. */
   private @Nullable Reservation reserve(long bytes) {
     var room = new Reservation(bytes);
-    if (usedBytes() - bytes < shares.getFirst().limitBytes()) {
+    if (usedBytes() - bytes < limitBytes()) {
       return room;
     }
     room.release();

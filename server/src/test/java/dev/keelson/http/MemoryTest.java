@@ -11,6 +11,7 @@ import dev.keelson.http.routes.ReadRoutes;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -198,6 +199,22 @@ class MemoryTest {
     stalled.forEach(SimHttpClient::hangUp);
     cluster.runFor(millis(100));
     assertThat(http.metric(node, ANSWERS)).isZero();
+  }
+
+  @Test
+  void slowReadersOfABacklogKeepNoOtherReaderWaiting() {
+    String value = "x".repeat(4_000);
+    IntStream.range(0, 20).forEach(_ -> client.call(PUBLISH, value));
+    for (int i = 0; i < 2; i++) {
+      SimHttpClient slow = http.connect(node);
+      slow.stopReading();
+      slow.send(request(READ, ""));
+      cluster.runFor(millis(100));
+    }
+    long beganNanos = cluster.nanos();
+
+    assertThat(client.call(READ, "").values()).startsWith(value);
+    assertThat(cluster.nanos() - beganNanos).isLessThan(millis(100));
   }
 
   @Test

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
-import com.microsoft.playwright.Response;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.Route.FulfillOptions;
 import dev.keelson.http.client.ApiClient;
@@ -137,16 +136,13 @@ class ConsoleIT {
     assertThat(page.locator("#disk-chart .band").first()).isAttached();
   }
 
-  /**
-   * Presses again after those answers, but only on a machine whose stalls have cut links. So it
-   * does if the browser chose a connection that had been idle since before a group's last commit.
-   */
+  /** Presses again after those answers, but only on a machine whose stalls have cut links. */
   private void persist(Runnable press, Integer... statuses) {
-    Response answer;
+    int status;
     do {
-      answer = page.waitForResponse(each -> !each.request().method().equals("GET"), press);
-    } while (List.of(statuses).contains(answer.status())
-        && (hasLostALink() || answer.text().contains("may have moved since this was sent")));
+      status =
+          page.waitForResponse(answer -> !answer.request().method().equals("GET"), press).status();
+    } while (List.of(statuses).contains(status) && hasLostALink());
   }
 
   private static boolean hasLostALink() {
@@ -218,7 +214,11 @@ class ConsoleIT {
     assertThat(tab.rows("reset")).containsText("reads 40 again");
     assertThat(tab.rows("offset").locator("b")).hasText(new String[] {"0", "0", "0"});
     tab.photograph("reset");
-    persist(() -> tab.press("Reset 1 offset"), 503);
+    page.route(
+        "**/reset",
+        idle -> idle.fulfill(new FulfillOptions().setStatus(503).setBody("{\"status\":503}")),
+        new Page.RouteOptions().setTimes(1));
+    tab.press("Reset 1 offset");
 
     assertThat(tab.rows("offset").locator("b")).hasText(new String[] {"40", "0", "0"});
     try (var consumer = consumerInGroup("night/shift")) {

@@ -66,6 +66,11 @@ public final class HttpBudget {
     return poolFor(bytes).await(user, bytes, granted);
   }
 
+  /** Whether others hold half of the room for large reservations. */
+  public boolean isCrowdedBeside(Reservation own) {
+    return large.usedBytes() - own.bytes() > large.limitBytes() / 2;
+  }
+
   public long usedBytes() {
     return small.usedBytes() + large.usedBytes();
   }

@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #neededBytes} says how much to give a second attempt.
  */
 public final class MessagePage {
-  /** The message that takes a page past this size is the page's last. */
-  private static final int FULL_BYTES = 1 << 20;
+  public static final int FULL_BYTES = 1 << 20;
 
   private static final int QUICK_BYTES = 16 << 10;
 
@@ -47,16 +46,23 @@ public final class MessagePage {
 
   /**
    * A page begins with the first message from {@code from} on whose timestamp is {@code
-   * notBeforeMillis} or later. {@code events} asks for server-sent events.
+   * notBeforeMillis} or later. The message that takes it past {@code fullBytes} is its last. {@code
+   * events} asks for server-sent events.
    */
   public record Wanted(
-      Position from, Notices notices, long notBeforeMillis, int limit, boolean events) {}
+      Position from,
+      Notices notices,
+      long notBeforeMillis,
+      int limit,
+      int fullBytes,
+      boolean events) {}
 
   private final ReadHistory history;
   private final long endOffset;
   private final Position from;
   private final long notBeforeMillis;
   private final int limit;
+  private final int fullBytes;
   private final boolean events;
   private final long roomBytes;
   private final PageBuffer out;
@@ -72,6 +78,7 @@ public final class MessagePage {
     this.nextOffset = from.offset();
     this.notBeforeMillis = wanted.notBeforeMillis;
     this.limit = wanted.limit;
+    this.fullBytes = wanted.fullBytes;
     this.events = wanted.events;
     this.roomBytes = roomBytes;
     out = new PageBuffer(roomBytes);
@@ -159,7 +166,7 @@ public final class MessagePage {
   }
 
   private boolean isFull() {
-    return messages >= limit || out.writtenBytes() >= FULL_BYTES;
+    return messages >= limit || out.writtenBytes() >= fullBytes;
   }
 
   /**

@@ -45,6 +45,9 @@ public final class ReadRoutes {
   /** A shorter page fits in one packet as it is. */
   private static final int MIN_GZIP_BYTES = 1024;
 
+  /** A socket takes so much at once. Slow clients would hold all the memory with full pages. */
+  private static final int SHORT_PAGE_BYTES = 16 << 10;
+
   private static final int MAX_LIMIT = 10_000;
   private static final long DEFAULT_WAIT_SECONDS = 20;
   private static final long MAX_WAIT_SECONDS = 60;
@@ -415,7 +418,12 @@ public final class ReadRoutes {
       TailWaiters.SharedRead shared = tail;
       leaveTail();
       var told = new MessagePage.Notices(notice, mayBeOtherStream);
-      var wanted = new MessagePage.Wanted(position, told, notBeforeMillis, limit, events);
+      int fullBytes =
+          pages.isCrowdedBeside(Objects.requireNonNull(room))
+              ? SHORT_PAGE_BYTES
+              : MessagePage.FULL_BYTES;
+      var wanted =
+          new MessagePage.Wanted(position, told, notBeforeMillis, limit, fullBytes, events);
       long roomBytes = Objects.requireNonNull(room).bytes() - TailWaiters.sizeOf(copy);
       MessagePage ready = shared == null ? null : shared.pageFor(wanted);
       Supplier<MessagePage> work =

@@ -146,6 +146,7 @@ class MessagePageTest {
             new MessagePage.Notices(null, false),
             Long.MIN_VALUE,
             10_000,
+            MessagePage.FULL_BYTES,
             false),
         roomBytes);
   }

@@ -96,7 +96,8 @@ class MqttPresenceTest {
   private void sendStatesAndGoodbye(boolean areRetained) {
     var packets = new MqttMessage[601];
     Arrays.setAll(
-        packets, i -> Packets.message("status/7", "state " + i, 0, 1).retained(areRetained).build());
+        packets,
+        i -> Packets.message("status/7", "state " + i, 0, 1).retained(areRetained).build());
     packets[600] = MqttMessage.DISCONNECT;
     connect(1, "status/7").send(packets).hangUp();
   }

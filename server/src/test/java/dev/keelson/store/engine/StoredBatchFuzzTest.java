@@ -218,6 +218,7 @@ public class StoredBatchFuzzTest extends PortFuzzing {
                 new MessagePage.Notices(null, false),
                 notBeforeMillis,
                 10_000,
+                MessagePage.FULL_BYTES,
                 false),
             2 << 20);
     var messages = new ArrayList<Message>();

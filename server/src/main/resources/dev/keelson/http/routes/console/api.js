@@ -10,11 +10,14 @@ const READ_TIMEOUT_MILLIS = 12_000;
 /** Longer than a node takes to give up on the controller, so that its own account is shown. */
 const CHANGE_TIMEOUT_MILLIS = 45_000;
 
+/** A node refuses a change once on each connection that has been idle since its target last changed. */
+const BROWSER_CONNECTIONS = 6;
+
 /**
  * Resolves to the answer's JSON. Rejects with an error that has the problem's detail and fields.
  * A change with an `etag` is made only if nothing else has been since that was read.
  */
-export async function call(method, path, body, etag) {
+export async function call(method, path, body, etag, repeats = etag ? BROWSER_CONNECTIONS : 0) {
   let response;
   try {
     response = await fetch(ROOT + path, {
@@ -30,6 +33,7 @@ export async function call(method, path, body, etag) {
   const answer = response.status === 204 ? {} : await response.json().catch(() => {
     throw new Error(`${location.host} answered ${response.status} in place of the node${method === 'GET' ? '' : ', so the outcome is unknown'}.`);
   });
+  if (answer.status === 503 && repeats > 0) return call(method, path, body, etag, repeats - 1);
   if (!response.ok) throw Object.assign(new Error(answer.detail), answer);
   return answer;
 }
