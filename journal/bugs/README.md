@@ -471,3 +471,11 @@ Models found these, as testers.
 - [TN5: Appended messages return again after `stream restore`](tn5-restored-stream-has-no-ledger.md)
 - [TM7: Slow HTTP readers shut out every larger read on their node](tm7-slow-readers-shut-out-others.md)
 - [TM9: The console's reset of a group is refused on an idle connection](tm9-console-reset-refused.md)
+- [TM2: A shared subscription skips its backlog after `stream restore`](tm2-share-skips-after-restore.md)
+- [TM3: A subscription at QoS 2 makes a restore drop unacknowledged messages](tm3-restore-drops-unacknowledged.md)
+- [TM4: A grant replays a stream to a shared subscription](tm4-grant-replays-to-share.md)
+- [TM5: A SUBSCRIBE that crosses a grant replays the stream](tm5-subscribe-crosses-grant.md)
+- [TM8: A return that breaks before its CONNACK cancels a delayed will](tm8-broken-return-cancels-will.md)
+- [TM10: A clean start that breaks before its CONNACK keeps its shares](tm10-broken-clean-start-keeps-share.md)
+- [TN1: After a recovery, a session skips what followed a grant](tn1-recovery-hides-grant.md)
+- [TN2: A restore skips partitions that a session never saw](tn2-unseen-partitions-are-skipped.md)

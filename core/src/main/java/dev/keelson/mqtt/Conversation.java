@@ -283,6 +283,12 @@ public final class Conversation {
         terms,
         peer::isConnectLate,
         reply -> {
+          if (reply instanceof StateReply.Granted granted) {
+            Subscriber ended = read(granted.discarded(), new Unreleased(broker.spareProducers));
+            if (ended != null) {
+              ended.leaveShares(0);
+            }
+          }
           if (reply == StateReply.Plain.LOST && phase == Phase.OPEN) {
             giveWay();
           } else if (reply == StateReply.Plain.LOST
@@ -295,10 +301,6 @@ public final class Conversation {
             close(ReasonCode.UNAVAILABLE);
           } else if (phase == Phase.CONNECTING) {
             standing = granted.standing();
-            Subscriber ended = read(granted.discarded(), new Unreleased(broker.spareProducers));
-            if (ended != null) {
-              ended.leaveShares(0);
-            }
             subscriber = read(granted.contents(), unreleased);
             if (subscriber != null) {
               subscriber.resume();
@@ -775,8 +777,8 @@ public final class Conversation {
   public void onClosed() {
     SessionHold held = hold;
     if (held != null) {
-      // A client that was never accepted has left no will.
-      SessionTerms last = phase == Phase.OPEN ? terms : terms.withoutWill();
+      SessionTerms last =
+          phase == Phase.OPEN || mayHaveCancelledAWill() ? terms : terms.withoutWill();
       if (last.will() != null && door.quota().limits(user.name())) {
         door.quota().chargePublished(last.will().sealed().remaining());
       }
@@ -792,6 +794,15 @@ public final class Conversation {
     if (subscriber != null) {
       subscriber.close();
     }
+  }
+
+  /**
+   * A client that was never accepted leaves no will, unless its claim may have counted as a return
+   * within the last will's delay. Its own will then takes that one's place.
+   */
+  private boolean mayHaveCancelledAWill() {
+    SessionTerms.Will will = terms.will();
+    return will != null && will.delaySeconds() > 0 && !terms.startsClean() && !peer.isConnectLate();
   }
 
   /** The will, and the client's next connection, follow this. So no message may. */

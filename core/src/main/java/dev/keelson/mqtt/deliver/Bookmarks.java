@@ -2,15 +2,20 @@ package dev.keelson.mqtt.deliver;
 
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** How far a session had got in the partitions that were deleted last, which may be restored. */
 final class Bookmarks {
   private static final int MAX_KEPT = 256;
+  private static final int MAX_UNSEEN = 16;
+  private static final int MAX_LOOKED_AT = 10_000;
   private static final int HEAP_BYTES = 160;
   private static final int SAVED_BYTES = 26;
 
@@ -24,6 +29,10 @@ final class Bookmarks {
    */
   private record Bookmark(long serial, long offset, Map<String, Long> starts) {}
 
+  /** Partitions that were created and deleted while the session was away. */
+  private record Unseen(long serial, long fromId, long toId) {}
+
+  private final List<Unseen> unseen = new ArrayList<>();
   private final SequencedMap<Long, Bookmark> byPartition = new LinkedHashMap<>();
 
   /** The subscriptions that are newer than some bookmark, each with the last such serial. */
@@ -31,31 +40,61 @@ final class Bookmarks {
 
   private long lastSerial;
 
-  void put(Reading.Cursor cursor, long offset) {
-    byPartition.putLast(
-        cursor.partitionId, new Bookmark(++lastSerial, offset, new TreeMap<>(cursor.starts)));
+  void put(Reading.Cursor cursor) {
+    Bookmark old = byPartition.get(cursor.partitionId);
+    long serial = old == null ? ++lastSerial : old.serial;
+    byPartition.put(
+        cursor.partitionId, new Bookmark(serial, cursor.sentBelow, new TreeMap<>(cursor.starts)));
     if (byPartition.size() > MAX_KEPT) {
       byPartition.pollFirstEntry();
     }
   }
 
+  boolean has(long partitionId) {
+    return byPartition.containsKey(partitionId);
+  }
+
   /**
-   * Gives the reading its cursor back, if it had one. The partition has gone on at {@code
-   * resumeOffset}.
+   * Looks among the ids that have been given out since the session last looked. A recovery skips
+   * billions, so all but the last few count as unseen without a look.
+   */
+  void noteUnseen(long fromId, long toId, LongPredicate isGone) {
+    long firstId = fromId;
+    for (long id = Math.max(fromId, toId - MAX_LOOKED_AT); id <= toId; id++) {
+      if (id == toId || !isGone.test(id)) {
+        if (id > firstId) {
+          unseen.add(new Unseen(++lastSerial, firstId, id));
+        }
+        firstId = id + 1;
+      }
+    }
+    unseen.subList(0, Math.max(0, unseen.size() - MAX_UNSEEN)).clear();
+  }
+
+  /**
+   * Gives the reading a cursor, if the partition has a bookmark. It has gone on at {@code
+   * resumeOffset}. A shared subscription's keeper has its place in those that it has seen.
    */
   void resume(Reading reading, long partitionId, String stream, long resumeOffset) {
-    Bookmark mark = byPartition.remove(partitionId);
+    Bookmark mark = reading.isShared ? null : byPartition.remove(partitionId);
+    for (Unseen each : unseen) {
+      if (mark == null
+          && resumeOffset != Reading.UNKNOWN
+          && each.fromId <= partitionId
+          && partitionId < each.toId) {
+        mark = new Bookmark(each.serial, 0, Map.of());
+      }
+    }
     if (mark == null) {
       return;
     }
     Map<String, Long> starts = reading.cursorAt(partitionId, stream, mark.offset).starts;
     starts.putAll(mark.starts);
-    newer.forEach(
-        (text, serial) -> {
-          if (serial >= mark.serial) {
-            starts.put(text, resumeOffset);
-          }
-        });
+    for (String text : reading.interests.keySet()) {
+      if (newer.getOrDefault(text, 0L) >= mark.serial) {
+        starts.put(text, resumeOffset);
+      }
+    }
   }
 
   void onSubscribed(String text) {
@@ -71,10 +110,11 @@ final class Bookmarks {
 
   void clear() {
     byPartition.clear();
+    unseen.clear();
   }
 
   boolean isEmpty() {
-    return byPartition.isEmpty();
+    return byPartition.isEmpty() && unseen.isEmpty();
   }
 
   Weight weight() {
@@ -83,13 +123,14 @@ final class Bookmarks {
             .flatMap(each -> each.keySet().stream())
             .mapToLong(Reading::savedBytes)
             .sum();
-    long count = byPartition.size();
+    long count = (long) byPartition.size() + unseen.size();
     return new Weight(
         0, HEAP_BYTES * count + TEXT_HEAP_FACTOR * textBytes, SAVED_BYTES * count + textBytes);
   }
 
   void write(Encoder out) {
     write(out.number(lastSerial), newer);
+    out.list(unseen, each -> out.number(each.serial).number(each.fromId).number(each.toId));
     out.list(
         byPartition.entrySet(),
         each -> {
@@ -108,6 +149,7 @@ final class Bookmarks {
   Bookmarks read(Decoder in) {
     lastSerial = in.number();
     newer.putAll(readByText(in));
+    unseen.addAll(in.list(() -> new Unseen(in.number(), in.number(), in.number())));
     for (int left = in.integer(); left > 0; left--) {
       byPartition.put(in.number(), new Bookmark(in.number(), in.number(), readByText(in)));
     }

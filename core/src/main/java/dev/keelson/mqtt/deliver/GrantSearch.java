@@ -1,5 +1,8 @@
 package dev.keelson.mqtt.deliver;
 
+import dev.keelson.cluster.History;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.milestone.Milestones;
@@ -10,9 +13,10 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * Finds where a session begins in a partition that a new rule has opened to it: at the first batch
- * that was stored under newer rules than those that denied it. A leader may have heard of them
- * late, so the batches just before that count too, as far back as they are dated since the denial.
+ * Finds where a session begins in an old partition that it has not been reading: at what was stored
+ * since it was last denied the partition, or found it absent. For a grant, that is the first batch
+ * under newer rules. A leader may have heard of them late, so the batches just before count too, as
+ * far back as they are dated since the denial.
  */
 record GrantSearch(
     Sources sources, long partitionId, Denial denial, Consumer<Optional<Long>> answer) {
@@ -20,8 +24,23 @@ record GrantSearch(
    * Up to this time and version of the metadata, no rule let the client read or it had no filter.
    */
   record Denial(long untilMillis, long untilVersion) {
-    /** Of a session that 0.4.0 has saved. It begins at the end. */
+    /** A session that 0.4.0 has saved has this time too, and begins at the end. */
     static final Denial UNKNOWN = new Denial(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    /**
+     * Where the partition went on, if a restore or a merge may have brought it back since, and else
+     * {@link Reading#UNKNOWN}. After a recovery, a move looks the same.
+     */
+    long offsetOfReturn(Metadata metadata, long partitionId) {
+      Placement placement = metadata.placement(partitionId);
+      if (placement == null || placement.version() <= untilVersion) {
+        return Reading.UNKNOWN;
+      }
+      long offset = placement.recovery().resumeOffset();
+      return offset > placement.recovery().firstOffset() || partitionId < History.idOf(metadata)
+          ? offset
+          : Reading.UNKNOWN;
+    }
   }
 
   private static final long AHEAD_MILLIS = 60_000;
@@ -31,8 +50,10 @@ record GrantSearch(
   }
 
   private void onEnd(PartitionEnd end) {
-    if (denial.equals(Denial.UNKNOWN)) {
-      finish(end.offset());
+    long backAt = denial.offsetOfReturn(sources.cluster().metadata(), partitionId);
+    long latest = backAt == Reading.UNKNOWN ? end.offset() : Math.min(backAt, end.offset());
+    if (denial.untilMillis == Long.MAX_VALUE) {
+      finish(latest);
       return;
     }
     Milestones.NewRules rules = end.milestones().rulesAfter(denial.untilVersion);
@@ -40,7 +61,7 @@ record GrantSearch(
         denial.untilMillis,
         since -> {
           if (rules == null) { // Below level 6, or if the leader knows of no newer rules.
-            unlessDatedAhead(since, end.offset());
+            unlessDatedAhead(since, latest);
           } else if (rules.firstVersion() > denial.untilVersion) {
             goBack(since, rules.offset());
           } else {

@@ -71,7 +71,9 @@ final class KeyOrder {
     this.reading = reading;
   }
 
-  /** The session has begun on these partitions, from their start. They come in order. */
+  /**
+   * The session has begun on these partitions, from their start or a bookmark. They come in order.
+   */
   void onAdded(List<Long> partitionIds) {
     var seen = new TreeSet<String>();
     for (long added : partitionIds) {
@@ -160,13 +162,13 @@ final class KeyOrder {
     return spreads;
   }
 
-  /** False if a recovery has left no way to tell. */
+  /** False if a recovery or a restore has left no way to tell. */
   private boolean wereCreatedTogether(long oneId, long otherId) {
     Placement one = metadata().placement(oneId);
     Placement other = metadata().placement(otherId);
     return one != null
         && other != null
-        && one.recovery().version() == 0
+        && one.recovery().knownCuts().isEmpty()
         && !Collections.disjoint(firstGenerationsOf(one), firstGenerationsOf(other));
   }
 

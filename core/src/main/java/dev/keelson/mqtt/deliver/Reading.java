@@ -43,7 +43,7 @@ final class Reading {
     final long partitionId;
 
     /** The name for which the filters were chosen. The metadata has the present one. */
-    private String stream;
+    String stream;
 
     /** False while the metadata lacks the partition, which may yet return. */
     private boolean isLive;
@@ -56,6 +56,15 @@ final class Reading {
 
     /** Whether it is this connection's to read. In a shared subscription, not all are. */
     boolean isAssigned = !isShared;
+
+    /** Whether it has ever been, so that its offset is a shared subscription's progress. */
+    boolean wasAssigned;
+
+    /** Whether the keeper of its shared subscription knows of the partition. */
+    boolean isReported;
+
+    /** Its stream is deleted, but it stays for the messages that are unacknowledged. */
+    boolean awaitsRestore;
 
     /** The partition's history against which the offsets have been held, or 0. */
     long historyId;
@@ -76,6 +85,10 @@ final class Reading {
     /** Until then it is neither read, nor saved, nor reported. */
     boolean hasOffset() {
       return readOffset != UNKNOWN;
+    }
+
+    private boolean isOver() {
+      return !awaitsRestore && sources.settled().isGone(partitionId);
     }
 
     boolean isDropped() {
@@ -146,7 +159,7 @@ final class Reading {
 
   private final Sources sources;
   private final Inbox inbox;
-  private final boolean isShared;
+  final boolean isShared;
 
   Reading(Sources sources, Inbox inbox, boolean isShared) {
     this.sources = sources;
@@ -180,7 +193,7 @@ final class Reading {
     }
     var streams = new HashMap<>(partitions);
     for (Cursor cursor : cursors.values()) {
-      if (!sources.settled().isGone(cursor.partitionId)) {
+      if (!cursor.isOver()) {
         streams.put(cursor.partitionId, presentName(cursor));
       }
       var starts = new ArrayList<>(cursor.starts.keySet());
@@ -290,8 +303,7 @@ final class Reading {
     for (Cursor cursor : List.copyOf(cursors.values())) {
       boolean isLive = sources.cluster().metadata().topicOf(cursor.partitionId) != null;
       String stream = presentName(cursor);
-      List<TopicFilter> filters =
-          sources.settled().isGone(cursor.partitionId) ? List.of() : filtersOf.apply(stream);
+      List<TopicFilter> filters = cursor.isOver() ? List.of() : filtersOf.apply(stream);
       if (!filters.equals(cursor.filters)
           || !stream.equals(cursor.stream)
           || isLive != cursor.isLive) {

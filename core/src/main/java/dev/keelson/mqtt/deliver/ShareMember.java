@@ -6,10 +6,8 @@ import dev.keelson.mqtt.state.SharePosition;
 import dev.keelson.mqtt.state.StateReply;
 import dev.keelson.mqtt.topic.ReasonCode;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /** A session's part in a shared subscription: it reads the partitions that it is told to. */
@@ -25,9 +23,9 @@ final class ShareMember {
   private final Unacknowledged unacknowledged;
   private final SessionName share;
   private final long member;
-  private final Set<Long> everAssigned = new HashSet<>();
   private long reportedNanos;
   private boolean isReporting;
+  private boolean isJoining;
   private boolean hasLeft;
 
   /** A share's name counts within its user, so that nobody takes another user's messages. */
@@ -41,6 +39,16 @@ final class ShareMember {
     member = session.hash();
   }
 
+  /** Follows a SUBSCRIBE, whose cursors know nothing of what the share is owed. */
+  void join(Runnable then) {
+    isJoining = true;
+    report(then);
+  }
+
+  boolean hasReportedAll() {
+    return reading.cursors.values().stream().allMatch(each -> each.isReported);
+  }
+
   void tick() {
     if ((!reading.cursors.isEmpty() && !client.isOverRequestQuota())
         || sources.loops().nanos() - reportedNanos >= SLOW_REPORT_NANOS) {
@@ -49,12 +57,13 @@ final class ShareMember {
   }
 
   /** Says how far it has got, unless it is doing so. {@code then} runs if that is saved. */
-  void report(Runnable then) {
+  private void report(Runnable then) {
     if (isReporting) {
       then.run();
       return;
     }
     isReporting = true;
+    List<Reading.Cursor> reported = reading.cursorsWithOffsets();
     reportedNanos = sources.loops().nanos();
     client.chargeRequest(POSITION_BYTES * reading.cursors.size());
     sources
@@ -65,12 +74,15 @@ final class ShareMember {
             true,
             client.expirySeconds(),
             positions(),
+            isJoining,
             client,
             reply -> {
               isReporting = false;
               if (hasLeft) {
                 return;
               } else if (reply instanceof StateReply.Assigned(List<SharePosition> assigned)) {
+                isJoining = false;
+                reported.forEach(each -> each.isReported = true);
                 follow(assigned);
                 then.run();
               } else {
@@ -85,7 +97,9 @@ final class ShareMember {
    */
   void leave(long expirySeconds) {
     hasLeft = true;
-    sources.state().report(share, member, false, expirySeconds, positions(), client, _ -> {});
+    sources
+        .state()
+        .report(share, member, false, expirySeconds, positions(), isJoining, client, _ -> {});
     reading.close();
   }
 
@@ -98,7 +112,7 @@ final class ShareMember {
           new SharePosition(
               cursor.partitionId,
               doneBelow,
-              everAssigned.contains(cursor.partitionId),
+              cursor.wasAssigned,
               cursor.isAssigned || doneBelow < cursor.sentBelow));
     }
     return positions;
@@ -115,7 +129,7 @@ final class ShareMember {
         cursor.historyId = 0;
         cursor.moveTo(offset);
         cursor.isAssigned = true;
-        everAssigned.add(cursor.partitionId);
+        cursor.wasAssigned = true;
         cursor.open();
       } else if (offset == null) {
         cursor.isAssigned = false;

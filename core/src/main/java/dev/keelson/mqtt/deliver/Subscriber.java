@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.access.Rights;
-import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
@@ -177,6 +175,7 @@ public final class Subscriber {
             client.close(RIGHTS_UNKNOWN);
           }
         };
+    long firstNewId = sources.settled().mark().nextPartitionId();
     Map<Long, String> partitions = partitionsOf(List.of(interest));
     ReasonCode code = judge(interest, partitions, Map.of());
     findEnds(
@@ -185,7 +184,7 @@ public final class Subscriber {
           if (code.isFailure()) {
             next.accept(code);
           } else {
-            add(interest, ends, next);
+            add(interest, ends, firstNewId, next, () -> subscribeNext(asked, codes, done));
           }
         });
   }
@@ -210,7 +209,12 @@ public final class Subscriber {
   }
 
   /** One that replaces a subscription with the same filter goes on unbroken [MQTT-3.8.4-4]. */
-  private void add(Interest interest, Map<Long, Long> ends, Consumer<ReasonCode> then) {
+  private void add(
+      Interest interest,
+      Map<Long, Long> ends,
+      long firstNewId,
+      Consumer<ReasonCode> then,
+      Runnable startOver) {
     long version = sources.settled().mark().version();
     // The earlier subscriptions must come first to a new partition, to begin at its start.
     review();
@@ -225,6 +229,10 @@ public final class Subscriber {
     ReasonCode code = judge(interest, partitions, ends);
     if (code.isFailure()) {
       then.accept(code);
+      return;
+    } else if (!has(interest.text())
+        && partitions.keySet().stream().anyMatch(id -> id < firstNewId && !ends.containsKey(id))) {
+      startOver.run(); // An old stream has been opened or restored since the ends were asked for.
       return;
     }
     if (own.interests.isEmpty() && shares.isEmpty()) {
@@ -248,7 +256,7 @@ public final class Subscriber {
     if (member == null) {
       then.accept(code);
     } else {
-      member.report(() -> then.accept(code));
+      member.join(() -> then.accept(code));
     }
   }
 
@@ -372,12 +380,9 @@ public final class Subscriber {
     }
     resetSearches();
     own.catchUp();
-    for (Reading.Cursor cursor : own.cursorsWithOffsets()) {
-      if (sources.settled().isGone(cursor.partitionId)) {
-        // What is under way at QoS 2 must never come again as a new message.
-        Unacknowledged sent = outflow.unacknowledged;
-        bookmarks.put(cursor, sent.usesQos2 ? cursor.sentBelow : sent.doneBelow(cursor));
-      }
+    own.cursorsWithOffsets().forEach(this::noteFateOf);
+    if (!own.interests.isEmpty() || !shares.isEmpty()) {
+      bookmarks.noteUnseen(nextPartitionId, metadata.nextPartitionId(), sources.settled()::isGone);
     }
     missing.forEach(this::extend);
     reviewedVersion = metadata.contentVersion();
@@ -388,39 +393,33 @@ public final class Subscriber {
     searchForOffsets();
   }
 
+  private void noteFateOf(Reading.Cursor cursor) {
+    cursor.awaitsRestore = false;
+    if (sources.settled().isGone(cursor.partitionId)) {
+      bookmarks.put(cursor);
+      cursor.awaitsRestore = outflow.unacknowledged.mayAwaitRestoreOf(cursor);
+    } else if (bookmarks.has(cursor.partitionId)
+        && sources.cluster().metadata().topicOf(cursor.partitionId) != null) {
+      long backAt = denial.offsetOfReturn(sources.cluster().metadata(), cursor.partitionId);
+      bookmarks.resume(own, cursor.partitionId, cursor.stream, backAt);
+    }
+  }
+
   private void extend(Reading reading, Map<Long, String> partitions) {
-    var fromStart = new ArrayList<Long>();
+    var added = new ArrayList<Long>();
     partitions.forEach(
         (id, stream) -> {
-          long firstOffset = firstOffsetIn(id);
-          if (reading.equals(own)) {
-            bookmarks.resume(own, id, stream, firstOffset);
-          }
-          if (reading.cursorAt(id, stream, firstOffset).readOffset == 0) {
-            fromStart.add(id);
+          long backAt = denial.offsetOfReturn(sources.cluster().metadata(), id);
+          bookmarks.resume(reading, id, stream, backAt);
+          long firstOffset = id >= nextPartitionId || backAt == 0 ? 0 : Reading.UNKNOWN;
+          if (reading.cursorAt(id, stream, firstOffset).hasOffset()) {
+            added.add(id);
           }
         });
     if (reading.equals(own)) {
-      outflow.keyOrder.onAdded(fromStart);
+      outflow.keyOrder.onAdded(added);
     }
     reading.retune();
-  }
-
-  /** Where to begin in a partition that the last review did not give the session. */
-  private long firstOffsetIn(long partitionId) {
-    Metadata metadata = sources.cluster().metadata();
-    Placement placement = metadata.placement(partitionId);
-    if (placement == null || partitionId >= nextPartitionId) {
-      return 0;
-    } else if (placement.version() <= metadataVersion) {
-      return Reading.UNKNOWN;
-    }
-    // A restore or a merge may have brought it back since. If it has only moved, and has also been
-    // opened to the client, the session gets older messages too, which is better than to miss some.
-    long resumeOffset = placement.recovery().resumeOffset();
-    return resumeOffset > placement.recovery().firstOffset() || partitionId < History.idOf(metadata)
-        ? resumeOffset
-        : Reading.UNKNOWN;
   }
 
   private <T> LackingOffsets<T> lacking(
@@ -447,7 +446,9 @@ public final class Subscriber {
   private void noteDenials() {
     long confirmedMillis = sources.confirmed().millis(); // Before the version is looked at.
     SettledMetadata.Mark metadata = sources.settled().mark();
-    if (!starts.mayLackSome() && metadata.contentVersion() == reviewedVersion) {
+    if (!starts.mayLackSome()
+        && metadata.contentVersion() == reviewedVersion
+        && shares.values().stream().allMatch(ShareMember::hasReportedAll)) {
       long millis = Math.max(denial.untilMillis(), confirmedMillis);
       denial =
           new GrantSearch.Denial(
@@ -613,7 +614,7 @@ public final class Subscriber {
     var _ = in.tagged(4, () -> outflow.unacknowledged.readHistory(in));
     long deniedUntilMillis = in.tagged(5, in::number, Long.MAX_VALUE);
     var _ = in.tagged(6, () -> bookmarks.read(in));
-    denial = new GrantSearch.Denial(deniedUntilMillis, in.tagged(7, in::number, Long.MAX_VALUE));
+    denial = new GrantSearch.Denial(deniedUntilMillis, in.tagged(7, in::number, metadataVersion));
     return in.end(this);
   }
 

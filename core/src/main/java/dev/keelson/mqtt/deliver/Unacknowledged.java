@@ -155,6 +155,14 @@ final class Unacknowledged {
     return of(cursor).mapToLong(each -> each.offset).min().orElse(cursor.sentBelow);
   }
 
+  /**
+   * Whether messages of a deleted partition are to be sent again if it is restored. One at QoS 2
+   * cannot wait, since the client may need its PUBREL.
+   */
+  boolean mayAwaitRestoreOf(Reading.Cursor cursor) {
+    return byPacketId.size() <= MAX_KEPT / 4 && of(cursor).anyMatch(each -> each.qos == 1);
+  }
+
   /** A recovery may have put other messages in the places from this offset on. */
   void forgetPlaces(Reading.Cursor cursor, long offset) {
     of(cursor).filter(each -> each.offset >= offset).toList().forEach(each -> each.cursor = null);
@@ -184,7 +192,10 @@ final class Unacknowledged {
   boolean mayNeed(String filter) {
     return byPacketId.values().stream()
         .anyMatch(
-            each -> each.cursor != null && (each.filter == null || each.filter.equals(filter)));
+            each ->
+                each.cursor != null
+                    && !each.cursor.awaitsRestore
+                    && (each.filter == null || each.filter.equals(filter)));
   }
 
   /** For PUBACK, and for a PUBREC that refuses the message. */
@@ -229,7 +240,9 @@ final class Unacknowledged {
       boolean isAhead =
           cursor == null
               ? sent.retained != null && isBeingSought.test(sent)
-              : cursor.readOffset <= sent.offset && !cursor.isDropped();
+              : cursor.readOffset <= sent.offset
+                  && !cursor.isDropped()
+                  && !(cursor.awaitsRestore && sent.qos == 2);
       if (sent.isOnThisConnection || isAhead) {
         continue;
       }

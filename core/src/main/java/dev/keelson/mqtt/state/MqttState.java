@@ -222,12 +222,19 @@ public final class MqttState {
       boolean isConnected,
       long expirySeconds,
       List<SharePosition> positions,
+      boolean isJoining,
       Executor home,
       Consumer<StateReply> done) {
     ask(
         share.hash(),
         new StateRequest.Report(
-            share, member, isConnected, expirySeconds, settled.mark().nextPartitionId(), positions),
+            share,
+            member,
+            isConnected,
+            expirySeconds,
+            settled.mark().nextPartitionId(),
+            positions,
+            isJoining),
         home,
         done);
   }

@@ -110,7 +110,7 @@ final class ShareKeeper {
     if (shares.put(name, share) == null) {
       share.nextPartitionId = report.nextPartitionId();
     }
-    boolean hasChanged = note(share, member, report.positions());
+    boolean hasChanged = note(share, member, report.positions(), isNew || report.isJoining());
     long endMillis = clock.millis() + report.expirySeconds() * 1_000;
     if (!report.isConnected()) {
       share.heardMillisByMember.remove(member);
@@ -132,9 +132,11 @@ final class ShareKeeper {
 
   /**
    * Returns whether an offset has moved. A member that does not read a partition only proposes its
-   * start.
+   * start. One that is joining proposes the end, which is too late in a partition that is newer
+   * than the share.
    */
-  private static boolean note(Share share, long member, List<SharePosition> positions) {
+  private static boolean note(
+      Share share, long member, List<SharePosition> positions, boolean isJoining) {
     boolean hasMoved = false;
     for (SharePosition each : positions) {
       long partitionId = each.partitionId();
@@ -145,7 +147,7 @@ final class ShareKeeper {
       }
       Long known = share.offsetByPartition.get(partitionId);
       if (known == null || (each.isProgress() && known < each.offset())) {
-        boolean isNewer = !each.isProgress() && partitionId >= share.nextPartitionId;
+        boolean isNewer = isJoining && !each.isProgress() && partitionId >= share.nextPartitionId;
         share.offsetByPartition.put(partitionId, isNewer ? 0 : each.offset());
         hasMoved = true;
       }

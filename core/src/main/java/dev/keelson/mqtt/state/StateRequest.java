@@ -57,7 +57,8 @@ sealed interface StateRequest {
                   in.flag(),
                   in.number(),
                   in.number(),
-                  SharePosition.read(in));
+                  SharePosition.read(in),
+                  in.tagged(1, in::flag, true));
           case 10 -> new Check(SessionName.read(in), in.bits(), in.number());
           default -> throw new TooNewException("MQTT request " + kind);
         });
@@ -206,17 +207,19 @@ sealed interface StateRequest {
       boolean isConnected,
       long expirySeconds,
       long nextPartitionId,
-      List<SharePosition> positions)
+      List<SharePosition> positions,
+      boolean isJoining)
       implements StateRequest {
     @Override
     public Encoder write(Encoder out) {
       return SharePosition.write(
-          positions,
-          name.write(out.number(7))
-              .bits(member)
-              .flag(isConnected)
-              .number(expirySeconds)
-              .number(nextPartitionId));
+              positions,
+              name.write(out.number(7))
+                  .bits(member)
+                  .flag(isConnected)
+                  .number(expirySeconds)
+                  .number(nextPartitionId))
+          .ignorable(1, isJoining, true, out::flag);
     }
   }
 }

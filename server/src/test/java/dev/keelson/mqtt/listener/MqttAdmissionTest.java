@@ -246,4 +246,38 @@ class MqttAdmissionTest {
 
     assertThat(office.soon()).hasSizeBetween(2, 35);
   }
+
+  @Test
+  void aReturnThatBreaksBeforeItsConnAckLeavesADelayedWill() {
+    for (int i = 0; i < 40; i++) {
+      MqttConnectMessage connect =
+          withWill(
+              Packets.resume(MQTT_5, "t" + i)
+                  .willProperties(Packets.number(MqttProperties.WILL_DELAY_INTERVAL, 3)),
+              "scans/7",
+              "offline " + i);
+      mqtt.connect(1, connect).hangUp();
+      cluster.runFor(Nanos.millis(200));
+      cluster.after(Nanos.micros(150L * i), mqtt.attempt(1, connect)::hangUp);
+      cluster.runFor(Nanos.seconds(5));
+
+      assertThat(mqtt.values("scans")).contains("offline " + i);
+    }
+  }
+
+  @Test
+  void aCleanStartThatBreaksBeforeItsConnAckLeavesNoShareBehind() {
+    for (int i = 0; i < 40; i++) {
+      mqtt.resume(1, "truck", 10).subscribe(1, "$share/g/scans/#").leave();
+      MqttConnectMessage clean = Packets.connect(MQTT_5, "truck").build();
+      cluster.after(Nanos.micros(150L * i), mqtt.attempt(1, clean)::hangUp);
+      cluster.runFor(Nanos.seconds(1));
+      mqtt.connect(1, clean).leave();
+      mqtt.publish("scans/7", "stale");
+
+      SimMqttClient other = mqtt.connect(3).subscribe(1, "$share/g/scans/#");
+      assertThat(other.soon()).isEmpty();
+      other.leave();
+    }
+  }
 }

@@ -5,6 +5,7 @@ import static dev.keelson.mqtt.listener.Packets.reply;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
@@ -248,5 +249,62 @@ class MqttLostStreamsTest {
             "PUBLISH orders/7 old",
             "PUBLISH orders/8 new",
             "PUBLISH orders/9 new");
+  }
+
+  @Test
+  void aSharedSubscriptionKeepsItsBacklogThroughARestore() {
+    SimMqtt mqtt = withBackup();
+    SimMqttClient worker = mqtt.resume(1, "worker", 1).subscribe(1, "$share/g/orders/#");
+    IntStream.range(0, 5).forEach(i -> mqtt.publish("orders/7", "job " + i));
+
+    deleteOrders(mqtt.cluster);
+    restoreOrders(mqtt.cluster, "orders");
+
+    assertThat(worker.takeAll().stream().distinct()).hasSize(5);
+  }
+
+  @Test
+  void unacknowledgedMessagesComeAfterARestoreThoughAnotherSubscriptionHasQos2() {
+    SimMqtt mqtt = withBackup();
+    SimMqttClient deaf = truck(mqtt, 1).subscribe(1, "orders/7").subscribe(2, "other");
+    IntStream.range(0, 3).forEach(i -> mqtt.publish("orders/7", "go " + i));
+    deleteOrders(mqtt.cluster);
+    deaf.hangUp();
+    truck(mqtt, 2).leave();
+
+    restoreOrders(mqtt.cluster, "orders");
+
+    assertThat(truck(mqtt, 3).takeAll()).hasSize(3).isSorted();
+  }
+
+  @Test
+  void aRestoreBringsAStreamThatCameAndWentWhileTheSessionWasAway() {
+    SimMqtt mqtt = withBackup();
+    deleteOrders(mqtt.cluster);
+    truck(mqtt, 1).subscribe(1, "orders/7").leave();
+    mqtt.publish("orders/7", "unseen");
+    deleteOrders(mqtt.cluster);
+    SimMqttClient visit = truck(mqtt, 2);
+    mqtt.cluster.runFor(seconds(5));
+    visit.leave();
+
+    restoreOrders(mqtt.cluster, "orders");
+
+    assertThat(truck(mqtt, 3).takeAll()).containsExactly("PUBLISH orders/7 unseen");
+  }
+
+  @Test
+  @KnownBug(id = "TM3", failsWith = "orders never heard")
+  void aMessageAtQos2ThatNeverArrivedComesAfterARestore() {
+    SimMqtt mqtt = withBackup();
+    SimMqttClient deaf = truck(mqtt, 1).subscribe(2, "orders");
+    mqtt.cluster.publish("orders", "never heard");
+    deleteOrders(mqtt.cluster);
+    deaf.hangUp();
+    truck(mqtt, 2).leave();
+
+    restoreOrders(mqtt.cluster, "orders");
+
+    assertThat(truck(mqtt, 3).takeAll()).containsExactly("PUBLISH orders never heard");
   }
 }

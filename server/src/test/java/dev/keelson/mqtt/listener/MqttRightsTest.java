@@ -12,6 +12,7 @@ import dev.keelson.access.Fleet;
 import dev.keelson.access.Revocation;
 import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Operator;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.security.Issuers;
@@ -472,5 +473,59 @@ class MqttRightsTest {
     cluster.runFor(Nanos.seconds(10));
 
     assertThat(mqtt.connect(3, as("seven").build()).takeAll()).isEqualTo(expected);
+  }
+
+  @Test
+  void aSessionGetsWhatFollowedAGrantThoughTheStreamHasBeenRecoveredSince() {
+    producePayroll("before", 0);
+    cluster.runFor(Nanos.seconds(1));
+    mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
+    change(StoredAccounts.put(readingPayroll()));
+    producePayroll("after", 0);
+    cluster.runFor(Nanos.seconds(2));
+
+    cluster.nodes().subList(0, 2).forEach(SimNode::crash);
+    cluster.runFor(Nanos.seconds(10));
+    new Operator(cluster).recover(cluster.node(3));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(Nanos.seconds(30));
+
+    assertThat(mqtt.connect(3, as("seven").build()).takeAll())
+        .containsExactly("PUBLISH payroll/7 after");
+  }
+
+  @Test
+  void aGrantBringsASharedSubscriptionNoOldJobsOfAStreamThatIsNewerThanIt() {
+    change(
+        new Command.DeleteTopics(
+            List.of(requireNonNull(cluster.metadata().topic("payroll")).id())));
+    SimMqttClient worker = mqtt.connect(2, as("seven").build()).subscribe(1, "$share/g/+/7");
+    SimMqttClient admin = mqtt.connect(1, as("admin").build());
+    admin.send(Packets.publish("payroll/7", "old", 1, 1)).next();
+    cluster.runFor(Nanos.seconds(10));
+
+    change(StoredAccounts.put(readingPayroll()));
+    admin.send(Packets.publish("payroll/7", "new", 1, 1)).next();
+
+    assertThat(worker.takeAll()).containsExactly("PUBLISH payroll/7 new");
+  }
+
+  @Test
+  void aSubscribeThatCrossesAGrantBringsNothingOld() {
+    producePayroll("old", 0);
+    SimNode leader = cluster.leaderOf("orders");
+    SimNode other = cluster.node(leader.id() % 3 + 1);
+    SimMqttClient client = mqtt.connect(other.id(), as("seven").build());
+    cluster.runFor(Nanos.seconds(1));
+
+    // The grant arrives while the node asks for the end of the other stream.
+    for (int micros = 0; micros < 4_000; micros += 100) {
+      cluster.after(Nanos.micros(micros), () -> client.send(Packets.subscribe(0, "+/7")));
+      change(StoredAccounts.put(readingPayroll()));
+      client.send(MqttMessageBuilders.unsubscribe().messageId(2).addTopicFilter("+/7").build());
+      change(StoredAccounts.delete(readingPayroll()));
+    }
+
+    assertThat(client.soon()).containsOnly("SUBACK 0", "UNSUBACK");
   }
 }

@@ -66,6 +66,7 @@ final class SimTruck {
   private boolean hasSession;
   private boolean isSubscribed;
   private boolean isCalm = true;
+  private boolean isAway;
   private long heardNanos;
   private int published;
 
@@ -81,6 +82,11 @@ final class SimTruck {
   /** While it is calm it publishes nothing new, and drops no connection of its own accord. */
   void setCalm(boolean value) {
     isCalm = value;
+  }
+
+  /** While it is away it has no connection. */
+  void setAway(boolean value) {
+    isAway = value;
   }
 
   boolean isSubscribed() {
@@ -101,12 +107,13 @@ final class SimTruck {
     if (client == null) {
       SimNode node = mqtt.cluster.nodes().get(random.nextInt(mqtt.cluster.nodes().size()));
       client =
-          node.isRunning() && random.nextInt(10) == 0
+          !isAway && node.isRunning() && random.nextInt(10) == 0
               ? mqtt.attempt(node.id(), Packets.resume(version, name).build())
               : null;
       isAccepted = false;
       heardNanos = nowNanos;
     } else if (!client.isOpen()
+        || isAway
         || nowNanos - heardNanos > PATIENCE_NANOS
         || (!isCalm && random.nextInt(400) == 0)) {
       if (!isAccepted || random.nextBoolean()) {
