@@ -479,3 +479,6 @@ Models found these, as testers.
 - [TM10: A clean start that breaks before its CONNACK keeps its shares](tm10-broken-clean-start-keeps-share.md)
 - [TN1: After a recovery, a session skips what followed a grant](tn1-recovery-hides-grant.md)
 - [TN2: A restore skips partitions that a session never saw](tn2-unseen-partitions-are-skipped.md)
+- [TN4: `stream restore` takes the final point of an earlier deletion](tn4-stale-final-point-wins.md)
+- [TN6: An append is repeated after a restore](tn6-restore-repeats-append.md)
+- [TN7: A backup is restored into a cluster of a lower level](tn7-restore-below-its-level.md)

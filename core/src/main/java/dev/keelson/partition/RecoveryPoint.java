@@ -129,6 +129,11 @@ public record RecoveryPoint(
     return lastIndex == 0 ? lastTerm : 0;
   }
 
+  /** The term of a restore, with or without a seed, or else 0. A recovery always asks for voters. */
+  public long restoredTerm() {
+    return minVoters == 0 ? term : 0;
+  }
+
   /** The fewest voters of which every majority is also a majority of so many replicas. */
   public static int minVotersOf(int replicas) {
     return Math.max(1, replicas - replicas % 2);

@@ -55,6 +55,7 @@ final class ClusterRestore {
   private final Cluster cluster;
   private final BucketClient client;
   private final Backup backup;
+  private final int level;
 
   ClusterRestore(
       RestoreOrder run, Peers peers, Cluster cluster, BucketClient client, Backup backup) {
@@ -63,10 +64,10 @@ final class ClusterRestore {
     this.cluster = cluster;
     this.client = client;
     this.backup = backup;
+    level = backup.metadata().featureLevel().current();
   }
 
   void start(long listenNanos) {
-    int level = backup.metadata().featureLevel().current();
     if (level > Feature.LEVELS.max()) {
       run.refuse("The backup is of feature level %d, and needs a newer Keelson.".formatted(level));
       return;
@@ -99,6 +100,11 @@ final class ClusterRestore {
 
     } else if (cluster.metadata().version() <= backup.metadata().version()) {
       run.refuse("The cluster was founded for another backup. A restore needs empty nodes.");
+    } else if (cluster.metadata().featureLevel().current() < level) {
+      String obstacle =
+          "the backup is of feature level %d. Start every node, with a release that has that level".formatted(level);
+      cluster.submit(
+          Actor.KEELSON, new Command.SetFeatureLevel(level), _ -> run.retry(obstacle, this::claim));
     } else if (!client.isTrusted()) {
       run.retry(
           "this node cannot use its own --archive: " + requireNonNull(trouble).what(), this::claim);

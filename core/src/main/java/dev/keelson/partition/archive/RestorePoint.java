@@ -86,7 +86,7 @@ public record RestorePoint(
     Optional<Stored> best = last;
     for (String name : bucket.listAll(folder, FINAL + Sealed.newestFirst(recovery.version()))) {
       Stored found = read(bucket, folder, name);
-      if (found.term > recovery.seedTerm()
+      if (found.term > recovery.restoredTerm()
           && (best.isEmpty() || found.hasReached(best.get().term, best.get().point.index))) {
         best = Optional.of(found);
       }
@@ -143,7 +143,7 @@ public record RestorePoint(
   public static Optional<Stored> newestSince(RecoveryPoint recovery, Bucket bucket, String folder)
       throws IOException {
     Optional<String> name = bucket.first(folder, Stamp.pointsOf(recovery.version()));
-    return get(bucket, folder, name).filter(found -> found.term > recovery.seedTerm());
+    return get(bucket, folder, name).filter(found -> found.term > recovery.restoredTerm());
   }
 
   /**
@@ -184,7 +184,7 @@ public record RestorePoint(
         && !names.getFirst().equals(NONE_YET)) {
       String name = names.removeFirst();
       Stored found = read(bucket, folder, name);
-      if (found.term <= seedTerm) {
+      if (found.term <= recovery.restoredTerm()) {
         break;
       } else if (!(mustStandAlone && found.point.needsCut)) {
         return Optional.of(found);

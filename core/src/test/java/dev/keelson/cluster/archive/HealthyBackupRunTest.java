@@ -1,5 +1,15 @@
 package dev.keelson.cluster.archive;
 
+import static dev.keelson.loop.Nanos.millis;
+import org.apache.kafka.common.protocol.Errors;
+import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import java.util.ArrayList;
+import dev.keelson.sim.transactions.TransactionNodes;
+import dev.keelson.transaction.TransactionRequest.Origin;
+import dev.keelson.transaction.TransactionRequest.Holder;
+import dev.keelson.transaction.TransactionReply;
+import dev.keelson.transaction.TransactionRequest;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,6 +56,24 @@ class HealthyBackupRunTest {
     assertThat(run.checker.checks).isGreaterThan(300);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void theBackupOfBusyStreamsKeepsUpThroughTheirFirstTransactions(long seed) {
+    var run = new Run(seed);
+    var nodes = new TransactionNodes(run.cluster, 1 << 20);
+    List<String> names = IntStream.range(0, 12).mapToObj(i -> "busy" + i).toList();
+    names.forEach(run.cluster::withStream);
+    for (String next : names) {
+      run.commitTransactionIn(next, nodes.connect(run.cluster.node(1)));
+      for (int rounds = 3 + run.dice.below(10); rounds > 0; rounds--) {
+        names.forEach(run::publish);
+        run.cluster.runFor(seconds(3));
+      }
+    }
+
+    assertThat(run.checker.checks).isGreaterThan(100);
+  }
+
   private static final class Run {
     private final Dice dice;
     private final Simulation cluster;
@@ -73,6 +101,27 @@ class HealthyBackupRunTest {
       var workload = new TransactionWorkload(cluster, TransactionWorkload.Plant.NONE);
       cluster.runFor(seconds(1));
       workload.finish();
+    }
+
+    void commitTransactionIn(String name, TransactionNodes.Connection via) {
+      var init = new TransactionRequest.Init(new Holder(name, -1, (short) -1), "", 60_000);
+      var given = await(done -> via.ask(init, done)).current();
+      var holder = new Holder(name, given.producerId(), given.epoch());
+      await(done -> via.publish(holder, true, topic(name).partitionId(0), 0, "value", done));
+      await(done -> via.ask(new TransactionRequest.End(holder, true, true, Origin.NONE), done));
+    }
+
+    /** Repeats the request while there is no coordinator yet. */
+    private TransactionReply await(Consumer<Consumer<TransactionReply>> request) {
+      var replies = new ArrayList<TransactionReply>();
+      while (replies.size() < 50 && (replies.isEmpty() || replies.getLast().error() != Errors.NONE)) {
+        int before = replies.size();
+        cluster.runFor(millis(100));
+        request.accept(replies::add);
+        cluster.await("a reply", () -> replies.size() > before);
+      }
+      assertThat(replies.getLast().error()).isEqualTo(Errors.NONE);
+      return replies.getLast();
     }
 
     void step() {

@@ -1,5 +1,6 @@
 package dev.keelson.partition.archive;
 
+import java.util.TreeMap;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.put;
@@ -183,5 +184,28 @@ class DeletedStreamTest {
         .as("the last")
         .isGreaterThanOrEqualTo(savedOffset);
     assertThat(stream.cluster.readAll(NAME)).hasSize((int) done.ends().getFirst().endOffset());
+  }
+
+  @Test
+  void aFinalPointThatAnEarlierRestoreMissedHidesNoLaterMessages() {
+    var stream = RestoreTest.withLongGrace();
+    stream.set(TopicSetting.CLEANUP_POLICY, "compact");
+    IntStream.range(0, 20).forEach(i -> RestoreTest.put(stream, "key" + i, "first life"));
+    delete(stream);
+    stream.cluster.runFor(seconds(2));
+    var late = new TreeMap<>(stream.bucket.objects);
+    late.keySet().removeIf(key -> !key.contains("/partitions/" + stream.partitionId + "/"));
+    stream.bucket.objects.keySet().removeAll(late.keySet());
+    undelete(stream, NAME);
+    stream.bucket.objects.putAll(late);
+    stream.texts.clear();
+    stream.cluster.runFor(seconds(2));
+    RestoreTest.put(stream, "key", "second life");
+    delete(stream);
+    stream.cluster.runFor(seconds(2));
+
+    undelete(stream, NAME);
+
+    assertThat(stream.cluster.readAll(NAME)).isEqualTo(stream.texts);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.partition.archive;
 
+import java.util.TreeMap;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.put;
 import static dev.keelson.partition.archive.RestoreTest.restored;
@@ -152,6 +153,28 @@ class RecoveredBackupTest {
     cluster.runFor(seconds(60));
 
     assertThat(operator.returnedOf(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice() {
+    var stream = RestoreTest.withLongGrace();
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    recoverAfter(stream.cluster, () -> stream.publish(5));
+    Command append = ReturnedStreams.append(requireNonNull(stream.cluster.metadata().topic(RETURNED)));
+    var olderMetadata = new TreeMap<>(stream.bucket.objects);
+    olderMetadata.keySet().removeIf(key -> !key.contains("/metadata/"));
+    stream.cluster.submit(append);
+    stream.cluster.runFor(seconds(5));
+    Simulation next = RestoreTest.emptyNodesAfter(stream.cluster);
+    next.bucket().objects.keySet().removeIf(key -> key.contains("/metadata/"));
+    next.bucket().objects.putAll(olderMetadata);
+    next.restore();
+
+    next.submit(append);
+    next.runFor(seconds(10));
+
+    assertThat(next.metadata().topic(RETURNED)).isNull();
+    assertThat(next.readAll(NAME)).isEqualTo(stream.texts);
   }
 
   @Test

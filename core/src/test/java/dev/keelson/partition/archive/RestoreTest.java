@@ -1,5 +1,7 @@
 package dev.keelson.partition.archive;
 
+import java.util.concurrent.atomic.AtomicReference;
+import dev.keelson.schema.Release;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.TieredStream.NAME;
@@ -436,5 +438,22 @@ class RestoreTest {
 
     assertThat(unexpire(stream)).isEqualTo(new RestoreResult.Untrimmed(List.of(100L)));
     assertThat(stream.cluster.readAll(NAME)).isEqualTo(stream.texts.subList(100, 150));
+  }
+
+  @Test
+  void aRestoreWaitsUntilEveryNodeCanReadItsBackup() {
+    var stream = new TieredStream(3).withHistory(5);
+    Release release = Release.ofThisBuild("simulated");
+    var third = new AtomicReference<>(release.limitedTo(5));
+    Simulation next =
+        Simulation.setup(3).releases(id -> id == 3 ? third.get() : release).startInPlaceOf(stream.cluster);
+    assertThat(next.restore().toString()).contains("feature level 6");
+
+    third.set(release);
+    next.node(3).restart();
+
+    assertThat(next.restore()).isInstanceOf(RestoreResult.Done.class);
+    assertThat(next.metadata().featureLevel().current()).isEqualTo(6);
+    assertThat(next.readAll(NAME)).isEqualTo(stream.texts);
   }
 }
