@@ -482,3 +482,4 @@ Models found these, as testers.
 - [TN4: `stream restore` takes the final point of an earlier deletion](tn4-stale-final-point-wins.md)
 - [TN6: An append is repeated after a restore](tn6-restore-repeats-append.md)
 - [TN7: A backup is restored into a cluster of a lower level](tn7-restore-below-its-level.md)
+- [J5: One partition with no leader stops the cuts](j5-leaderless-partition-stops-cuts.md)

@@ -10,4 +10,4 @@
 
 **Cost.** In a cluster with transactions, points come each 40 s and not each 45 s.
 
-**Test.** `SoundBackupTest.aFirstTransactionDoesNotSetTheBackupBack`.
+**Test.** `SoundBackupTest.aFirstTransactionDoesNotSetTheBackupBack`. Without the fix, the simulator's invariant fails too, at both seeds of `HealthyBackupRunTest.theBackupOfBusyStreamsKeepsUpThroughTheirFirstTransactions`.

@@ -10,6 +10,7 @@
 
 **Cost.** None that was seen.
 
-**What is left.** Expired objects stay, since the last point names them and no newer one can be written. A node that has started since the bucket filled up cannot sign, and deletes nothing.
+**What is left.** Expired objects stay, since the last point names them and no newer one can be written. To delete them all the same would leave a backup whose readers wait at its start, and a restore could not tell such a hole from a loss.
+So that was not tried. A node that has started since the bucket filled up cannot sign, and deletes nothing.
 
-**Test.** `LostBucketTest.deletingAStreamEmptiesAFullBucket`.
+**Test.** `LostBucketTest.deletingAStreamEmptiesAFullBucket`. `expiredObjectsLeaveAFullBucket` is expected to fail.

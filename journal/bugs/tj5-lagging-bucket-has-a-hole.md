@@ -6,9 +6,10 @@
 
 **Cause.** Only a missing signature counted as a loss, and only a partition's oldest object was then checked. The controller also went on confirming a snapshot that had gone.
 
-**Fix.** A node keeps looking for the last object that it stored (`LossWatch`), and a missing marker counts as a loss too. Its replicas then compare their folders with their indexes (`Inventory`), as leaders also do in each term and each day.
+**Fix.** A node keeps looking for the last object that it stored (`LastStored`), and a missing marker counts as a loss too. Its replicas then compare their folders with their indexes (`Inventory`), as leaders also do in each term and each day.
 They drop nothing meanwhile, and mend every hole that their logs cover. The status names the others.
+Random runs showed that an orphan with the same offsets can hide a hole in a listing. So a new object's nonce also has a hash of the one before.
 
-**Cost.** Up to one GET a second for each node. For each partition, a LIST and two GETs for each 1,000 objects, at each election and each day.
+**Cost.** Three more GETs for each partition that gets messages, each 45 s. For each partition, a LIST and two GETs for each 1,000 objects, at each election and each day.
 
-**Test.** `LostBucketTest.aBucketThatIsPutBackFromALaggingReplicaGetsTheNewestObjectsAgain`, `aBucketThatGoesBackWithNoFailureIsMended`, `aNewLeaderMendsHolesAmidOtherObjects` and `aHoleThatNoNodeCanMendIsReportedBeforeAnyoneReadsIt`.
+**Test.** `LostBucketTest.aBucketThatIsPutBackFromALaggingReplicaGetsTheNewestObjectsAgain`, `aBucketThatKeepsLosingObjectsIsWholeInTheEnd`, `aBucketThatGoesBackWithNoFailureIsMended`, `aNewLeaderMendsHolesAmidOtherObjects` and `aHoleThatNoNodeCanMendIsReportedBeforeAnyoneReadsIt`.

@@ -12,4 +12,4 @@
 
 **What is left.** Only the first window is compared so, since two equal batches must not both be left out for one copy. Messages with no producer ID can still be doubled behind 50,000 that have one, if the second append is interrupted, or after two restores.
 
-**Test.** `RecoveredBackupTest.anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice`.
+**Test.** `RecoveredBackupTest.anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice`. `anAppendThatIsOrderedAgainAfterTwoRestoresAddsNothingTwice` is expected to fail.

@@ -32,6 +32,8 @@ public final class BucketClient {
 
   private final Loops loops;
   private final ArchiveSettings settings;
+  private final LastStored lastObject;
+  private final LastStored lastOther;
   private final AtomicLong failures = new AtomicLong();
   private final AtomicLong badReads = new AtomicLong();
   private final AtomicLong losses = new AtomicLong();
@@ -42,7 +44,6 @@ public final class BucketClient {
   private volatile String clusterFolder = "";
   private volatile String markerKey = "";
   private volatile String firstUrl = "";
-  private volatile @Nullable String lastStoredKey;
   private volatile boolean isTrusted;
   private volatile boolean isAbandoned;
   private volatile boolean isHanging;
@@ -58,6 +59,8 @@ public final class BucketClient {
     this.loops = loops;
     this.settings = settings;
     bucket = settings.bucket();
+    lastObject = new LastStored(bucket, losses::incrementAndGet);
+    lastOther = new LastStored(bucket, losses::incrementAndGet);
   }
 
   public ArchiveSettings settings() {
@@ -243,16 +246,18 @@ public final class BucketClient {
   public void requireStored(Bucket bucket, String key) throws IOException {
     requireMarker(bucket);
     bucket.get(key, 0, 1).close();
-    noteStored(key);
+    lastOther.replaceWith(key);
   }
 
-  public void noteStored(String key) {
-    lastStoredKey = key;
+  /** Tiered objects are watched apart, since one that is uploaded again has an old name. */
+  public LastStored lastObject() {
+    return lastObject;
   }
 
-  /** The last object of the backup that this node has stored. */
-  public @Nullable String lastStoredKey() {
-    return lastStoredKey;
+  /** Blocks. Counts a loss if the bucket lacks what this node has stored last. */
+  public void checkLastStored() throws IOException {
+    lastObject.check();
+    lastOther.check();
   }
 
   public String clusterFolder() {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * last offset.
  *
  * @param history the version of the partition's last recovery at the time of the upload, or 0
- * @param nonce drawn at random for each attempt
+ * @param nonce drawn for each attempt: see {@link #nonceAfter}
  */
 public record ObjectName(long firstOffset, long endOffset, long history, long nonce) {
   private static final Pattern TEXT =
@@ -34,6 +34,24 @@ public record ObjectName(long firstOffset, long endOffset, long history, long no
   @Override
   public String toString() {
     return String.format(Locale.ROOT, "%019d-%d-%x-%016x", endOffset, firstOffset, history, nonce);
+  }
+
+  /**
+   * Random bits, and 16 bits each of their own hash and of the previous nonce's. So a listing shows
+   * where an orphan stands in the place of a missing object. The nonces of 0.4.0 are all random.
+   */
+  public static long nonceAfter(ObjectName previous, int randomBits) {
+    return (long) randomBits << 32 | shortHash(randomBits) << 16 | shortHash(previous.nonce);
+  }
+
+  /** Whether the nonce says that this object was uploaded to continue another than that one. */
+  public boolean skips(ObjectName previous) {
+    long expected = nonceAfter(previous, (int) (nonce >> 32));
+    return nonce != expected && nonce >> 16 == expected >> 16;
+  }
+
+  private static long shortHash(long bits) {
+    return (bits * 0x9e3779b97f4a7c15L) >>> 48;
   }
 
   /** What to list after, to get the objects that end after the offset. */

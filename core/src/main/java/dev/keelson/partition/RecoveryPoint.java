@@ -129,7 +129,9 @@ public record RecoveryPoint(
     return lastIndex == 0 ? lastTerm : 0;
   }
 
-  /** The term of a restore, with or without a seed, or else 0. A recovery always asks for voters. */
+  /**
+   * The term of a restore, with or without a seed, or else 0. A recovery always asks for voters.
+   */
   public long restoredTerm() {
     return minVoters == 0 ? term : 0;
   }

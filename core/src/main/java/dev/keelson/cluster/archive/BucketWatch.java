@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
-import dev.keelson.archive.LossWatch;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
@@ -103,7 +102,6 @@ public final class BucketWatch {
     process = loop.random().nextLong();
     noteCluster();
     cluster.onChange(this::noteCluster);
-    LossWatch.start(loop, client);
     loop.execute(this::tick);
     loop.every(client.settings().retryNanos(), this::tick);
   }
@@ -179,6 +177,7 @@ public final class BucketWatch {
     run(
         bucket -> {
           client.requireMarker(bucket);
+          client.checkLastStored();
           client.reviewDamage(bucket, damageSinceNanos);
           var folder = new MetadataFolder(bucket, client.clusterFolder());
           MetadataFolder.Mark newest = folder.newest().orElse(new MetadataFolder.Mark(0, 0));

@@ -102,7 +102,8 @@ final class ClusterRestore {
       run.refuse("The cluster was founded for another backup. A restore needs empty nodes.");
     } else if (cluster.metadata().featureLevel().current() < level) {
       String obstacle =
-          "the backup is of feature level %d. Start every node, with a release that has that level".formatted(level);
+          "the backup is of feature level %d. Start every node, with a release that has that level"
+              .formatted(level);
       cluster.submit(
           Actor.KEELSON, new Command.SetFeatureLevel(level), _ -> run.retry(obstacle, this::claim));
     } else if (!client.isTrusted()) {

@@ -66,7 +66,9 @@ record ReturnedAppender(
   private long firstUnrecordedOffset() {
     Placement placement = attempt.cluster().metadata().placement(origin.partitionId());
     List<RecoveryPoint.Cut> cuts =
-        placement == null || placement.recovery().restoredTerm() == 0 ? List.of() : placement.recovery().cuts();
+        placement == null || placement.recovery().restoredTerm() == 0
+            ? List.of()
+            : placement.recovery().cuts();
     return cuts.size() < 2 ? origin.endOffset() : cuts.get(cuts.size() - 2).resumeOffset();
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares a partition's folder with its index. Every method blocks. */
 record Inventory(Bucket bucket, String folder, long partitionId, ArchiveIndex index) {
@@ -25,21 +26,29 @@ record Inventory(Bucket bucket, String folder, long partitionId, ArchiveIndex in
   /**
    * What one listing has shown: the holes, oldest first, of the offsets below {@code endOffset}.
    */
-  record Page(List<Hole> holes, long endOffset) {}
+  record Page(List<Hole> holes, long endOffset, @Nullable ObjectName last) {}
 
-  /** Gets beyond the offset, but not always to the index's end. No orphan makes up for a root. */
-  Page pageFrom(long offset) throws IOException {
+  /** Gets further, but not always to the index's end. No orphan makes up for a named object. */
+  Page pageAfter(Page before) throws IOException {
     var holes = new ArrayList<Hole>();
-    long covered = offset;
-    for (ObjectName name : nextStored(offset, index.endOffset())) {
-      if (name.firstOffset() > covered) {
-        holes.add(new Hole(covered, name.firstOffset()));
+    long covered = before.endOffset;
+    ObjectName last = before.last;
+    for (ObjectName name : nextStored(covered, index.endOffset())) {
+      long offset = name.firstOffset();
+      if (offset > covered) {
+        holes.add(new Hole(covered, offset));
+      } else if (last != null
+          && offset > 0
+          && name.skips(last)
+          && descendTo(offset - 1).isMissing) {
+        holes.add(new Hole(offset - 1, offset));
       }
       covered = name.endOffset();
+      last = name;
     }
-    return covered > offset
-        ? new Page(holes, covered)
-        : new Page(List.of(new Hole(offset, index.endOffset())), index.endOffset());
+    return covered > before.endOffset
+        ? new Page(holes, covered, last)
+        : new Page(List.of(new Hole(covered, index.endOffset())), index.endOffset(), null);
   }
 
   private static boolean isRival(ObjectName name, ObjectName root) {

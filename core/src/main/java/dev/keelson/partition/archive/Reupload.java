@@ -7,6 +7,7 @@ import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.ObjectName;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.archive.Inventory.Hole;
+import dev.keelson.partition.archive.Inventory.Page;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.store.StoredLog;
 import java.util.ArrayList;
@@ -96,10 +97,10 @@ public final class Reupload {
         found -> {
           checkedLosses = losses;
           checkedTerm = ledTerm;
-          onHoles(found, index);
+          onHoles(found.stream().filter(hole -> hole.endOffset() > from).toList(), index);
         };
     if (hasObjectsFrom(from, index)) {
-      listFrom(from, index, new ArrayList<>(), onChecked);
+      listFrom(new Page(List.of(), from, null), index, new ArrayList<>(), onChecked);
     } else if (index.inherited().isCopied()) {
       onChecked.accept(List.of());
     }
@@ -107,13 +108,13 @@ public final class Reupload {
 
   /** Each page takes a turn of its own, so that a long history holds up no upload. */
   private void listFrom(
-      long offset, ArchiveIndex index, List<Hole> found, Consumer<List<Hole>> done) {
+      Page last, ArchiveIndex index, List<Hole> found, Consumer<List<Hole>> done) {
     run(
-        bucket -> inventory(bucket, index).pageFrom(offset),
+        bucket -> inventory(bucket, index).pageAfter(last),
         page -> {
           found.addAll(page.holes());
           if (page.endOffset() < index.endOffset()) {
-            listFrom(page.endOffset(), index, found, done);
+            listFrom(page, index, found, done);
           } else {
             done.accept(found);
           }
@@ -204,7 +205,10 @@ public final class Reupload {
       ArchivedObject missing, ArchiveIndex stored, long offset, Upload.Content read) {
     return stored.next(
         new ObjectName(
-            offset, read.endOffset(), missing.name().history(), loop.random().nextLong()),
+            offset,
+            read.endOffset(),
+            missing.name().history(),
+            ObjectName.nonceAfter(stored.last().name(), loop.random().nextInt())),
         0,
         missing.endBytes() - stored.last().endBytes(),
         missing.storedMillis(),

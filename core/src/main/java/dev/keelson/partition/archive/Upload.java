@@ -86,7 +86,11 @@ final class Upload {
         index.roots(),
         read ->
             index.next(
-                new ObjectName(firstOffset, read.endOffset, history, loop.random().nextLong()),
+                new ObjectName(
+                    firstOffset,
+                    read.endOffset,
+                    history,
+                    ObjectName.nonceAfter(index.last().name(), loop.random().nextInt())),
                 read.endIndex,
                 read.bytes,
                 index.clockAt(
@@ -172,7 +176,7 @@ final class Upload {
           bucket.put(folder + object.name(), parts);
           // A folder may have been unmounted. If it was mounted again since, the head is gone.
           client.requireMarker(bucket);
-          client.noteStored(folder + object.name());
+          client.lastObject().replaceWith(folder + object.name());
           // A policy or a key of encryption may also let a node write what it cannot read.
           return ObjectHead.read(bucket, folder, partitionId, object.name()).object();
         },

@@ -474,8 +474,7 @@ final class PointWriter implements CutMember {
         bucket -> {
           RestorePoint best = extent.isBackedUp ? point : keepingTheLast(point, bucket, folder);
           best.put(bucket, folder, attempt);
-          archive.client().requireMarker(bucket);
-          archive.client().noteStored(folder + attempt.nameOfPoint());
+          archive.client().requireStored(bucket, folder + attempt.nameOfPoint());
           return new Written(attempt, extent, best);
         },
         stored -> {

@@ -1,15 +1,6 @@
 package dev.keelson.cluster.archive;
 
 import static dev.keelson.loop.Nanos.millis;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.stream.IntStream;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import dev.keelson.sim.transactions.TransactionNodes;
-import dev.keelson.transaction.TransactionRequest.Origin;
-import dev.keelson.transaction.TransactionRequest.Holder;
-import dev.keelson.transaction.TransactionReply;
-import dev.keelson.transaction.TransactionRequest;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,9 +18,18 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.sim.transactions.TransactionNodes;
 import dev.keelson.sim.transactions.TransactionWorkload;
+import dev.keelson.transaction.TransactionReply;
+import dev.keelson.transaction.TransactionRequest;
+import dev.keelson.transaction.TransactionRequest.Holder;
+import dev.keelson.transaction.TransactionRequest.Origin;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,7 +114,8 @@ class HealthyBackupRunTest {
     /** Repeats the request while there is no coordinator yet. */
     private TransactionReply await(Consumer<Consumer<TransactionReply>> request) {
       var replies = new ArrayList<TransactionReply>();
-      while (replies.size() < 50 && (replies.isEmpty() || replies.getLast().error() != Errors.NONE)) {
+      while (replies.size() < 50
+          && (replies.isEmpty() || replies.getLast().error() != Errors.NONE)) {
         int before = replies.size();
         cluster.runFor(millis(100));
         request.accept(replies::add);

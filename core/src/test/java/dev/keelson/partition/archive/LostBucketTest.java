@@ -1,5 +1,6 @@
 package dev.keelson.partition.archive;
 
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.restored;
 import static dev.keelson.partition.archive.SoundBackupTest.isHealthy;
@@ -16,15 +17,21 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.schema.Release;
+import dev.keelson.sim.Dice;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bucket loses objects, fills up, or is used by a copy of the cluster. */
@@ -239,6 +246,67 @@ class LostBucketTest {
 
     assertThat(isHealthy(cluster)).isTrue();
     assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aBucketThatKeepsLosingObjectsIsWholeInTheEnd(long seed) {
+    var dice = new Dice(new SplittableRandom(seed));
+    var stream = new TieredStream(Simulation.setup(3).seed(seed));
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.set(TopicSetting.CLEANUP_POLICY, seed % 3 == 0 ? "compact" : "delete");
+    Map<String, byte[]> objects = stream.bucket.objects;
+    stream.cluster.runFor(seconds(2));
+    Map<String, byte[]> replica = new TreeMap<>(objects);
+    for (int step = 0; step < 25; step++) {
+      switch (dice.below(7)) {
+        case 0 -> replica = new TreeMap<>(objects);
+        case 1 -> {
+          objects.clear();
+          objects.putAll(replica);
+        }
+        case 2 -> {
+          var part = new TreeMap<>(objects);
+          part.keySet().removeIf(key -> !key.contains("/marker-") && dice.chance(0.3));
+          objects.clear();
+          stream.cluster.runFor(seconds(1));
+          objects.putAll(part);
+        }
+        case 3 -> {
+          dice.pick(stream.cluster.nodes()).restart();
+          stream.cluster.runFor(seconds(3));
+        }
+        default -> {
+          for (int left = dice.below(150); left > 0; left--) {
+            RestoreTest.put(stream, "key" + stream.texts.size(), " ".repeat(600));
+          }
+        }
+      }
+      stream.cluster.runFor(millis(dice.below(1_000)));
+    }
+    stream.cluster.runFor(seconds(10));
+
+    assertThat(isHealthy(stream.cluster)).isTrue();
+    assertThat(restored(stream.cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, 6);
+  }
+
+  @Test
+  void anOrphanWithTheSameOffsetsHidesNoHole() {
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(400);
+    cluster.runFor(seconds(2));
+    String lost = stream.keys().get(3);
+    byte[] bytes = requireNonNull(stream.bucket.objects.remove(lost));
+    stream.bucket.objects.put(lost.replaceFirst("\\w+$", "0".repeat(16)), bytes);
+    stream.bucket.lateDeletions = new ArrayList<>();
+    stream.leader().restart();
+    cluster.runFor(seconds(5));
+
+    assertThat(stream.keys()).contains(lost);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.keelson.partition.archive;
 
-import java.util.TreeMap;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.put;
 import static dev.keelson.partition.archive.RestoreTest.restored;
@@ -8,6 +7,7 @@ import static dev.keelson.partition.archive.TieredStream.NAME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.ReturnedStreams;
@@ -16,6 +16,7 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,10 +158,21 @@ class RecoveredBackupTest {
 
   @Test
   void anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice() {
+    appendAgainAfter(1);
+  }
+
+  @Test
+  @KnownBug(id = "TN6", failsWith = "each message once")
+  void anAppendThatIsOrderedAgainAfterTwoRestoresAddsNothingTwice() {
+    appendAgainAfter(2);
+  }
+
+  private static void appendAgainAfter(int restores) {
     var stream = RestoreTest.withLongGrace();
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     recoverAfter(stream.cluster, () -> stream.publish(5));
-    Command append = ReturnedStreams.append(requireNonNull(stream.cluster.metadata().topic(RETURNED)));
+    Command append =
+        ReturnedStreams.append(requireNonNull(stream.cluster.metadata().topic(RETURNED)));
     var olderMetadata = new TreeMap<>(stream.bucket.objects);
     olderMetadata.keySet().removeIf(key -> !key.contains("/metadata/"));
     stream.cluster.submit(append);
@@ -169,12 +181,16 @@ class RecoveredBackupTest {
     next.bucket().objects.keySet().removeIf(key -> key.contains("/metadata/"));
     next.bucket().objects.putAll(olderMetadata);
     next.restore();
+    for (int done = 1; done < restores; done++) {
+      next.runFor(seconds(5));
+      next = restored(next);
+    }
 
     next.submit(append);
     next.runFor(seconds(10));
 
     assertThat(next.metadata().topic(RETURNED)).isNull();
-    assertThat(next.readAll(NAME)).isEqualTo(stream.texts);
+    assertThat(next.readAll(NAME)).as("each message once").isEqualTo(stream.texts);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.keelson.partition.archive;
 
-import java.util.concurrent.atomic.AtomicReference;
-import dev.keelson.schema.Release;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.TieredStream.NAME;
@@ -21,6 +19,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -30,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -446,7 +446,9 @@ class RestoreTest {
     Release release = Release.ofThisBuild("simulated");
     var third = new AtomicReference<>(release.limitedTo(5));
     Simulation next =
-        Simulation.setup(3).releases(id -> id == 3 ? third.get() : release).startInPlaceOf(stream.cluster);
+        Simulation.setup(3)
+            .releases(id -> id == 3 ? third.get() : release)
+            .startInPlaceOf(stream.cluster);
     assertThat(next.restore().toString()).contains("feature level 6");
 
     third.set(release);
