@@ -102,3 +102,10 @@ What did come was closed connections. Neither admin client repeats a call, so th
 **Left.** With stalls, kafka-python's script still fails about one run in three. The client raises `ValueError` if its first connection closes while it probes for versions, and its producer by default never retries.
 The test is of default settings, so those stay. Once the script hung for two minutes. That did not come again in 17 runs that would have printed its stack, and is not explained.
 Nor is this: in those runs two clusters, at about the same moment, each had a node exit as it started, before it had printed anything.
+
+## A failure that left no name
+
+One run of the check failed in a test of real processes, and only the end of its output was kept. `bin/check` now names the failed tests last. Two causes were then found, and either may have been that one.
+
+- `FolderFixtureIT`: an unpacked folder can get the inode of an earlier run's copy, whose high-water mark is still in `/dev/shm`. The node rightly takes that for a rollback. Keeping the copies until the class ended covered only one run. The test now deletes such marks.
+- `SecureClusterIT` asked for the count of evictions before the node had read the crowd's bytes, in one run of six. It now waits for an eviction, and then checks that signed-in clients are unharmed.
