@@ -65,6 +65,10 @@ public final class History {
       return hashes.containsKey(Hash.of(fact));
     }
 
+    public boolean hasValue(String key, ByteBuffer value) {
+      return Objects.equals(hashes.get(Hash.of(valueFact(key))), hashOf(value));
+    }
+
     /**
      * Tells the facts that have been added, changed or removed between this fork and {@code now}.
      */

@@ -338,7 +338,8 @@ final class HistoryMerge {
         if (our != null
             && (their == null || haveTheyReplacedOurs || ValueFamily.FLEETS.owns(key))) {
           ByteBuffer left = sharedPartOf(key, our, their);
-          if (!our.equals(left)) {
+          boolean haveBothOnlyAdded = left != null && fork.hasValue(key, left);
+          if (!our.equals(left) && !haveBothOnlyAdded) {
             noteValue(key, left, true);
           }
         }

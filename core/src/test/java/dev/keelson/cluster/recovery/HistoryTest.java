@@ -293,16 +293,30 @@ class HistoryTest {
 
   @Test
   void aFleetLosesARevokedAuthorityThoughItHasChangedSinceTheRecovery() {
-    beforeTheCut = () -> cluster.submit(trucksOf("kept", "revoked"));
+    assertThat(
+            mergedFleet(
+                trucksOf("kept", "revoked"),
+                trucksOf("kept"),
+                trucksOf("kept", "revoked", "added")))
+        .isEqualTo(trucksOf("kept").value());
+  }
+
+  @Test
+  void aFleetToWhichBothSidesOnlyAddedLosesNothing() {
+    assertThat(mergedFleet(trucksOf("kept"), trucksOf("kept", "theirs"), trucksOf("ours", "kept")))
+        .isEqualTo(trucksOf("ours", "kept").value());
+  }
+
+  private ByteBuffer mergedFleet(Command atTheFork, Command theirs, Command ours) {
+    beforeTheCut = () -> cluster.submit(atTheFork);
     recoverFromALogWith(
         whileCutOff(() -> new Command.PutValue(EVE, ByteBuffer.allocate(77), false)),
-        () -> cluster.submit(cluster.node(4), trucksOf("kept")),
+        () -> cluster.submit(cluster.node(4), theirs),
         true);
-    cluster.submit(trucksOf("kept", "revoked", "added"));
+    cluster.submit(ours);
     secureWith("admin");
     startTheRest();
-
-    assertThat(cluster.metadata().value(trucksOf().key())).isEqualTo(trucksOf("kept").value());
+    return requireNonNull(cluster.metadata().value(trucksOf().key()));
   }
 
   private static Command.PutValue trucksOf(String... authorities) {
