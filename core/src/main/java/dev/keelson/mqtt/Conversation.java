@@ -116,6 +116,10 @@ public final class Conversation {
   private long askedFilterBytes;
 
   private long stoodStillNanos;
+
+  /** Whether the connection is displaced, and no fence keeps its messages before the next one's. */
+  private boolean dropsMessages;
+
   private boolean willResume;
   private boolean hasPublished;
 
@@ -372,7 +376,9 @@ public final class Conversation {
 
   /** As {@link #takesPacket}, for a PUBLISH. */
   public boolean takesPublish(int qos) {
-    if (!takesPacket() || !(qos == 2 ? inflow.isIdle() : inflow.hasRoom())) {
+    if (dropsMessages) {
+      return true;
+    } else if (!takesPacket() || !(qos == 2 ? inflow.isIdle() : inflow.hasRoom())) {
       return false;
     } else if (hold != null
         && broker.state().stoodStillNanos() - stoodStillNanos > LONG_PAUSE_NANOS) {
@@ -442,6 +448,9 @@ public final class Conversation {
   // Messages from the client.
 
   public void publish(int packetId, ApplicationMessage sent, int packetBytes) {
+    if (dropsMessages) {
+      return;
+    }
     door.quota().chargeRequest(packetBytes);
     door.quota().chargePublished(packetBytes);
     Destination to = broker.topics.destinationOf(sent.topic());
@@ -815,15 +824,13 @@ public final class Conversation {
     }
   }
 
-  /**
-   * Another connection wants the session. What the client had sent is taken first, if a fence keeps
-   * it from following the newcomer's messages.
-   */
+  /** Another connection wants the session. What the client had sent may end in a DISCONNECT. */
   private void giveWay() {
-    if (!peer.hasSentMore() || standing.fence() == Fence.NONE) {
+    if (!peer.hasSentMore()) {
       fail(StateReply.Plain.LOST);
       return;
     }
+    dropsMessages = standing.fence() == Fence.NONE;
     Runnable end = () -> close(ReasonCode.TAKEN_OVER);
     broker.loop().schedule(SessionHold.LAST_MESSAGES_NANOS / 2, () -> peer.execute(end));
     leaveSoon();

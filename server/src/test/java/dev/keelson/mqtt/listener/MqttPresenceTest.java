@@ -92,6 +92,23 @@ class MqttPresenceTest {
     assertThat(mqtt.values("status")).contains("state 0").doesNotContain("state 599", "offline");
   }
 
+  @Test
+  void atLevel5AGoodbyeCountsThoughItIsReadOnlyAfterItsClientIsBack() {
+    var release = new Release("0.4.0", new Range(4, 5), new Range(4, 5));
+    Simulation old = Simulation.setup(3).releases(_ -> release).start().withStream("status");
+    var broker = new SimMqtt(old);
+    SimMqttClient first = broker.connect(1, truck("status/7").build());
+    IntStream.range(0, 600).forEach(i -> first.send(retained("status/7", "state " + i, 0)));
+    SimMqttClient second = broker.open(old.node(2), MQTT_5).send(truck("status/7").build());
+    old.runFor(Nanos.millis(300));
+
+    first.send(MqttMessage.DISCONNECT);
+    second.send(retained("status/7", "newest", 1));
+    old.runFor(Nanos.seconds(10));
+
+    assertThat(broker.values("status")).endsWith("newest").doesNotContain("offline");
+  }
+
   /** More than a connection's window. */
   private void sendStatesAndGoodbye(boolean areRetained) {
     var packets = new MqttMessage[601];
