@@ -483,3 +483,7 @@ Models found these, as testers.
 - [TN6: An append is repeated after a restore](tn6-restore-repeats-append.md)
 - [TN7: A backup is restored into a cluster of a lower level](tn7-restore-below-its-level.md)
 - [J5: One partition with no leader stops the cuts](j5-leaderless-partition-stops-cuts.md)
+- [TP1: `stream restore` gives saved offsets to a deposed leader's messages](tp1-unsaved-tail-takes-offsets.md)
+- [TP2: A snapshot takes a full follower's only copy](tp2-snapshot-drops-only-copy.md)
+- [TP3: A cluster restore tears a transaction whose marker is only in the bucket](tp3-site-loss-tears-restored-commit.md)
+- [BU22: Given-up objects are passed over while the bucket is unmounted](bu22-unmounted-bucket-receipts-objects.md)

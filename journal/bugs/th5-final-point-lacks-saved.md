@@ -6,7 +6,7 @@
 
 **Cause.** A follower uploaded only what it knew to be committed.
 
-**Fix.** Each replica saves its whole log. The restore takes the one that would win an election: the highest last term, and then the highest index.
+**Fix.** A replica saves its whole log if it [would win an election](tp1-unsaved-tail-takes-offsets.md). The restore takes the final point with the highest last term, and then the highest index.
 
 **Cost.** Messages whose outcome was unknown at the deletion can come back too, as after an election.
 

@@ -828,6 +828,22 @@ class TransactionsTest {
     assertThat(read()).containsExactly("credit");
   }
 
+  @Test
+  void aCommitThatOnlyTheBucketKnowsOfSurvivesTheLossOfTheSite() {
+    end(writeAndDeleteTheStream(), true);
+    cluster.runFor(seconds(5));
+    cluster.bucket().loses = key -> key.contains("/cut-");
+    restoreTheStream();
+    cluster = Simulation.setup(3).startInPlaceOf(cluster);
+    cluster.bucket().loses = _ -> false;
+    cluster.isolation = Isolation.STORED;
+    cluster.restore();
+    nodes = new TransactionNodes(cluster, 1 << 20);
+    cluster.runFor(seconds(30));
+
+    assertThat(read()).containsExactly("credit");
+  }
+
   private Holder writeAndDeleteTheStream() {
     use(Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(600)).start());
     Holder holder = init("a", TIMEOUT_MILLIS);

@@ -173,6 +173,17 @@ final class RestorePlan {
         Math.max(Math.max(usedTerm, before.term()), found.map(RestorePoint.Stored::term).orElse(0L))
             + RecoveryPoint.termJump(random);
     if (found.isPresent()) {
+      // A stream that was restored after the cut lacks the markers from while it was deleted.
+      boolean awaitsMarkers =
+          origin != null
+              && found.get().term() == before.seedTerm()
+              && StoredBackup.copyCommits(
+                  state.openTransactions(),
+                  transactions == null ? Long.MAX_VALUE : transactions.wallMillis(),
+                  source,
+                  folder,
+                  own,
+                  client.folderOf(id));
       found
           .get()
           .point()
@@ -180,7 +191,7 @@ final class RestorePlan {
               origin == null
                   ? OptionalLong.empty()
                   : OptionalLong.of(firstStoredOffset(source, folder)),
-              transactionsGoOn)
+              transactionsGoOn || awaitsMarkers)
           .putSeed(own, client.folderOf(id), term);
     }
     long highestOffset = Math.max(before.resumeOffset(), state.endOffset());

@@ -1,14 +1,19 @@
 package dev.keelson.cluster.archive;
 
 import dev.keelson.archive.BackupView;
+import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
+import dev.keelson.archive.Sealed;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Transaction;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.archive.RestorePoint;
+import dev.keelson.schema.Encoder;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -89,10 +94,11 @@ public final class StoredBackup implements BackupView {
       return;
     }
     String folder = client.folderOf(partitionId);
+    long wallMillis = loop.loops().current().wallMillis();
     client.call(
         bucket -> {
           bucket.put(folder + RestorePoint.NONE_YET, List.of());
-          bucket.put(folder + COMMIT + transaction, List.of());
+          Sealed.put(bucket, folder + COMMIT + transaction, new Encoder().number(wallMillis).end());
           client.requireMarker(bucket);
           return true;
         },
@@ -113,6 +119,30 @@ public final class StoredBackup implements BackupView {
             ifKnown.accept(isKept);
           }
         });
+  }
+
+  /**
+   * Blocks. Copies these transactions' commits from before a time, and tells whether there are any.
+   * The copies precede every cut of the new cluster.
+   */
+  static boolean copyCommits(
+      List<Transaction.Open> open,
+      long beforeMillis,
+      Bucket from,
+      String fromFolder,
+      Bucket to,
+      String toFolder)
+      throws IOException {
+    boolean hasCopied = false;
+    for (Transaction.Open each : open) {
+      String name = COMMIT + each.transaction().toHex();
+      if (from.has(fromFolder, name)
+          && Sealed.get(from, fromFolder + name, in -> in.end(in.number())) < beforeMillis) {
+        Sealed.put(to, toFolder + name, new Encoder().number(0).end());
+        hasCopied = true;
+      }
+    }
+    return hasCopied;
   }
 
   private void await(long version, long beganNanos, Consumer<Boolean> isStored) {

@@ -8,6 +8,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.archive.RestorePoint.Stored;
 import dev.keelson.partition.state.PartitionState;
+import dev.keelson.raft.Membership;
 import dev.keelson.store.StoredLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,9 +19,11 @@ import java.util.function.Consumer;
 /**
  * Saves what the bucket lacks of a replica whose stream has been deleted, before its log goes. The
  * partition commits nothing any more, so the messages go into a {@link Chain}, which only this
- * point names. Any replica may do so, and {@code stream restore} takes the one that got furthest. A
- * replica cannot know which of its last entries have committed, so it saves them all, as a new
- * leader would commit them. The replica must be fenced meanwhile. This runs on its shard.
+ * point names. Any replica may do so, and {@code stream restore} takes the one that got furthest.
+ * The replica must be fenced meanwhile. This runs on its shard.
+ *
+ * <p>A replica cannot know whether its last entries have committed, or others in their place. So
+ * each records its {@link LastEntry}, and saves such entries only if it would win an election.
  */
 public final class FinalPoint {
   /**
@@ -32,11 +35,15 @@ public final class FinalPoint {
       StoredLog log,
       PartitionState state,
       RecoveryPoint recovery,
+      long member,
+      Membership membership,
       long startOffset,
       boolean isTiered) {}
 
   /** The last point that a leader wrote, and the one that a restore would now take. */
   private record Points(Optional<Stored> leaders, Optional<Stored> furthest) {}
+
+  private static final int LOOKS_FOR_VOTES = 10;
 
   private final Loop loop;
   private final Archive archive;
@@ -46,10 +53,12 @@ public final class FinalPoint {
   private final String folder;
   private final long beganNanos;
 
-  /** The state as if the whole log had committed. */
-  private final PartitionState whole;
+  private final LastEntry last;
 
-  private final long startOffset;
+  /** The state after the entries that are to be saved. */
+  private PartitionState saved;
+
+  private long startOffset;
   private Stamp stamp;
   private boolean isOver;
 
@@ -63,17 +72,13 @@ public final class FinalPoint {
     this.done = done;
     folder = archive.client.folderOf(source.log.id());
     beganNanos = loop.nanos();
-    whole = withUncommitted(source.state, source.log);
-    startOffset = Math.max(source.startOffset, whole.startOffset());
-    long term = source.log.termAt(source.log.lastIndex());
+    last = new LastEntry(source.log.termAt(source.log.lastIndex()), source.log.lastIndex());
+    saved = source.state;
     // The replicas share a term, so each counts from a place of its own.
-    stamp = new Stamp(source.recovery.version(), term, loop.random().nextLong(1L << 40, 1L << 62));
+    stamp = new Stamp(source.recovery.version(), 0, loop.random().nextLong(1L << 40, 1L << 62));
   }
 
   private static PartitionState withUncommitted(PartitionState state, StoredLog log) {
-    if (log.lastIndex() <= state.appliedIndex()) {
-      return state;
-    }
     state.setTime(log.serviceMillis());
     PartitionState copy = PartitionState.decode(state.appliedIndex(), state.encode(0, 0).flip());
     copy.resumeAt(log.serviceMillis(), true);
@@ -86,7 +91,7 @@ public final class FinalPoint {
 
   /** A follower waits a little, and then usually finds that its leader has saved everything. */
   public void start(boolean wasLeader) {
-    loop.schedule(wasLeader ? 0 : retryNanos(), this::lookUp);
+    loop.schedule(wasLeader ? 0 : retryNanos(), this::vote);
     loop.schedule(retryNanos(), this::watch);
   }
 
@@ -107,8 +112,46 @@ public final class FinalPoint {
     }
   }
 
+  private void vote() {
+    persist(
+        0,
+        bucket -> {
+          last.put(source.member, bucket, folder);
+          archive.client.requireMarker(bucket);
+          return last;
+        },
+        _ -> {
+          if (last.index() > source.state.appliedIndex()) {
+            countVotes(LOOKS_FOR_VOTES);
+          } else {
+            save(source.state);
+          }
+        });
+  }
+
+  private void countVotes(int looksLeft) {
+    persist(
+        0,
+        bucket -> LastEntry.byMemberIn(bucket, folder),
+        votes -> {
+          if (source.membership.isMajority(
+              voter ->
+                  votes.containsKey(voter) && last.hasReached(requireNonNull(votes.get(voter))))) {
+            save(withUncommitted(source.state, source.log));
+          } else if (looksLeft == 0 || votes.keySet().containsAll(source.membership.voters())) {
+            save(source.state);
+          } else {
+            loop.schedule(retryNanos(), () -> countVotes(looksLeft - 1));
+          }
+        });
+  }
+
   /** Another final point's last entries may differ from this log's, so no chain goes on from it. */
-  private void lookUp() {
+  private void save(PartitionState state) {
+    saved = state;
+    startOffset = Math.max(source.startOffset, state.startOffset());
+    long term = source.log.termAt(Math.min(state.appliedIndex(), last.index()));
+    stamp = new Stamp(stamp.history(), term, stamp.count());
     persist(
         0,
         this::findPoints,
@@ -121,7 +164,7 @@ public final class FinalPoint {
                     .leaders
                     .filter(_ -> !source.isTiered)
                     .map(stored -> stored.point().chain())
-                    .filter(chain -> chain.endsBetween(startOffset, whole.endOffset()))
+                    .filter(chain -> chain.endsBetween(startOffset, saved.endOffset()))
                     .map(chain -> chain.from(startOffset))
                     .orElseGet(this::newChain));
           }
@@ -139,14 +182,14 @@ public final class FinalPoint {
 
   private boolean hasEverything(Stored stored) {
     RestorePoint point = stored.point();
-    return stored.hasReached(stamp.term(), whole.appliedIndex())
+    return stored.lastEntry().hasReached(new LastEntry(stamp.term(), saved.appliedIndex()))
         || (stored.term() == stamp.term()
-            && point.endOffset() == whole.endOffset()
+            && point.endOffset() == saved.endOffset()
             && point.startOffset() == startOffset);
   }
 
   private Chain newChain() {
-    long tieredOffset = source.isTiered ? whole.unarchivedOffset() : source.log.startOffset();
+    long tieredOffset = source.isTiered ? saved.unarchivedOffset() : source.log.startOffset();
     return Chain.startingAt(Math.max(startOffset, tieredOffset), tieredOffset > startOffset);
   }
 
@@ -155,7 +198,7 @@ public final class FinalPoint {
       return;
     }
     stamp = stamp.next();
-    if (chain.endOffset() >= whole.endOffset()) {
+    if (chain.endOffset() >= saved.endOffset()) {
       write(chain, stamp);
     } else if (archive.client.isTrusted()) {
       new ChainUpload(
@@ -164,7 +207,7 @@ public final class FinalPoint {
               source.log,
               source::state,
               chain,
-              whole.endOffset(),
+              saved.endOffset(),
               stamp,
               result -> onCopied(chain, result))
           .start();
@@ -183,14 +226,14 @@ public final class FinalPoint {
   }
 
   private void write(Chain chain, Stamp name) {
-    whole.setTime(source.log.serviceMillis());
-    ByteBuffer encoded = whole.encode(0, 0).flip();
+    saved.setTime(source.log.serviceMillis());
+    ByteBuffer encoded = saved.encode(0, 0).flip();
     var point =
         new RestorePoint(
-            whole.appliedIndex(),
+            saved.appliedIndex(),
             startOffset,
-            whole.endOffset(),
-            whole.archive().readAt(source.log.serviceMillis()),
+            saved.endOffset(),
+            saved.archive().readAt(source.log.serviceMillis()),
             chain,
             encoded,
             false);

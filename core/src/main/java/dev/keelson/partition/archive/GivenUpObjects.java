@@ -104,7 +104,7 @@ final class GivenUpObjects implements SetAsideFiles {
 
   private Part read(Bucket bucket, GivenUp given, long offset, int maxBytes) throws IOException {
     String folder = client.folderOf(given.log);
-    if (offset == 0 && !bucket.has(folder, given.object)) {
+    if (offset == 0 && isDeleted(given, bucket)) {
       return new Part(List.of(), 0, 0, true); // Its own history, or an operator, has deleted it.
     }
     ObjectName object = ObjectName.parse(given.object);
@@ -118,6 +118,14 @@ final class GivenUpObjects implements SetAsideFiles {
             head.readRange(bucket, folder, range), offset, Long.MIN_VALUE, maxBytes);
     long nextOffset = ObjectHead.endOf(entries);
     return new Part(entries, nextOffset, 0, nextOffset >= object.endOffset());
+  }
+
+  /** An unmounted folder lists as empty, so the marker must be there before and after. */
+  private boolean isDeleted(GivenUp given, Bucket bucket) throws IOException {
+    client.requireMarker(bucket);
+    boolean isListed = bucket.has(client.folderOf(given.log), given.object);
+    client.requireMarker(bucket);
+    return !isListed;
   }
 
   private static Part partOf(List<ByteBuffer> copy, long offset, int maxBytes) {

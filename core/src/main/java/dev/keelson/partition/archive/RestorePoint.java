@@ -55,9 +55,8 @@ public record RestorePoint(
       return name.startsWith(SEED) || stamp.isAfter(name);
     }
 
-    /** Compares as Raft compares logs in an election. */
-    boolean hasReached(long lastTerm, long lastIndex) {
-      return term > lastTerm || (term == lastTerm && point.index >= lastIndex);
+    LastEntry lastEntry() {
+      return new LastEntry(term, point.index);
     }
 
     /** Whether it fits a cut that has this point of its partition, or has none. */
@@ -87,7 +86,7 @@ public record RestorePoint(
     for (String name : bucket.listAll(folder, FINAL + Sealed.newestFirst(recovery.version()))) {
       Stored found = read(bucket, folder, name);
       if (found.term > recovery.restoredTerm()
-          && (best.isEmpty() || found.hasReached(best.get().term, best.get().point.index))) {
+          && (best.isEmpty() || found.lastEntry().hasReached(best.get().lastEntry()))) {
         best = Optional.of(found);
       }
     }

@@ -70,6 +70,12 @@ public final class Reupload {
     return !holes.isEmpty() && holes.getLast().endOffset() > heldOffset();
   }
 
+  /** Whether the last check still holds, and found no hole above the start. */
+  public boolean isWhole() {
+    return checkedLosses == client.losses()
+        && (holes.isEmpty() || holes.getLast().endOffset() <= state.get().startOffset());
+  }
+
   /** Ends what is under way. */
   public void close() {
     isClosed = true;

@@ -142,6 +142,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private final GivenUpEntries givenUp;
   private final TieredLog tiered;
   private boolean reliesOnArchive;
+  private boolean isArchiveInDoubt;
   private final DiscardedMessages discarded;
 
   public Replica(
@@ -203,6 +204,11 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   void relyOnArchive(boolean relies, LocalRetention local) {
     reliesOnArchive = relies;
     log.release(relies ? state.archive().endOffset() : 0, local);
+  }
+
+  /** Says that the bucket may lack what counts as archived, so that a log may be the only copy. */
+  void setArchiveInDoubt(boolean isInDoubt) {
+    isArchiveInDoubt = isInDoubt;
   }
 
   public Raft raft() {
@@ -822,7 +828,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public long skippableIndex() {
-    return reliesOnArchive ? state.archive().last().endIndex() : 0;
+    return reliesOnArchive && !isArchiveInDoubt ? state.archive().last().endIndex() : 0;
   }
 
   @Override
@@ -854,6 +860,11 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public boolean mayInstall(Message.InstallSnapshot install) {
+    if (isArchiveInDoubt
+        && links.health().report().isFull()
+        && Math.max(log.startOffset(), stateOf(install).startOffset()) < state.endOffset()) {
+      return false; // A full follower is sent a snapshot only so that it drops what is archived.
+    }
     return log.endOffset() == 0 || discarded.mayInstall(state, stateOf(install));
   }
 

@@ -121,6 +121,7 @@ public final class Tiering {
     LocalRetention local = localRetention(policy);
     boolean isTrusted = archive.client().isTrusted();
     keepReupload(local != null);
+    replica.setArchiveInDoubt(reupload != null && !(isTrusted && reupload.isWhole()));
     replica.relyOnArchive(
         isTrusted && reupload != null && reupload.mayDropArchived(), toKeep(local));
     long waitedMillis = backlogAgeMillis(local != null);
@@ -188,6 +189,8 @@ public final class Tiering {
             log,
             replica.state(),
             assignment.recovery(),
+            replica.member(),
+            replica.raft().membership(),
             replica.startOffset(),
             localRetention(assignment.policy()) != null);
     finalPoint = new FinalPoint(loop, archive, source, mustGiveUp, retry);

@@ -208,4 +208,30 @@ class DeletedStreamTest {
 
     assertThat(stream.cluster.readAll(NAME)).isEqualTo(stream.texts);
   }
+
+  @Test
+  void aDeposedLeadersUnsavedMessagesTakeNoOffsetsOfSavedOnes() {
+    var stream = atProductionPace();
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(2);
+    stream.cluster.runFor(seconds(20));
+    SimNode deposed = stream.leader();
+    List<SimNode> others = List.copyOf(stream.cluster.followersOf(NAME));
+    stream.bucket.failures = 1;
+    stream.cluster.cutOff(List.of(deposed));
+    IntStream.range(0, 3).forEach(i -> stream.cluster.publish(deposed, NAME, "unsaved " + i));
+    stream.cluster.runFor(seconds(5));
+    stream.publish(2);
+    stream.cluster.submit(others.getFirst(), new Command.DeleteTopics(List.of(stream.topicId())));
+    stream.cluster.runFor(seconds(2));
+    others.forEach(SimNode::restart);
+    stream.cluster.runFor(seconds(5));
+    stream.bucket.heal();
+    stream.cluster.network().heal();
+    stream.cluster.runFor(seconds(30));
+
+    var done = (RestoreResult.Done) undelete(stream, NAME);
+
+    assertThat(done.ends().getFirst().endOffset()).isEqualTo(2);
+  }
 }

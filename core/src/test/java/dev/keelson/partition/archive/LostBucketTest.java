@@ -345,6 +345,30 @@ class LostBucketTest {
   }
 
   @Test
+  void aFullFollowerKeepsTheOnlyCopyThoughItsLeaderOffersASnapshot() {
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(20);
+    cluster.runFor(seconds(2));
+    for (int id = 1; id <= 2; id++) {
+      cluster.node(id).wipe();
+      cluster.node(id).start();
+      cluster.runFor(seconds(15));
+    }
+    cluster.history.of(stream.partitionId).mayLoseCommits = true;
+    stream.bucket.failures = 1;
+    loseTheBucket();
+    cluster.runFor(seconds(2));
+    cluster.node(3).disk().setCapacityBytes(cluster.node(3).disk().usedBytes() + (256 << 10));
+    cluster.runFor(seconds(15));
+    stream.publish(1);
+    cluster.runFor(seconds(2));
+    stream.bucket.heal();
+    cluster.runFor(seconds(10));
+
+    assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
   void aLeaderThatMissedTheLossDoesNotBuildOnMissingCopies() {
     TieredStream state = RestoreTest.compacted();
     RestoreTest.put(state, "depot", "open");

@@ -194,6 +194,28 @@ class RecoveredBackupTest {
   }
 
   @Test
+  void aGivenUpObjectIsNotPassedOverWhileTheBucketIsUnmounted() {
+    var stream = new TieredStream(3);
+    Operator operator =
+        recoverAfter(
+            stream.cluster,
+            () -> {
+              stream.publish(1);
+              stream.cluster.runFor(seconds(2));
+              stream.bucket.hidden.addAll(stream.keys());
+            });
+    stream.cluster.history.of(stream.partitionId).mayLoseCommits = true;
+    var mounted = new TreeMap<>(stream.bucket.objects);
+    stream.bucket.objects.clear();
+    stream.bucket.hidden.clear();
+    stream.cluster.runFor(seconds(5));
+    stream.bucket.objects.putAll(mounted);
+    stream.cluster.runFor(seconds(10));
+
+    assertThat(operator.returnedOf(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
   void aRestoreJustAfterAnAppendHasTheReturnedMessages() {
     var stream = SoundBackupTest.atProductionPace();
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
