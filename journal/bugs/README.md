@@ -487,3 +487,4 @@ Models found these, as testers.
 - [TP2: A snapshot takes a full follower's only copy](tp2-snapshot-drops-only-copy.md)
 - [TP3: A cluster restore tears a transaction whose marker is only in the bucket](tp3-site-loss-tears-restored-commit.md)
 - [BU22: Given-up objects are passed over while the bucket is unmounted](bu22-unmounted-bucket-receipts-objects.md)
+- [J14: A number that is reused with another partition's key goes unnoticed](j14-number-reused-with-another-key.md)

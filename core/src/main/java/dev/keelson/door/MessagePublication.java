@@ -70,6 +70,7 @@ public abstract class MessagePublication extends Publication {
   private boolean isInOrder;
   private boolean isOver;
   private boolean isAudited;
+  private boolean hasLookedForReuse;
 
   /** Some of the messages could not be compared, so they cannot be called saved. */
   private boolean hasUncompared;
@@ -246,7 +247,7 @@ public abstract class MessagePublication extends Publication {
         return;
       }
       unfit = unfit == null && refusal != null ? piece : unfit;
-      if (unsent.size() > 1 || !survey().followsOn() || isAuditDue) {
+      if (unsent.size() > 1 || !survey().followsOn() || isAuditDue || mayReuse(piece)) {
         survey().want(piece.home());
       }
     }
@@ -256,6 +257,8 @@ public abstract class MessagePublication extends Publication {
       lookForGap();
     } else if (isAuditDue && unsent.stream().noneMatch(Piece::isQuestion)) {
       lookForHole();
+    } else if (mayReuse(unsent.getFirst()) && unsent.stream().noneMatch(Piece::isQuestion)) {
+      lookForReuse(unsent.getFirst());
     } else {
       send(unsent.size() == 1 ? unsent : nextWave(unfit));
     }
@@ -281,6 +284,38 @@ public abstract class MessagePublication extends Publication {
         () -> survey().askIfNoneIsMissing(ifAnswered(UNFINISHED, () -> ifGap(this::tellOfGap)));
     survey()
         .ask(survey().allHomes(), survey()::followsOn, ifAnswered(STALE, () -> ifGap(makeSure)));
+  }
+
+  /** Whether this node knows of a later number than the piece's first, and of no loss. */
+  private boolean mayReuse(Piece piece) {
+    return survey().highestKnown() > numbering.sequence() + piece.firstIndex()
+        && survey().isSpread()
+        && !(hasLookedForReuse || stored > 0 || mayRenumber() || mayHaveHoles());
+  }
+
+  /**
+   * The piece is the rest of a half-stored batch, or another key's message has its first number. It
+   * is refused only if that number is vouched for as saved, and its home lacks it even after that.
+   */
+  private void lookForReuse(Piece piece) {
+    awaitSurvey();
+    hasLookedForReuse = true;
+    int number = numbering.sequence() + piece.firstIndex();
+    Runnable judge =
+        () -> {
+          if (number < survey().expected() && !survey().isUsed(piece.home(), number)) {
+            endWithNextOfStream(new Outcome.Reused(number, survey().highestNext()));
+          } else {
+            plan();
+          }
+        };
+    Runnable askAgain = () -> survey().ask(List.of(piece.home()), () -> false, orPlan(judge));
+    Runnable makeSure = () -> survey().askIfNoneIsMissing(orPlan(askAgain));
+    survey().ask(survey().allHomes(), () -> survey().highestNext() > number, orPlan(makeSure));
+  }
+
+  private Consumer<@Nullable Outcome> orPlan(Runnable ifAnswered) {
+    return failure -> resume(failure == null ? ifAnswered : this::plan);
   }
 
   private void tellOfGap() {

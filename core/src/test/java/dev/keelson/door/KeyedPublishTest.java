@@ -1,5 +1,6 @@
 package dev.keelson.door;
 
+import java.util.stream.Stream;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -95,6 +96,36 @@ class KeyedPublishTest {
     assertThat(stream.connect(2).publish(0, batch))
         .as("the answer to a true retry")
         .isInstanceOf(Duplicate.class);
+  }
+
+  @Test
+  void aReusedNumberIsRefusedWhateverItsKeyByANodeThatSeesALaterOne() {
+    IntStream.range(0, 3).forEach(i -> stream.connect(1).publish(i, "parcel-7=" + i));
+
+    assertThat(stream.connect(1).publish(0, "parcel-8=other")).isEqualTo(new Reused(0, 3));
+    assertThat(stream.connect(2).publish(1, "parcel-8=other")).isEqualTo(new Reused(1, 3));
+    assertThat(stream.readAll()).hasSize(3);
+  }
+
+  @Test
+  void aDeviceWithOneKeyDoesNotWaitForAnotherKeysPartition() {
+    var apart =
+        new Command.NewTopic(
+            "scans", 2, 1, TopicSettings.DEFAULT, List.of(List.of(1), List.of(3)));
+    stream = new KeyedStream(Simulation.ofNodes(3).withTopics(List.of(apart)));
+    String scan =
+        Stream.of(SCANS)
+            .filter(each -> Home.of(KeyedStream.keyOf(each).getBytes(UTF_8), 2).partition() == 0)
+            .findFirst()
+            .orElseThrow();
+    stream.cluster.node(3).crash();
+    stream.cluster.runFor(seconds(5));
+    long startNanos = stream.cluster.nanos();
+
+    assertThat(stream.connect(1).publish(0, scan)).isInstanceOf(Saved.class);
+    assertThat(stream.connect(2).publish(1, scan)).isInstanceOf(Saved.class);
+
+    assertThat(stream.cluster.nanos() - startNanos).isLessThan(millis(100));
   }
 
   @Test

@@ -278,7 +278,7 @@ public final class PublishRoutes {
       return new Problem(
               Problem.Kind.SEQUENCE_GAP,
               expected == 0
-                  ? "Not stored: the stream knows no message of this Producer-Id, so the next Sequence is 0."
+                  ? "Not stored: the stream knows no message of this Producer-Id, or may have lost its first, so the next Sequence is 0."
                       + " If you first sent this message over a day ago, it may have been stored, and have expired."
                   : "Not stored: Sequence is %d, but the next is %d. Send again from there."
                       .formatted(numbers.sequence(), expected))

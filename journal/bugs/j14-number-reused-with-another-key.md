@@ -1,0 +1,15 @@
+# J14: A number that is reused with another partition's key goes unnoticed
+
+**Found by** a model, by reading.
+
+**How it showed.** A device used one number for two messages whose keys go to different partitions. Both were stored and acknowledged, and it was not told.
+
+**Cause.** A partition asks only that its own numbers rise.
+
+**Fix.** In part. A node that knows of a later number has the partitions vouch that all before it are saved. If the key's partition still lacks the number, it is refused as reused. A half-stored batch is never vouched for, so its rest is stored.
+
+**What is left.** A node that is new to the device sees no later number if the reused one is 0, or follows on in its own partition. Nor is anything refused in a stream that was recovered or restored, where it may be a lost message.
+
+To ask every partition in the first case was built and undone. It passed the test, but every device that reconnects then asks every partition. With one of them down, two such publishes took 1.05 s in the simulator (`aDeviceWithOneKeyDoesNotWaitForAnotherKeysPartition`), and still had to be stored unchecked.
+
+**Test.** `KeyedPublishTest.aReusedNumberIsRefusedWhateverItsKeyByANodeThatSeesALaterOne`. `aNumberThatIsReusedWithAKeyOfAnotherPartitionIsRefused` is expected to fail.
