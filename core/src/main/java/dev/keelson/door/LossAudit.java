@@ -17,6 +17,7 @@ final class LossAudit {
   private final Survey survey;
   private final Map<Home, Integer> countByHome = new HashMap<>();
   private int countedBelow;
+  private int keptFromRequest;
   private boolean hasWrittenSince;
 
   LossAudit(Survey survey) {
@@ -30,16 +31,17 @@ final class LossAudit {
 
   /**
    * As {@link #run}, unless the home with the highest number has all the numbers, or has heard from
-   * the producer since its loss. That spares most connections of a stream that was once restored.
+   * the producer since its loss. That spares most connections of a stream that was once restored. A
+   * request that begins below the highest number also learns how many were kept from there on.
    */
-  void runUnlessSettled(Consumer<@Nullable Outcome> done) {
+  void runUnlessSettled(int sequence, Consumer<@Nullable Outcome> done) {
     List<Home> highest = List.of(survey.highest());
     Runnable decide =
         () -> {
           if (hasWrittenSince || (survey.followsOn() && total() >= survey.highestKnown())) {
             done.accept(null);
           } else {
-            run(done);
+            run(ifAnswered(() -> countFrom(sequence, done), done));
           }
         };
     Runnable askSince = () -> askIfWrittenSince(highest, ifAnswered(decide, done));
@@ -51,6 +53,14 @@ final class LossAudit {
     countedBelow = survey.highestNext();
     Runnable then = () -> askIfWrittenSince(hasHole() ? survey.allHomes() : List.of(), done);
     survey.askCounts(survey.allHomes(), countByHome::put, ifAnswered(then, done));
+  }
+
+  private void countFrom(int sequence, Consumer<@Nullable Outcome> done) {
+    if (hasHole() && !hasWrittenSince) {
+      survey.askCountsFrom(sequence, (_, count) -> keptFromRequest += count, done);
+    } else {
+      done.accept(null);
+    }
   }
 
   private void askIfWrittenSince(List<Home> homes, Consumer<@Nullable Outcome> done) {
@@ -79,7 +89,9 @@ final class LossAudit {
    * @param savedFromThere how many messages are known to be saved from that number on
    */
   boolean hasUntoldHoleBelow(int number, int savedFromThere) {
-    return hasHole() && !hasWrittenSince && total() - savedFromThere < number;
+    return hasHole()
+        && !hasWrittenSince
+        && total() - Math.max(savedFromThere, keptFromRequest) < number;
   }
 
   private long total() {

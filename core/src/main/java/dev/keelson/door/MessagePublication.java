@@ -344,7 +344,7 @@ public abstract class MessagePublication extends Publication {
           }
           plan();
         };
-    audit.runUnlessSettled(ifAnswered(STALE, then));
+    audit.runUnlessSettled(numbering.sequence(), ifAnswered(STALE, then));
   }
 
   /** Tells {@code then} whether a loss is proven to have left a hole in the producer's numbers. */

@@ -3,6 +3,7 @@ package dev.keelson.door;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.metadata.PartitionFate;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
@@ -116,8 +117,12 @@ final class Survey {
 
   /** A batch without records, and beyond all numbers. The answer is the number that is expected. */
   private static ByteBuffer question(short epoch) {
+    return question(epoch, Integer.MAX_VALUE);
+  }
+
+  private static ByteBuffer question(short epoch, int number) {
     return MemoryRecords.withIdempotentRecords(
-            Compression.NONE, 0, epoch, Integer.MAX_VALUE, new SimpleRecord(0, new byte[0]))
+            Compression.NONE, 0, epoch, number, new SimpleRecord(0, new byte[0]))
         .buffer()
         .limit(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
   }
@@ -268,9 +273,25 @@ final class Survey {
     new Round(homes, HOW_MANY, numbersTo(counts), () -> false, done).askMore();
   }
 
-  /** Runs {@code ifSo} for each of the homes that was cut, and has stored a message since. */
+  /** Asks how many messages from this number on each home has at least. An old node gives none. */
+  void askCountsFrom(
+      int number, BiConsumer<Home, Integer> counts, Consumer<@Nullable Outcome> done) {
+    List<Home> homes = allHomes().stream().filter(home -> isUsed(home, number)).toList();
+    BiPredicate<Home, Outcome> take =
+        numbersTo(counts).or((_, answer) -> answer instanceof Outcome.Used);
+    new Round(homes, question(SpreadNumbers.HOW_MANY_FROM, number), take, () -> false, done)
+        .askMore();
+  }
+
+  /**
+   * Runs {@code ifSo} for each of the homes that the last loss cut, and that has a later message.
+   */
   void askIfWrittenSinceTheLoss(List<Home> homes, Runnable ifSo, Consumer<@Nullable Outcome> done) {
-    List<Home> cut = homes.stream().filter(home -> isUsed(home, 0) && wasCut(home)).toList();
+    long last = allHomes().stream().mapToLong(this::cutVersionOf).max().orElseThrow();
+    List<Home> cut =
+        homes.stream()
+            .filter(home -> isUsed(home, 0) && wasCut(home) && cutVersionOf(home) == last)
+            .toList();
     BiPredicate<Home, Outcome> take =
         (_, answer) -> {
           boolean vouches = answer instanceof Outcome.OutOfSequence(int next) && next > 0;
@@ -327,6 +348,11 @@ final class Survey {
         && allHomes().stream()
             .filter(home -> wasCut(home) && isUsed(home, 0))
             .allMatch(doubtedHomes::contains);
+  }
+
+  private long cutVersionOf(Home home) {
+    Placement placement = door.cluster.metadata().placement(topic.partitionId(home.partition()));
+    return placement == null ? 0 : placement.recovery().version();
   }
 
   private boolean wasCut(Home home) {

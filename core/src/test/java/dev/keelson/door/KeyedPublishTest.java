@@ -1,6 +1,5 @@
 package dev.keelson.door;
 
-import java.util.stream.Stream;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -35,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,8 +110,7 @@ class KeyedPublishTest {
   @Test
   void aDeviceWithOneKeyDoesNotWaitForAnotherKeysPartition() {
     var apart =
-        new Command.NewTopic(
-            "scans", 2, 1, TopicSettings.DEFAULT, List.of(List.of(1), List.of(3)));
+        new Command.NewTopic("scans", 2, 1, TopicSettings.DEFAULT, List.of(List.of(1), List.of(3)));
     stream = new KeyedStream(Simulation.ofNodes(3).withTopics(List.of(apart)));
     String scan =
         Stream.of(SCANS)
@@ -339,6 +338,48 @@ class KeyedPublishTest {
           .execute(() -> replica.raft().propose(Entry.Kind.COMMAND, 0, 0, drop.encode()));
     }
     stream.cluster.runFor(seconds(1));
+  }
+
+  @Test
+  void aDeviceThatResendsFromWithinItsHoleIsSentFurtherBack() {
+    restoreWithOnePartitionBehind((Home.of("parcel-19".getBytes(UTF_8), 3).partition() + 1) % 3);
+    List<String> kept = stream.readAll();
+    int[] lost = IntStream.range(0, 40).filter(i -> !kept.contains(SCANS[i])).toArray();
+
+    assertThat(stream.connect(2).publish(lost[1], SCANS[lost[1]]))
+        .isInstanceOf(OutOfSequence.class);
+    assertThat(stream.connect(3).publish(lost[0], SCANS[lost[0]])).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void aDeviceIsToldOfAHoleThoughItHasWrittenSinceAnEarlierRecovery() {
+    var apart =
+        new Command.NewTopic(
+            "scans", 2, 3, TopicSettings.DEFAULT, List.of(List.of(6, 7, 2), List.of(4, 5, 3)));
+    Simulation cluster = Simulation.ofNodes(7).withTopics(List.of(apart));
+    stream = new KeyedStream(cluster);
+    cluster.runFor(seconds(2));
+    List.of(6, 7).forEach(id -> cluster.node(id).crash());
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(cluster.node(1));
+    cluster.nodes().forEach(SimNode::start);
+    new Operator(cluster).awaitWhole();
+    var back = new Command.Reassignment(stream.topic().partitionId(0), List.of(6, 7, 2));
+    cluster.submit(new Command.Reassign(List.of(back)));
+    cluster.runFor(seconds(10));
+    cluster.node(3).crash();
+    int next = 0;
+    while (next < 20 || !stream.read(0).contains(SCANS[next - 1])) {
+      stream.connect(1).publish(next, SCANS[next]);
+      next++;
+    }
+    List.of(4, 5).forEach(id -> cluster.node(id).crash());
+    cluster.node(3).start();
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(cluster.node(1));
+    cluster.runFor(seconds(5));
+
+    assertThat(stream.connect(2).publish(next, SCANS[next])).isInstanceOf(OutOfSequence.class);
   }
 
   @Test

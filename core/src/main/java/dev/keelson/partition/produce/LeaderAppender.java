@@ -20,6 +20,7 @@ import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
 import dev.keelson.partition.state.ReturnedNumbers;
+import dev.keelson.partition.state.SpreadNumbers;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.raft.Entry;
@@ -422,7 +423,7 @@ public final class LeaderAppender {
             : ProducerTrail.endingWith(recalled);
     if (trail == null) {
       publish.refuse(Reason.OVERLOADED); // It has just left memory. The next attempt recalls it.
-    } else if (Payload.hasRecords(payload)) {
+    } else if (Payload.hasRecords(payload) || SpreadNumbers.asksHowManyFrom(payload)) {
       onHolding();
       compared.add(publish);
       RetryComparison.start(producers.scans(), replica, publish, trail, ifEqual);

@@ -5,6 +5,7 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
+import dev.keelson.partition.state.SpreadNumbers;
 import dev.keelson.record.decode.RecordReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,7 +17,8 @@ import org.agrona.collections.IntArrayList;
 /**
  * As {@link RetryComparison}, for a producer whose numbers in this partition have gaps. A number
  * then says nothing of its offset, so the log is read backwards from the producer's last batch, in
- * stretches that double, until the first number has been passed.
+ * stretches that double, until the first number has been passed. The same search answers {@link
+ * SpreadNumbers#HOW_MANY_FROM}.
  */
 final class SpreadComparison extends Comparison {
   /** The digests of the sent messages whose originals have yet to be found, by number. */
@@ -24,6 +26,8 @@ final class SpreadComparison extends Comparison {
 
   private final IntArrayList sentNumbers = new IntArrayList();
   private final int first;
+  private final boolean onlyCounts;
+  private int seenFromFirst;
   private boolean isDigested;
   private int lowestSeen = Integer.MAX_VALUE;
   private long firstOffset = -1;
@@ -39,6 +43,7 @@ final class SpreadComparison extends Comparison {
       ProducerTrail trail,
       Outcome ifEqual) {
     super(scans, replica, publish, trail, ifEqual);
+    onlyCounts = SpreadNumbers.asksHowManyFrom(publish.payload());
     first = Payload.firstNumber(publish.payload());
     ProducerTrail.Batch last = trail.latest().getFirst();
     from = last.offset();
@@ -64,11 +69,14 @@ final class SpreadComparison extends Comparison {
       return;
     }
     cursor = Math.max(cursor, tiered().startOffset());
-    if (sought.isEmpty() || readBytes >= MAX_READ_BYTES) {
+    boolean hasEarlier = lowestSeen > first && from > tiered().startOffset();
+    if (onlyCounts && (readBytes >= MAX_READ_BYTES || (cursor >= to && !hasEarlier))) {
+      answer(new Outcome.OutOfSequence(seenFromFirst));
+    } else if (!onlyCounts && (sought.isEmpty() || readBytes >= MAX_READ_BYTES)) {
       conclude(sought.isEmpty(), firstOffset);
     } else if (cursor < to) {
       scans.request(this);
-    } else if (lowestSeen > first && from > tiered().startOffset()) {
+    } else if (hasEarlier) {
       cursor = Math.max(tiered().startOffset(), from - 2 * (to - from));
       to = from;
       from = cursor;
@@ -100,6 +108,7 @@ final class SpreadComparison extends Comparison {
       while (records.next()) {
         scans.charge(records.recordBytes());
         long digest = records.contentDigest();
+        seenFromFirst += records.sequence() >= first ? 1 : 0;
         lowestSeen = Math.min(lowestSeen, records.sequence());
         firstOffset = records.sequence() == first ? records.offset() : firstOffset;
         Long sent = sought.remove(records.sequence());
@@ -113,7 +122,7 @@ final class SpreadComparison extends Comparison {
   }
 
   private void digestSent() throws IOException {
-    if (isDigested) {
+    if (isDigested || onlyCounts) {
       return;
     }
     isDigested = true;

@@ -23,6 +23,12 @@ public final class SpreadNumbers {
    */
   public static final short HOW_MANY = 2;
 
+  /**
+   * The epoch of a question for how many of them the log has from the question's number on, which
+   * the producer must have passed here.
+   */
+  public static final short HOW_MANY_FROM = 3;
+
   private SpreadNumbers() {}
 
   /**
@@ -48,5 +54,9 @@ public final class SpreadNumbers {
     return Payload.firstNumber(payload) < next || Payload.isQuestion(payload)
         ? new SequenceCheck.Overlap(next)
         : SequenceCheck.NEXT;
+  }
+
+  public static boolean asksHowManyFrom(ByteBuffer payload) {
+    return Payload.spread(payload) > 1 && Payload.producerEpoch(payload) == HOW_MANY_FROM;
   }
 }
