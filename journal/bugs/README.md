@@ -490,3 +490,10 @@ Models found these, as testers.
 - [J14: A number that is reused with another partition's key goes unnoticed](j14-number-reused-with-another-key.md)
 - [TQ1: After a second loss, a keyed device is not told of its hole](tq1-second-loss-untold.md)
 - [TQ2: A resend from within a hole seals the rest of it](tq2-resend-seals-its-hole.md)
+- [TO1: One old date hides what followed a grant](to1-old-date-hides-granted.md)
+- [TO2: Changes for both mechanisms at once leave only one](to2-two-changes-delete-each-other.md)
+- [TO3: A returned record that is dated ahead replaces newer retained messages](to3-returned-copy-replaces-newer.md)
+- [TO4: A prompt append outruns the return of a retained message](to4-append-outruns-retained.md)
+- [TO6: One lost node's return shuts out new sessions](to6-one-lost-node-shuts-out.md)
+- [TO7: A grant replays a stream to a worker that was away](to7-grant-replays-to-returning-worker.md)
+- [TO8: A grant replays a stream that a session had once missed](to8-unseen-range-never-ends.md)

@@ -7,7 +7,7 @@
 **Cause.** TB1's fix searches by time, and Kafka's and HTTP's producers choose their messages' times.
 
 **Fix.** From level 6, a leader appends a `Milestone` before its first batch under new rules, and a session begins at the first one after its last denial.
-A leader may hear late, so the batches before that count too, as far back as they are dated since the denial. That is found by bisection, which a few dates in the future do not mislead.
+A leader may hear late, so the batches before that count too, as far back as they are dated since the denial. If the first such date is in the future, that place is found by bisection.
 The store's `Ages` were considered. They are only as fine as a segment, so they would replay old commands.
 
 **Cost.** One small entry in each busy partition for each change of users or rules, and up to 400 bytes of heap for each replica.

@@ -5,11 +5,13 @@ import static org.apache.kafka.common.security.scram.internals.ScramMechanism.SC
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.access.Credential;
+import dev.keelson.loop.Nanos;
 import dev.keelson.security.Passwords;
 import dev.keelson.security.SignIn;
 import dev.keelson.security.SimSignIn;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +67,35 @@ class PasswordChangeTest {
     assertThat(works("third")).isFalse();
   }
 
+  @Test
+  void changesForBothMechanismsAtOnceLeaveBoth() throws Exception {
+    set(SCRAM_SHA_256, "old");
+    set(SCRAM_SHA_512, "old");
+    SimNode other = cluster.addNode();
+    cluster.runFor(Nanos.seconds(5));
+    EmbeddedChannel channel = SimKafka.connectForAccounts(other, Runnable::run);
+
+    cluster.cutOff(List.of(other));
+    SimKafka.send(other, channel, (short) 0, request(SCRAM_SHA_512, "new"));
+    cluster.after(Nanos.millis(50), cluster.network()::heal);
+    set(SCRAM_SHA_256, "new");
+    cluster.await("the other answer", () -> !channel.outboundMessages().isEmpty());
+    channel.releaseOutbound();
+
+    assertThat(SimSignIn.accountsOn(node).credentials("eve"))
+        .hasSize(2)
+        .allMatch(each -> each.accepts("new"));
+  }
+
   private void set(ScramMechanism mechanism, String password) throws GeneralSecurityException {
+    assertThat(
+            SimKafka.askAboutAccounts(cluster, node, Runnable::run, request(mechanism, password))
+                .errorCounts())
+        .containsOnlyKeys(Errors.NONE);
+  }
+
+  private static AlterUserScramCredentialsRequestData request(
+      ScramMechanism mechanism, String password) throws GeneralSecurityException {
     byte[] salt = ScramFormatter.toBytes(mechanism + password);
     var upsertion =
         new ScramCredentialUpsertion()
@@ -74,9 +104,7 @@ class PasswordChangeTest {
             .setIterations(4_096)
             .setSalt(salt)
             .setSaltedPassword(new ScramFormatter(mechanism).saltedPassword(password, salt, 4_096));
-    var request = new AlterUserScramCredentialsRequestData().setUpsertions(List.of(upsertion));
-    assertThat(SimKafka.askAboutAccounts(cluster, node, Runnable::run, request).errorCounts())
-        .containsOnlyKeys(Errors.NONE);
+    return new AlterUserScramCredentialsRequestData().setUpsertions(List.of(upsertion));
   }
 
   private boolean works(String password) {

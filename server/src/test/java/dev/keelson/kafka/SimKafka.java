@@ -64,6 +64,10 @@ public final class SimKafka {
   /** Sends one request about users or rules, as a client that may do anything. */
   static AbstractResponse askAboutAccounts(
       Simulation cluster, SimNode node, Executor worker, ApiMessage request) {
+    return ask(node, connectForAccounts(node, worker), request.highestSupportedVersion(), request);
+  }
+
+  static EmbeddedChannel connectForAccounts(SimNode node, Executor worker) {
     KafkaListener listener = listenerOn(node);
     SaslAuthorizer.install(
         listener, node.core().cluster(), SimSignIn.on(node), new AccountWorker(worker));
@@ -71,7 +75,7 @@ public final class SimKafka {
     var channel = new EmbeddedChannel();
     listener.serve(channel);
 
-    return ask(node, channel, request.highestSupportedVersion(), request);
+    return channel;
   }
 
   static RequestHeader send(

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** How far a session had got in the partitions that were deleted last, which may be restored. */
@@ -59,11 +60,28 @@ final class Bookmarks {
    * billions, so all but the last few count as unseen without a look.
    */
   void noteUnseen(long fromId, long toId, LongPredicate isGone) {
+    addUnseen(new Unseen(++lastSerial, fromId, toId), isGone);
+  }
+
+  /** A partition that is back has been given a cursor by now, or is not the session's to read. */
+  void forgetThoseSeen(LongPredicate isAbsent) {
+    for (Unseen each : List.copyOf(unseen)) {
+      if (each.toId - each.fromId <= MAX_KEPT
+          && !LongStream.range(each.fromId, each.toId).allMatch(isAbsent)) {
+        unseen.remove(each);
+        addUnseen(each, isAbsent);
+      }
+    }
+  }
+
+  private void addUnseen(Unseen range, LongPredicate isGone) {
+    long fromId = range.fromId;
+    long toId = range.toId;
     long firstId = fromId;
     for (long id = Math.max(fromId, toId - MAX_LOOKED_AT); id <= toId; id++) {
       if (id == toId || !isGone.test(id)) {
         if (id > firstId) {
-          unseen.add(new Unseen(++lastSerial, firstId, id));
+          unseen.add(new Unseen(range.serial, firstId, id));
         }
         firstId = id + 1;
       }

@@ -63,7 +63,7 @@ record GrantSearch(
           if (rules == null) { // Below level 6, or if the leader knows of no newer rules.
             unlessDatedAhead(since, latest);
           } else if (rules.firstVersion() > denial.untilVersion) {
-            goBack(since, rules.offset());
+            unlessDatedAhead(since, rules.offset());
           } else {
             // The denial falls among changes whose offsets are forgotten.
             Milestones.NewRules next = end.milestones().rulesAfter(rules.lastVersion());
@@ -81,13 +81,9 @@ record GrantSearch(
           if (since < ahead) {
             finish(Math.min(since, end));
           } else {
-            goBack(since, end);
+            bisect(since, end, end - 1);
           }
         });
-  }
-
-  private void goBack(long low, long high) {
-    bisect(low, high, high - 1);
   }
 
   /** Unlike a search by time, this is not led astray by a few batches that are dated ahead. */

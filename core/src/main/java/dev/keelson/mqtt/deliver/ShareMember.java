@@ -39,9 +39,9 @@ final class ShareMember {
     member = session.hash();
   }
 
-  /** Follows a SUBSCRIBE, whose cursors know nothing of what the share is owed. */
-  void join(Runnable then) {
-    isJoining = true;
+  /** A new subscription's cursors know nothing of what the share is owed. */
+  void onSubscribed(boolean isNew, Runnable then) {
+    isJoining |= isNew;
     report(then);
   }
 

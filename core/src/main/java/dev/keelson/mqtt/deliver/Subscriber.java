@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
@@ -256,7 +257,7 @@ public final class Subscriber {
     if (member == null) {
       then.accept(code);
     } else {
-      member.join(() -> then.accept(code));
+      member.onSubscribed(isNew, () -> then.accept(code));
     }
   }
 
@@ -385,6 +386,12 @@ public final class Subscriber {
       bookmarks.noteUnseen(nextPartitionId, metadata.nextPartitionId(), sources.settled()::isGone);
     }
     missing.forEach(this::extend);
+    bookmarks.forgetThoseSeen(
+        id -> {
+          // One that has come back in the middle of this review is left to the next.
+          Placement placement = sources.cluster().metadata().placement(id);
+          return placement == null || placement.version() > metadata.version();
+        });
     reviewedVersion = metadata.contentVersion();
     metadataVersion = metadata.version();
     nextPartitionId = metadata.nextPartitionId();

@@ -248,6 +248,7 @@ final class RetainedKeeper {
     Kept old = byTopic.get(returned.message().topic());
     if (old != null
         && old.stored().place().equals(returned.place())
+        && metadata.precedesRecovery(old.stored().partitionId(), old.stored().offset())
         && old.stored().timeMillis() <= returned.timeMillis()) {
       StoredMessage before = old.stored();
       var stored =

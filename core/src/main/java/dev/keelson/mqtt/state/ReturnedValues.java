@@ -10,6 +10,7 @@ import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.partition.LeaderHandle;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -18,12 +19,16 @@ import java.util.function.Consumer;
  * state may have given up. It reads one page at a time, and each leadership starts again.
  */
 final class ReturnedValues {
+  private static final int EAGER_TICKS = 10;
+  private static final int TICKS_PER_IDLE_ROUND = 100;
+
   private final Cluster cluster;
   private final LeaderHandle leadership;
   private final StreamReads streams;
   private final Consumer<StoredMessage> found;
   private final Map<Long, Long> nextOffsets = new HashMap<>();
-  private long lastPartitionId;
+  private long seenVersion;
+  private int ticksSinceChange;
   private boolean isReading;
 
   ReturnedValues(
@@ -37,11 +42,19 @@ final class ReturnedValues {
     this.found = found;
   }
 
-  /** Goes on to the next partition, since a returned stream grows as more disks come back. */
+  /**
+   * A returned stream grows as more disks come back, and its ledger in the metadata changes with
+   * it.
+   */
   void tick() {
     Metadata metadata = cluster.metadata();
     Placement own = metadata.placement(leadership.partitionId());
     if (isReading || own == null || own.recovery().version() == 0) {
+      return;
+    }
+    ticksSinceChange = metadata.contentVersion() == seenVersion ? ticksSinceChange + 1 : 0;
+    seenVersion = metadata.contentVersion();
+    if (ticksSinceChange > EAGER_TICKS && ticksSinceChange % TICKS_PER_IDLE_ROUND != 0) {
       return;
     }
     var origins = new TreeMap<Long, String>();
@@ -52,30 +65,31 @@ final class ReturnedValues {
       }
     }
     nextOffsets.keySet().retainAll(origins.keySet());
-    Map.Entry<Long, String> next = origins.higherEntry(lastPartitionId);
-    lastPartitionId = next == null ? 0 : next.getKey();
-    if (next != null) {
-      readToEnd(next.getKey(), next.getValue());
-    }
+    readAll(origins);
   }
 
-  private void readToEnd(long partitionId, String origin) {
-    isReading = true;
+  private void readAll(NavigableMap<Long, String> origins) {
+    isReading = !origins.isEmpty() && !leadership.isOver();
+    if (!isReading) {
+      return;
+    }
+    long partitionId = origins.firstKey();
     long offset = nextOffsets.getOrDefault(partitionId, 0L);
     streams.read(
-        origin,
+        origins.firstEntry().getValue(),
         partitionId,
         offset,
         (messages, nextOffset) -> {
-          isReading = false;
           if (nextOffset > offset && !leadership.isOver()) {
             messages.stream()
                 .filter(each -> each.message().retain())
                 .map(StoredMessage::asPublished)
                 .forEach(found);
             nextOffsets.put(partitionId, nextOffset);
-            readToEnd(partitionId, origin);
+          } else {
+            origins.remove(partitionId);
           }
+          readAll(origins);
         });
   }
 }

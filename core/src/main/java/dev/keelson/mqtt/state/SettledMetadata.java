@@ -3,6 +3,7 @@ package dev.keelson.mqtt.state;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.PartitionFate;
+import dev.keelson.cluster.metadata.Placement;
 
 /**
  * How far the metadata had got when it was last whole. It changes in place, so a shard could
@@ -33,6 +34,12 @@ public final class SettledMetadata {
   boolean hasLeft(long partitionId, String stream) {
     return cluster.metadata().fateOf(partitionId) instanceof PartitionFate.Live live
         && !live.stream().equals(stream);
+  }
+
+  /** Whether the offset was given out before the partition's last recovery or restore. */
+  boolean precedesRecovery(long partitionId, long offset) {
+    Placement placement = cluster.metadata().placement(partitionId);
+    return placement != null && offset < placement.recovery().resumeOffset();
   }
 
   /** Whether what is remembered about the partition may be dropped. */

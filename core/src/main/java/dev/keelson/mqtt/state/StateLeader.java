@@ -2,6 +2,7 @@ package dev.keelson.mqtt.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.loop.Loop;
@@ -186,7 +187,8 @@ final class StateLeader {
 
   private boolean maySessionsReturn() {
     return DisplacedState.isAwaited(displaced.cluster().metadata())
-        || !displaced.partitionIds().stream().allMatch(sessions::hasAdopted);
+        || (PausedCleanup.isOn(displaced.cluster().metadata())
+            && !displaced.partitionIds().stream().allMatch(sessions::hasAdopted));
   }
 
   /** A stolen device would otherwise keep what it has taken until its sessions expire. */

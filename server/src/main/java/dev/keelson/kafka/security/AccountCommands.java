@@ -6,6 +6,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.Unheard;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.kafka.network.Call;
@@ -13,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
@@ -33,6 +35,7 @@ final class AccountCommands {
   private final Actor actor;
   private final List<Consumer<ApiError>> revocations = new ArrayList<>();
   private final ArrayDeque<Edit> unsent = new ArrayDeque<>();
+  private UnaryOperator<Requester> condition = UnaryOperator.identity();
   private int inFlight;
 
   AccountCommands(Cluster cluster, Call call) {
@@ -60,6 +63,13 @@ final class AccountCommands {
         () ->
             call.attempt(
                 () -> then.accept(failures.isEmpty() ? ApiError.NONE : failures.getFirst())));
+  }
+
+  /** The commands are refused if their accounts have changed since this node's present metadata. */
+  AccountCommands onlyIfUnchanged() {
+    long version = cluster.metadata().version();
+    condition = requester -> requester.onlyIfUnchangedSince(version);
+    return this;
   }
 
   void add(Command command, Consumer<ApiError> onFailure) {
@@ -119,7 +129,7 @@ final class AccountCommands {
       inFlight++;
       cluster.submit(
           actor,
-          call.requester(),
+          condition.apply(call.requester()),
           edit.command(),
           result -> {
             inFlight--;

@@ -7,6 +7,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 record AlterUsersApi(Cluster cluster, Accounts accounts)
     implements Api<AlterUserScramCredentialsRequestData> {
 
+  private static final int MAX_PLANS = 5;
+
   @Override
   public Signature<AlterUserScramCredentialsRequestData> signature() {
     return new Signature<>(
@@ -45,10 +48,12 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
         request.deletions().stream()
             .map(ScramCredentialDeletion::name)
             .filter(StoredAccounts::isUserName);
-    AccountCommands.overtakeEarlier(cluster, call, users, failure -> alter(call, request, failure));
+    AccountCommands.overtakeEarlier(
+        cluster, call, users, failure -> alter(call, request, failure, MAX_PLANS));
   }
 
-  private void alter(Call call, AlterUserScramCredentialsRequestData request, ApiError failure) {
+  private void alter(
+      Call call, AlterUserScramCredentialsRequestData request, ApiError failure, int plansLeft) {
     var plans = new LinkedHashMap<String, Plan>();
     for (ScramCredentialDeletion deletion : request.deletions()) {
       plans.computeIfAbsent(deletion.name(), user -> plan(call, user, failure)).delete(deletion);
@@ -56,12 +61,31 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
     for (ScramCredentialUpsertion upsertion : request.upsertions()) {
       plans.computeIfAbsent(upsertion.name(), user -> plan(call, user, failure)).put(upsertion);
     }
+    // Another request may be setting the other mechanism, and what it has set must stay.
+    var deletions = new AccountCommands(cluster, call).onlyIfUnchanged();
+    plans.values().stream()
+        .filter(plan -> !plan.isRefused())
+        .forEach(plan -> plan.outdated().forEach(command -> deletions.add(command, plan::refuse)));
+    deletions.run(
+        () ->
+            call.attempt(
+                () -> {
+                  if (plansLeft > 1
+                      && failure.isSuccess()
+                      && plans.values().stream().anyMatch(Plan::isOvertaken)) {
+                    alter(call, request, failure, plansLeft - 1);
+                  } else {
+                    carryOut(call, plans.values());
+                  }
+                }));
+  }
+
+  private void carryOut(Call call, Collection<Plan> plans) {
     var response = new AlterUserScramCredentialsResponseData();
     var commands = new AccountCommands(cluster, call);
-    for (Plan plan : plans.values()) {
+    for (Plan plan : plans) {
       response.results().add(plan.result);
       if (!plan.isRefused()) {
-        plan.outdated().forEach(command -> commands.add(command, plan::refuse));
         plan.commands.values().forEach(command -> commands.add(command, plan::refuse));
       }
       // A password that is not found may be one whose deletion is still pending.
@@ -158,6 +182,10 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
       }
       refuse(new ApiError(Errors.UNSUPPORTED_SASL_MECHANISM));
       return null;
+    }
+
+    boolean isOvertaken() {
+      return result.errorCode() == Errors.NOT_CONTROLLER.code();
     }
 
     boolean isMissing() {

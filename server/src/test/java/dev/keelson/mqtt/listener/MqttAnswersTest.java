@@ -222,4 +222,21 @@ class MqttAnswersTest {
 
     assertThat(depot.isBeingRead()).as("the fast upload").isTrue();
   }
+
+  @Test
+  @KnownBug(id = "TG6", failsWith = "the steady reader")
+  void aSlowReaderStaysThoughItsKernelTakesBytesOnlyInBursts() {
+    SimMqttClient office = mqtt.connect(1).subscribe(0, "scans/depot");
+    office.readSlowly();
+    IntStream.range(0, 60).forEach(_ -> mqtt.publish("scans/depot", "x".repeat(40_000)));
+    byte[] photo = office.encode(Packets.publish("scans/7", "x".repeat(900_000), 1, 1));
+    IntStream.range(0, 60).forEach(_ -> mqtt.connect(1).sendBytes(Arrays.copyOf(photo, 100)));
+
+    for (int read = 0; read < 5; read++) {
+      cluster.runFor(Nanos.seconds(4));
+      office.readOne();
+    }
+
+    assertThat(office.isOpen()).as("the steady reader").isTrue();
+  }
 }

@@ -2,6 +2,7 @@ package dev.keelson.mqtt.listener;
 
 import static dev.keelson.loop.Nanos.seconds;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +18,9 @@ import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class MqttMergeTest {
@@ -47,22 +51,22 @@ class MqttMergeTest {
 
   @Test
   void retainedMessageThatARecoveryGaveUpReturnsWithItsDisks() {
-    assertThat(retainedAfterTheReturn("orders/limit", List.of()))
+    assertThat(retainedAfterTheReturn("orders/limit", false, List.of()))
         .as("the retained message")
         .containsExactly("PUBLISH orders/limit 50");
   }
 
   @Test
   void retainedMessageThatReturnsUndoesNoNewerValueOrRemoval() {
-    assertThat(retainedAfterTheReturn("orders/limit", List.of("30")))
+    assertThat(retainedAfterTheReturn("orders/limit", true, List.of("30")))
         .containsExactly("PUBLISH orders/limit 30");
-    assertThat(retainedAfterTheReturn("orders/limit", List.of(""))).isEmpty();
+    assertThat(retainedAfterTheReturn("orders/limit", true, List.of(""))).isEmpty();
   }
 
   @Test
   @KnownBug(id = "LE20", failsWith = "orders/limit 50")
   void topicsFirstRetainedMessageThatARecoveryGaveUpReturnsToo() {
-    assertThat(retainedAfterTheReturn("orders/other", List.of()))
+    assertThat(retainedAfterTheReturn("orders/other", false, List.of()))
         .containsExactly("PUBLISH orders/limit 50");
   }
 
@@ -105,9 +109,16 @@ class MqttMergeTest {
     assertThat(truck().soon()).isEmpty();
   }
 
+  @Test
+  @KnownBug(id = "TO3", failsWith = "orders/limit 50")
+  void returnedRecordThatOnlyHasTheHeaderIsNotRetained() {
+    assertThat(retainedAfterTheReturn("orders/limit", true, List.of()))
+        .containsExactly("PUBLISH orders/limit 50");
+  }
+
   /** The survivor has 80, and lacks the later 50. */
   private static List<String> retainedAfterTheReturn(
-      String firstTopic, List<String> valuesMeanwhile) {
+      String firstTopic, boolean isCopied, List<String> valuesMeanwhile) {
     Simulation three = Simulation.ofNodes(3).withStream("orders");
     var broker = new SimMqtt(three);
     broker.connect(1).send(Packets.message(firstTopic, "80", 1, 1).retained(true).build()).next();
@@ -118,6 +129,13 @@ class MqttMergeTest {
         .connect(1)
         .send(Packets.message("orders/limit", "50", 1, 1).retained(true).build())
         .next();
+    if (isCopied) { // A bridge's copy, which is dated ahead.
+      Header[] headers = {new RecordHeader("mqtt.retain", "1".getBytes(UTF_8))};
+      broker.produce(
+          "orders",
+          new SimpleRecord(
+              three.wallMillis() + 600_000, "limit".getBytes(UTF_8), new byte[1], headers));
+    }
     three.nodes().subList(0, 2).forEach(SimNode::crash);
     three.node(3).start();
     three.runFor(seconds(5));
@@ -161,6 +179,22 @@ class MqttMergeTest {
           new Operator(cluster).resumeCleanup(cluster.node(4));
           cluster.runFor(seconds(1));
           assertThat(mqtt.resume(4, "truck", 10).connAck().isSessionPresent()).isFalse();
+        });
+  }
+
+  @Test
+  void oneLostNodeThatReturnsAfterCleanupHasResumedShutsNoClientOut() {
+    mergeAfter(
+        () -> {
+          new Operator(cluster).resumeCleanup(cluster.node(4));
+          cluster.runFor(seconds(1));
+          mqtt.resume(4, "first", 10).leave();
+          cluster.node(1).start();
+          cluster.await(
+              "the merge", () -> cluster.node(4).metadata().topic("__mqtt.displaced") != null);
+          cluster.runFor(seconds(5));
+          assertThat(mqtt.attempt(4, Packets.resume(MQTT_5, "new").build()).soon())
+              .containsExactly("CONNACK");
         });
   }
 

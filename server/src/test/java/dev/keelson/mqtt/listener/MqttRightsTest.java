@@ -11,8 +11,11 @@ import dev.keelson.access.Credential;
 import dev.keelson.access.Fleet;
 import dev.keelson.access.Revocation;
 import dev.keelson.access.StoredAccounts;
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.security.Issuers;
@@ -527,5 +530,97 @@ class MqttRightsTest {
     }
 
     assertThat(client.soon()).containsOnly("SUBACK 0", "UNSUBACK");
+  }
+
+  @Test
+  void anOldDateHidesNothingThatALeaderStoredBeforeItHeardOfTheGrant() {
+    SimNode lone = cluster.addNode();
+    cluster.runFor(Nanos.seconds(5));
+    cluster.withTopics(
+        List.of(
+            new Command.NewTopic("pay", 1, 1, TopicSettings.DEFAULT, List.of(List.of(lone.id())))));
+    mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
+
+    cluster.cutOff(List.of(lone));
+    change(
+        StoredAccounts.put(
+            new AclBinding(
+                new ResourcePattern(ResourceType.TOPIC, "pay", PatternType.LITERAL),
+                readingPayroll().entry())));
+    mqtt.produce(
+        "pay",
+        new SimpleRecord(cluster.wallMillis(), "7".getBytes(UTF_8), "after".getBytes(UTF_8)));
+    mqtt.produce("pay", new SimpleRecord(1, "8".getBytes(UTF_8), new byte[1]));
+    cluster.network().heal();
+    cluster.runFor(Nanos.seconds(10));
+
+    assertThat(mqtt.connect(3, as("seven").build()).takeAll())
+        .containsExactly("PUBLISH pay/7 after");
+  }
+
+  /** The stream is newer than the share, and is opened to it once its only worker has left. */
+  private void openOldJobsToAShare() {
+    change(
+        new Command.DeleteTopics(
+            List.of(requireNonNull(cluster.metadata().topic("payroll")).id())));
+    SimMqttClient worker = mqtt.connect(2, as("seven").build()).subscribe(1, "$share/g/+/7");
+    mqtt.connect(1, as("admin").build()).send(Packets.publish("payroll/7", "old", 1, 1)).next();
+    cluster.runFor(Nanos.seconds(10));
+    worker.leave();
+    change(StoredAccounts.put(readingPayroll()));
+  }
+
+  @Test
+  void aWorkerThatRepeatsItsSubscriptionAfterAGrantGetsNoOldJobs() {
+    openOldJobsToAShare();
+
+    SimMqttClient worker = mqtt.connect(2, as("seven").build());
+    cluster.runFor(Nanos.millis(20));
+
+    assertThat(worker.subscribe(1, "$share/g/+/7").takeAll()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "TO7", failsWith = "payroll/7 old")
+  void aWorkerThatJoinsAfterAGrantGetsNoOldJobs() {
+    openOldJobsToAShare();
+
+    assertThat(
+            mqtt.connect(2, as("seven").clientId("van").build())
+                .subscribe(1, "$share/g/+/7")
+                .takeAll())
+        .isEmpty();
+  }
+
+  @Test
+  void aGrantBringsNothingOldFromAStreamWhoseDeletionAndRestoreTheSessionOnceMissed() {
+    Simulation backed =
+        Simulation.setup(4)
+            .archive(bucket -> bucket.graceNanos = Nanos.seconds(600))
+            .archive(true)
+            .start()
+            .withStream("orders");
+    SimMqtt broker = SimMqtt.secured(backed);
+    backed.submit(StoredAccounts.put("seven", PASSWORD));
+    backed.runFor(Nanos.seconds(1));
+    broker.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
+    broker.connect(1, as("admin").build()).send(Packets.publish("payroll/7", "old", 1, 1)).next();
+    backed.runFor(Nanos.seconds(20));
+    Topic payroll = requireNonNull(backed.metadata().topic("payroll"));
+    backed.submit(new Command.DeleteTopics(List.of(payroll.id())));
+    backed.runFor(Nanos.seconds(3));
+    SimMqttClient truck = broker.connect(2, as("seven").build());
+    backed.restore(
+        (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, "payroll", "payroll", reply));
+    backed.runFor(Nanos.seconds(10));
+    truck.leave();
+
+    backed.submit(
+        new Command.Reassign(
+            List.of(new Command.Reassignment(payroll.partitionId(0), List.of(1, 2, 3, 4)))));
+    backed.submit(StoredAccounts.put(readingPayroll()));
+    backed.runFor(Nanos.seconds(10));
+
+    assertThat(broker.connect(2, as("seven").build()).takeAll()).isEmpty();
   }
 }
