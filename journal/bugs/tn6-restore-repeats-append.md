@@ -6,10 +6,7 @@
 
 **Cause.** The origin's backup can be newer than the metadata's, so no ledger can say what had been appended.
 
-**Fix.** An append to a restored stream leaves out the batches that the stream has got since the recovery before, byte for byte.
+**Fix.** None. One attempt had an append leave out the batches that a restored stream had got since its recovery, byte for byte. A tester, a model, showed that this loses a returned message which only equals a later one (TP4), so it was undone.
+To restore the ledgers too would cover only appends that the metadata's backup had seen, and has not been tried.
 
-**Cost.** Such an append reads its origin from that recovery on.
-
-**What is left.** Only the first window is compared so, since two equal batches must not both be left out for one copy. Messages with no producer ID can still be doubled behind 50,000 that have one, if the second append is interrupted, or after two restores.
-
-**Test.** `RecoveredBackupTest.anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice`. `anAppendThatIsOrderedAgainAfterTwoRestoresAddsNothingTwice` is expected to fail.
+**Test.** `RecoveredBackupTest.anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice`, a known bug.

@@ -53,28 +53,15 @@ record ReturnedAppender(
    */
   void begin() {
     if (ledger.appendedOffset == Ledger.NOT_APPENDING) {
-      ledger.catchUp(attempt, () -> record(0, firstUnrecordedOffset(), this::beginWindow));
+      ledger.catchUp(attempt, () -> record(0, this::beginWindow));
     } else {
       attempt.flush(origin, this::beginWindow);
     }
   }
 
-  /**
-   * A restored origin may have what an append had added, though no ledger says so. That follows the
-   * recovery before the restore.
-   */
-  private long firstUnrecordedOffset() {
-    Placement placement = attempt.cluster().metadata().placement(origin.partitionId());
-    List<RecoveryPoint.Cut> cuts =
-        placement == null || placement.recovery().restoredTerm() == 0
-            ? List.of()
-            : placement.recovery().cuts();
-    return cuts.size() < 2 ? origin.endOffset() : cuts.get(cuts.size() - 2).resumeOffset();
-  }
-
-  private void record(long appendedOffset, long originOffset, Runnable then) {
+  private void record(long appendedOffset, Runnable then) {
     ledger.appendedOffset = appendedOffset;
-    ledger.originOffset = originOffset;
+    ledger.originOffset = origin.endOffset();
     attempt.submit(ledger.nextRevision(), then);
   }
 
@@ -221,7 +208,7 @@ record ReturnedAppender(
                 () ->
                     chunk.batches.forEach(
                         batch -> filter.whatIsLeftOf(batch).ifPresent(wanted::add)),
-                () -> append(wanted, () -> record(chunk.nextOffset, origin.endOffset(), goOn))));
+                () -> append(wanted, () -> record(chunk.nextOffset, goOn))));
   }
 
   private void append(List<ByteBuffer> batches, Runnable then) {

@@ -157,17 +157,8 @@ class RecoveredBackupTest {
   }
 
   @Test
-  void anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice() {
-    appendAgainAfter(1);
-  }
-
-  @Test
   @KnownBug(id = "TN6", failsWith = "each message once")
-  void anAppendThatIsOrderedAgainAfterTwoRestoresAddsNothingTwice() {
-    appendAgainAfter(2);
-  }
-
-  private static void appendAgainAfter(int restores) {
+  void anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice() {
     var stream = RestoreTest.withLongGrace();
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     recoverAfter(stream.cluster, () -> stream.publish(5));
@@ -181,10 +172,6 @@ class RecoveredBackupTest {
     next.bucket().objects.keySet().removeIf(key -> key.contains("/metadata/"));
     next.bucket().objects.putAll(olderMetadata);
     next.restore();
-    for (int done = 1; done < restores; done++) {
-      next.runFor(seconds(5));
-      next = restored(next);
-    }
 
     next.submit(append);
     next.runFor(seconds(10));
