@@ -486,7 +486,7 @@ Models found these, as testers.
 - [TP1: `stream restore` gives saved offsets to a deposed leader's messages](tp1-unsaved-tail-takes-offsets.md)
 - [TP2: A snapshot takes a full follower's only copy](tp2-snapshot-drops-only-copy.md)
 - [TP3: A cluster restore tears a transaction whose marker is only in the bucket](tp3-site-loss-tears-restored-commit.md)
-- [BU22: Given-up objects are passed over while the bucket is unmounted](bu22-unmounted-bucket-receipts-objects.md)
+- [TP5: Given-up objects are passed over while the bucket is unmounted](tp5-unmounted-bucket-receipts-objects.md)
 - [J14: A number that is reused with another partition's key goes unnoticed](j14-number-reused-with-another-key.md)
 - [TQ1: After a second loss, a keyed device is not told of its hole](tq1-second-loss-untold.md)
 - [TQ2: A resend from within a hole seals the rest of it](tq2-resend-seals-its-hole.md)

@@ -12,4 +12,6 @@ Random runs showed that an orphan with the same offsets can hide a hole in a lis
 
 **Cost.** Three more GETs for each partition that gets messages, each 45 s. For each partition, a LIST and two GETs for each 1,000 objects, at each election and each day.
 
+**What is left.** The objects of a stream that is no longer archived are not checked, as `aHoleIsReportedThoughTheStreamIsNoLongerArchived` shows. No fix has been tried.
+
 **Test.** `LostBucketTest.aBucketThatIsPutBackFromALaggingReplicaGetsTheNewestObjectsAgain`, `aBucketThatKeepsLosingObjectsIsWholeInTheEnd`, `aBucketThatGoesBackWithNoFailureIsMended`, `aNewLeaderMendsHolesAmidOtherObjects` and `aHoleThatNoNodeCanMendIsReportedBeforeAnyoneReadsIt`.

@@ -310,6 +310,19 @@ class LostBucketTest {
   }
 
   @Test
+  @KnownBug(id = "TJ5", failsWith = "the status names the hole")
+  void aHoleIsReportedThoughTheStreamIsNoLongerArchived() {
+    String lost = stream.withHistory(200).keys().get(3);
+    stream.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, true);
+    cluster.history.of(stream.partitionId).mayLoseCommits = true;
+    stream.bucket.objects.remove(lost);
+    stream.leader().restart();
+    cluster.runFor(seconds(10));
+
+    assertThat(healthOf(stream.leader()).damage()).as("the status names the hole").isNotNull();
+  }
+
+  @Test
   void aHoleThatNoNodeCanMendIsReportedBeforeAnyoneReadsIt() {
     String lost = stream.withHistory(200).keys().get(3);
     cluster.history.of(stream.partitionId).mayLoseCommits = true;

@@ -1,8 +1,8 @@
-# BU22: Given-up objects are passed over while the bucket is unmounted
+# TP5: Given-up objects are passed over while the bucket is unmounted
 
-**Found by** a model, from a tester's lead, after 0.4.0.
+**Found by** a tester, a model, after 0.4.0.
 
-**How it showed.** In the simulator, messages that a recovery had given up never came back, after their folder had been empty for 5 s.
+**How it showed.** Messages that a recovery had given up never came back, after their folder had been empty for 5 s.
 
 **Cause.** An object that was not listed counted as deleted, and as gone through.
 
