@@ -498,3 +498,4 @@ Models found these, as testers.
 - [TO7: A grant replays a stream to a worker that was away](to7-grant-replays-to-returning-worker.md)
 - [TO8: A grant replays a stream that a session had once missed](to8-unseen-range-never-ends.md)
 - [TP4: TN6's fix drops a returned message, and is undone](tn6-restore-repeats-append.md)
+- [TQ3: A stream whose only disk went back leaves too low an end](tq3-old-disk-leaves-a-short-end.md)

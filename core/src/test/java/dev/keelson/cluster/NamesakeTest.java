@@ -182,6 +182,25 @@ class NamesakeTest {
     assertThat(operator.readByOffset("alone").firstKey()).as("the first offset").isPositive();
   }
 
+  @Test
+  void namesakeBeginsBeyondAnEndThatItsOnlyDiskHasForgotten() {
+    var alone = new Command.NewTopic("alone", 1, 1, TopicSettings.DEFAULT, List.of(List.of(3)));
+    cluster.withTopics(List.of(alone));
+    operator.save("alone", "kept");
+    cluster.runFor(seconds(2));
+    var image = cluster.node(3).disk().backup();
+    operator.save("alone", "forgotten");
+    cluster.runFor(seconds(5));
+    cluster.node(3).restartOnSnapshot(image);
+    cluster.runFor(seconds(20));
+
+    delete("alone");
+    cluster.withTopics(List.of(alone));
+    operator.save("alone", "new");
+
+    assertThat(operator.readByOffset("alone").firstKey()).isGreaterThan(1);
+  }
+
   /** Returns the last offset of the stream that stood in for "lost". */
   private long displaceAStandIn() {
     cluster.node(3).crash();

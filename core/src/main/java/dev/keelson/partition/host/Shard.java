@@ -274,11 +274,9 @@ final class Shard {
     }
   }
 
-  /** A replica that has joined, and got nothing yet, may stand in the place of the only copy. */
+  /** A replica that its own log does not name may stand in the place of the only whole copy. */
   private static long knownEndOf(Replica replica) {
-    Assignment assignment = replica.assignment();
-    boolean isFounder = assignment != null && assignment.initialVoters().contains(replica.member());
-    return isFounder || replica.log().lastIndex() > 0
+    return replica.raft().membership().contains(replica.member())
         ? replica.state().logEndOffset()
         : ReplicaManager.Deletion.UNKNOWN_END;
   }
