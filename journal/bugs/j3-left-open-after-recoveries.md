@@ -21,4 +21,4 @@ J9's record is on no disk, and the message that replaced it is returned.
 
 | bug | design | its price |
 |---|---|---|
-| J4, LE20 | Take decisions and retained messages from the set-aside files of the internal topics. | An abort is final by then, so readers would have to wait for disks that may never return, or each partition's aborted batches be searched. |
+| LE20 | Take decisions and retained messages from the set-aside files of the internal topics. | An abort is final by then, so readers would have to wait for disks that may never return, or each partition's aborted batches be searched. |

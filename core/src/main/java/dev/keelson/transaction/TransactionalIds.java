@@ -1,5 +1,6 @@
 package dev.keelson.transaction;
 
+import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -121,14 +122,21 @@ final class TransactionalIds {
 
   /** Only nodes write to the partition, so a batch that cannot be read is a bug. */
   void replay(ByteBuffer batch) {
+    read(
+        batch,
+        (name, id) -> {
+          put(name, id);
+          clock.onLoaded(id == null ? 0 : id.savedMillis);
+        });
+  }
+
+  /** An ID that the batch deletes is null. */
+  static void read(ByteBuffer batch, BiConsumer<String, @Nullable TransactionalId> sink) {
     try (RecordReader records = RecordReader.ofStored(batch)) {
       while (records.next()) {
         RecordReader.Fields fields = records.fields();
         String name = UTF_8.decode(requireNonNull(fields.key())).toString();
-        TransactionalId id =
-            fields.value() == null ? null : TransactionalId.decode(name, fields.value());
-        put(name, id);
-        clock.onLoaded(id == null ? 0 : id.savedMillis);
+        sink.accept(name, fields.value() == null ? null : TransactionalId.decode(name, fields.value()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

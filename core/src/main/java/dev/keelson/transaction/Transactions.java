@@ -276,6 +276,31 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   @Override
+  public boolean mayHaveForgotten(Transaction transaction) {
+    Placement placement = cluster.metadata().placement(partitionIdOf(transaction.producerId()));
+    return placement != null && placement.recovery().version() > 0;
+  }
+
+  @Override
+  public List<Map.Entry<String, List<Commit>>> commitsIn(ByteBuffer batch) {
+    var found = new ArrayList<Map.Entry<String, List<Commit>>>();
+    try {
+      TransactionalIds.read(
+          batch, (name, id) -> found.add(Map.entry(name, id == null ? List.of() : commitsOf(id))));
+    } catch (RuntimeException e) {
+      LOG.warn("A set-aside batch of {} cannot be read: {}", Topic.TRANSACTIONS, e.toString());
+    }
+    return found;
+  }
+
+  private static List<Commit> commitsOf(TransactionalId id) {
+    return id.decisions.stream()
+        .filter(TransactionalId.Decision::commits)
+        .map(each -> new Commit(each.transaction(), each.wallMillis(), each.participants().partitions()))
+        .toList();
+  }
+
+  @Override
   public void isOver(Transaction transaction, long partitionId, Consumer<Boolean> done) {
     inquire(
         new TransactionRequest.Inquire(

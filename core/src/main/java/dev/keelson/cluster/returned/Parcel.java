@@ -1,5 +1,8 @@
 package dev.keelson.cluster.returned;
 
+import dev.keelson.store.SetAsideFiles;
+import dev.keelson.raft.Entry;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.Partitions;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Decoder;
@@ -36,4 +39,24 @@ record Parcel(UUID returned, int partition, List<Item> items) {
         parcel.items.stream().allMatch(item -> isBatch(item.batch)), "not a record batch");
     return in.end(parcel);
   }
+
+  static List<Item> itemsOf(long log, SetAsideFiles.Part some) {
+    return some.entries().stream()
+        .filter(entry -> isBatch(Payload.batch(entry.payload())))
+        .filter(entry -> Chunks.messagesIn(Payload.batch(entry.payload())) > 0)
+        .map(entry -> itemOf(log, entry))
+        .toList();
+  }
+
+  /** An entry of compacted data also stands for the offsets that were removed before it. */
+  static Item itemOf(long log, Entry entry) {
+    ByteBuffer batch = Payload.batch(entry.payload());
+    long endOffset = RecordBatches.offsetAfter(batch);
+    int epoch = Payload.leaderEpochOfBatch(batch);
+    return new Item(
+        new Ledger.Span(log, epoch, entry.term(), endOffset - entry.records(), endOffset),
+        batch);
+  }
+
+
 }
