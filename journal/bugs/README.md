@@ -500,3 +500,4 @@ Models found these, as testers.
 - [TP4: TN6's fix drops a returned message, and is undone](tn6-restore-repeats-append.md)
 - [TQ3: A stream whose only disk went back leaves too low an end](tq3-old-disk-leaves-a-short-end.md)
 - [J4: A recovery that gives up a commit's decision leaves part of the transaction](j4-recovery-gives-up-a-decision.md)
+- [KA12: kafkajs's `sendOffsets` fails while its coordinator is away](ka12-kafkajs-cannot-add-offsets.md)

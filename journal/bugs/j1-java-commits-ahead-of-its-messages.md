@@ -9,3 +9,5 @@
 **What is left.** All of it. A node cannot know of batches that it was never sent. `flush()` before the commit avoids it.
 
 **Test.** `ExactlyOnceIT.javasCommitHasAMessageThatWasSentJustBeforeIt`, which is expected to fail, and `javasCommitHasAMessageThatWasFlushedJustBeforeIt`. Both hold the sender at that point by its own locks.
+
+**Checked again** by another model, by reading. The argument holds: EndTxn has no count of batches, so it is the same as the commit of a transaction that never had those messages.

@@ -27,3 +27,5 @@ With a message that timed out in place of the refusal, the real client sent the 
 
 **Test.** `RenumberingIT` plays both worlds with the real librdkafka, behind a proxy that keeps back one answer, and checks that the node gets the same batches.
 `messageWhoseAnswerWasLostIsStoredOnceThoughAnotherIsRefused` shows the bug, and `equalMessageAfterARefusalIsNotTakenForARetry` is the second world.
+
+**Checked again** by another model, by reading. The argument holds: the node gets the same bytes in both worlds, and each answer is wrong in one.

@@ -15,3 +15,5 @@ The first fix spared every such commit, and no heartbeat. A tester saw a replace
 **What is left.** A request with no ID does not say whose it is, so the fix has a price. A librdkafka member that really was replaced, and whose session has ended, joins again and fences its successor in three new cases:
 if it reaches a new coordinator before its successor's first heartbeat there; if it wakes during or just after a silence of its successor; and if that one's heartbeats are over three fifths of a session apart.
 One without auto-commit always did. The fix is kept, since the bug took only an outage, and these take two live members with one instance ID. `RebalanceTest.newCoordinatorFencesAReplacedStaticMemberThatHasDroppedItsId` is expected to fail.
+
+**Checked again** by another model, by reading. No full fix exists: a replaced member's join with no ID is that of a restarted one, which must be admitted.

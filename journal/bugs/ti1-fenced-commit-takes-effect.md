@@ -10,9 +10,9 @@
 The commit is forgotten when that producer tries to begin another transaction, since in the older protocol that one's commit would look the same.
 To put off the fence instead would have left the producer's pause between retries as a window.
 
-**Cost.** An ignorable field of about 30 bytes in such an ID's record.
+**Cost.** An ignorable field of about 30 bytes for each commit in such an ID's record.
 
-**What is left.** Only one such commit is kept. A repeat is still fenced if it comes after the successor has committed and been replaced in turn, after a coordinator of 0.4.0 has saved the ID,
+**What is left.** Only eight such commits are kept. A repeat is still fenced if it comes after eight successors have committed and been replaced in turn, after a coordinator of 0.4.0 has saved the ID,
 or behind a late request of the older protocol to add a partition. A recovery of `__transaction_state` fences producers without keeping their commits, since it cannot know which was the last.
 
-**Test.** `TransactionsTest.aDecidedCommitIsAcknowledgedThoughASuccessorHasTakenTheId` and `aFencedProducersNextCommitDoesNotPassForARepeatOfItsLast`.
+**Test.** `TransactionsTest.aDecidedCommitIsAcknowledgedThoughASuccessorHasTakenTheId`, `aDecidedCommitIsAcknowledgedThoughSeveralSuccessorsHaveCommitted` and `aFencedProducersNextCommitDoesNotPassForARepeatOfItsLast`.

@@ -88,3 +88,5 @@ The second copy is then the client's doing. After any failure librdkafka sends i
 With its default timeout it does the same after five minutes of "try again", with no word from a node.
 
 `SequenceErrorsTest` plays both worlds: `batchBehindOneThatWasWithdrawnIsToldOfTheGapInTheEnd` and `raceThatNeverEndsIsNotTakenForAWithdrawal`. No node can pass both.
+
+**Checked again** by another model, by reading. The argument holds, unless a producer that has withdrawn a batch may be stopped for good.

@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
@@ -38,6 +39,7 @@ final class TransactionRules {
   // Each change saves all of an ID again.
   private static final int MAX_PARTITIONS = 20_000;
   private static final int MAX_GROUPS = 64;
+  private static final int MAX_PARTING_COMMITS = 8;
 
   private final Loop loop;
   private final TransactionalIds ids;
@@ -133,7 +135,10 @@ final class TransactionRules {
     }
     id.timeoutMillis = init.timeoutMillis();
     if (isNewHolder && id.ending == Ending.COMMITTED && !id.isOpen()) {
-      id.partingCommit = new Commit(id.previous, id.current);
+      id.partingCommits =
+          Stream.concat(id.partingCommits.stream(), Stream.of(new Commit(id.previous, id.current)))
+              .skip(id.partingCommits.size() < MAX_PARTING_COMMITS ? 0 : 1)
+              .toList();
     }
     conclude(id, isNewHolder ? Ending.FENCED : Ending.RESTARTED, inNextEpoch(id));
     return id.granted();
@@ -182,8 +187,9 @@ final class TransactionRules {
   /** In the older protocol, the commit of the transaction that it begins would look the same. */
   private void forgetPartingCommitOf(Holder holder) {
     TransactionalId id = ids.named(holder.id());
-    if (id != null && id.partingCommit != null && holds(holder, id.partingCommit.next())) {
-      id.partingCommit = null;
+    if (id != null && id.partingCommits.stream().anyMatch(each -> holds(holder, each.next()))) {
+      id.partingCommits =
+          id.partingCommits.stream().filter(each -> !holds(holder, each.next())).toList();
       ids.save(id);
     }
   }
@@ -195,10 +201,12 @@ final class TransactionRules {
   private TransactionReply end(TransactionRequest.End end) {
     Ending wanted = end.commits() ? Ending.COMMITTED : Ending.ABORTED;
     TransactionalId id = ids.named(end.holder().id());
-    Commit parting = id == null ? null : id.partingCommit;
-    if (parting != null && end.commits() && holds(end.holder(), parting.transaction())) {
-      return parting.granted();
-    } else if (id == null || !isOneBehind(end.holder(), id)) {
+    for (Commit parting : id == null ? List.<Commit>of() : id.partingCommits) {
+      if (end.commits() && holds(end.holder(), parting.transaction())) {
+        return parting.granted();
+      }
+    }
+    if (id == null || !isOneBehind(end.holder(), id)) {
       return ifHeld(
           end.holder(),
           held ->

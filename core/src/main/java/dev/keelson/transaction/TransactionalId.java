@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /** All that is stored of one transactional ID. */
 final class TransactionalId {
@@ -73,8 +72,8 @@ final class TransactionalId {
   Ending ending = Ending.FENCED;
   int timeoutMillis;
 
-  /** The last act of a producer that was replaced. It may still be asking for the answer. */
-  @Nullable Commit partingCommit;
+  /** The last acts of replaced producers, which may still ask for the answers. Oldest first. */
+  List<Commit> partingCommits = List.of();
 
   /** The last request of the older protocol that began or went on with a transaction. */
   Origin origin = Origin.NONE;
@@ -132,6 +131,7 @@ final class TransactionalId {
   long weightBytes() {
     return weightBytesOf(name)
         + participants.weightBytes()
+        + 96L * partingCommits.size()
         + decisions.stream().mapToLong(each -> 128 + each.participants.weightBytes()).sum();
   }
 
@@ -171,7 +171,10 @@ final class TransactionalId {
     out.constant(ending).number(timeoutMillis).number(recoveryEpoch);
     out.number(savedMillis).number(beganMillis).number(beganWallMillis);
     out.list(decisions, each -> each.write(out));
-    return out.ignorable(1, partingCommit, null, commit -> commit.write(out)).end().toArray();
+    return out.ignorable(
+            1, partingCommits, List.<Commit>of(), all -> out.list(all, each -> each.write(out)))
+        .end()
+        .toArray();
   }
 
   static TransactionalId decode(String name, ByteBuffer value) {
@@ -189,7 +192,7 @@ final class TransactionalId {
     id.beganMillis = in.number();
     id.beganWallMillis = in.number();
     id.decisions.addAll(in.list(() -> Decision.read(in)));
-    id.partingCommit = in.tagged(1, () -> Commit.read(in));
+    id.partingCommits = in.tagged(1, () -> in.list(() -> Commit.read(in)), List.of());
     return in.end(id);
   }
 }

@@ -1,6 +1,5 @@
 package dev.keelson.transaction;
 
-import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +136,8 @@ final class TransactionalIds {
       while (records.next()) {
         RecordReader.Fields fields = records.fields();
         String name = UTF_8.decode(requireNonNull(fields.key())).toString();
-        sink.accept(name, fields.value() == null ? null : TransactionalId.decode(name, fields.value()));
+        sink.accept(
+            name, fields.value() == null ? null : TransactionalId.decode(name, fields.value()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -296,7 +296,9 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   private static List<Commit> commitsOf(TransactionalId id) {
     return id.decisions.stream()
         .filter(TransactionalId.Decision::commits)
-        .map(each -> new Commit(each.transaction(), each.wallMillis(), each.participants().partitions()))
+        .map(
+            each ->
+                new Commit(each.transaction(), each.wallMillis(), each.participants().partitions()))
         .toList();
   }
 

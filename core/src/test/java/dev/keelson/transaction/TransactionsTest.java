@@ -206,6 +206,22 @@ class TransactionsTest {
   }
 
   @Test
+  void aDecidedCommitIsAcknowledgedThoughSeveralSuccessorsHaveCommitted() {
+    Holder old = init("a", TIMEOUT_MILLIS);
+    write(old, 0, "payment");
+    TransactionReply lostAnswer = end(old, true);
+    for (int i = 0; i < 3; i++) {
+      after(end(init("a", TIMEOUT_MILLIS), true));
+    }
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(20));
+    via = nodes.connect(cluster.node(1));
+
+    assertThat(end(old, true)).isEqualTo(lostAnswer);
+  }
+
+  @Test
   void aProducerCanBeReplacedWhileAPartitionOfItsAbortedTransactionIsDown() {
     Holder old = init("a", TIMEOUT_MILLIS);
     joinPartitionThatGoesDown(old);
@@ -539,14 +555,14 @@ class TransactionsTest {
     write(holder, 0, "credit");
     write(holder, 1, "fee");
     Holder other = init("b", TIMEOUT_MILLIS);
- write(new Holder("b", other.producerId(), other.epoch()), 0, "never committed");
+    write(new Holder("b", other.producerId(), other.epoch()), 0, "never committed");
     cluster.publish("placed", "plain");
     commitWithADebitWhileDown(holder, List.of(3));
     recoverAloneAndThenStartAll(3);
 
     assertThat(messagesOf("placed")).containsExactly("plain");
     assertThat(messagesOf("placed.returned")).containsExactly("credit", "fee");
- assertThat(messagesOf("orders.returned")).containsExactly("debit");
+    assertThat(messagesOf("orders.returned")).containsExactly("debit");
   }
 
   @Test

@@ -356,6 +356,14 @@ class TransactionApisTest {
     assertThat(end(1, true)).containsOnly(Errors.NONE);
   }
 
+  @Test
+  void aRequestToJoinGetsNoErrorWhileMostDisksAreFrozenForTenSeconds() {
+    cluster.followersOf(ORDERS).forEach(node -> node.disk().freeze());
+    cluster.after(seconds(10), () -> cluster.nodes().forEach(node -> node.disk().thaw()));
+
+    assertThat(addPartition(1)).containsOnly(Errors.NONE);
+  }
+
   /** kafkajs waits that long, and never asks again. */
   @Test
   @KnownBug(id = "TI6", failsWith = "an answer within 30 s")

@@ -75,7 +75,9 @@ public final class Ledger {
 
   private long revision;
 
-  /** The version at which a returned partition last lost messages, or a lost commit was found; or 0. */
+  /**
+   * The version at which a returned partition last lost messages, or a lost commit was found; or 0.
+   */
   long lossVersion;
 
   /** The copies and the unclaimed batches account for the returned partition up to this offset. */

@@ -1,19 +1,20 @@
 package dev.keelson.cluster.returned;
 
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.archive.ConsistentCuts;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.returned.Coordinators.Commit;
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.store.SetAsideFiles;
+import dev.keelson.store.SetAsideFiles.Name;
 import java.util.HashMap;
 import java.util.Iterator;
-import dev.keelson.partition.RecoveryPoint;
-import dev.keelson.cluster.archive.ConsistentCuts;
 import java.util.List;
-import dev.keelson.store.SetAsideFiles;
-import dev.keelson.cluster.metadata.LeaderAndEpoch;
-import dev.keelson.loop.Loop;
-import java.util.TreeMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.returned.Coordinators.Commit;
-import dev.keelson.store.SetAsideFiles.Name;
+
 /**
  * Goes through this node's set-aside files of the coordinators' topic, for commits that a recovery
  * gave up. The cluster has aborted what it had of those, so each of their partitions gets a {@link
@@ -50,8 +51,12 @@ final class LostDecisions {
   private final Map<Name, Pass> passes = new HashMap<>();
 
   LostDecisions(
-Loop loop, Cluster cluster, SetAsideFiles folder, SetAsideSender sender, Attempt.Factory attempts) {
-this.loop = loop;
+      Loop loop,
+      Cluster cluster,
+      SetAsideFiles folder,
+      SetAsideSender sender,
+      Attempt.Factory attempts) {
+    this.loop = loop;
     this.cluster = cluster;
     this.folder = folder;
     this.sender = sender;
@@ -70,7 +75,9 @@ this.loop = loop;
   /** Takes each coordinator's first file as far as it can go now. */
   void round(Runnable done) {
     var first = new TreeMap<Long, Name>();
-    sender.files().stream().filter(this::isDue).forEach(each -> first.putIfAbsent(each.log(), each));
+    sender.files().stream()
+        .filter(this::isDue)
+        .forEach(each -> first.putIfAbsent(each.log(), each));
     passes.keySet().retainAll(first.values());
     inTurn(first.values().iterator(), this::advance, () -> sender.listFiles(done));
   }
@@ -137,7 +144,8 @@ this.loop = loop;
   private void add(Pass pass, SetAsideFiles.Part part, List<Parcel.Item> lost) {
     for (Parcel.Item item : lost) {
       for (var id : sender.coordinators().commitsIn(item.batch())) {
-        pass.unfinished.compute(id.getKey(), (_, _) -> id.getValue().isEmpty() ? null : id.getValue());
+        pass.unfinished.compute(
+            id.getKey(), (_, _) -> id.getValue().isEmpty() ? null : id.getValue());
         forEachPartition(
             pass, id.getValue(), (torn, commit) -> pass.sought += torn.seek(commit) ? 1 : 0);
       }
@@ -145,7 +153,9 @@ this.loop = loop;
     pass.position = part.nextPosition();
     pass.isLast = part.isLast();
     if (pass.isRead()) {
-      pass.unfinished.values().forEach(each -> forEachPartition(pass, each, TornCommits::oweMarker));
+      pass.unfinished
+          .values()
+          .forEach(each -> forEachPartition(pass, each, TornCommits::oweMarker));
     }
   }
 
@@ -153,7 +163,8 @@ this.loop = loop;
       Pass pass, List<Commit> commits, BiConsumer<TornCommits, Commit> action) {
     for (Commit commit : commits) {
       for (long id : commit.partitions()) {
-        action.accept(pass.byPartition.computeIfAbsent(id, _ -> new TornCommits(id, sender)), commit);
+        action.accept(
+            pass.byPartition.computeIfAbsent(id, _ -> new TornCommits(id, sender)), commit);
       }
     }
   }

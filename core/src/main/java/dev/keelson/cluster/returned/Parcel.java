@@ -1,12 +1,12 @@
 package dev.keelson.cluster.returned;
 
-import dev.keelson.store.SetAsideFiles;
-import dev.keelson.raft.Entry;
-import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.raft.Entry;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.store.SetAsideFiles;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
@@ -54,9 +54,6 @@ record Parcel(UUID returned, int partition, List<Item> items) {
     long endOffset = RecordBatches.offsetAfter(batch);
     int epoch = Payload.leaderEpochOfBatch(batch);
     return new Item(
-        new Ledger.Span(log, epoch, entry.term(), endOffset - entry.records(), endOffset),
-        batch);
+        new Ledger.Span(log, epoch, entry.term(), endOffset - entry.records(), endOffset), batch);
   }
-
-
 }

@@ -128,9 +128,7 @@ final class SetAsideSender {
   }
 
   private int partitionOf(long log) {
-    return requireNonNull(cluster.metadata().topicOf(log))
-        .partitionIds()
-        .indexOf(log);
+    return requireNonNull(cluster.metadata().topicOf(log)).partitionIds().indexOf(log);
   }
 
   /**

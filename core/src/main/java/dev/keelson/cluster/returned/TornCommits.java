@@ -1,27 +1,29 @@
 package dev.keelson.cluster.returned;
 
-import java.util.HashMap;
-import java.util.Set;
-import dev.keelson.record.RecordBatches;
-import dev.keelson.partition.state.Payload;
-import java.util.Queue;
-import dev.keelson.partition.Transaction;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.ArrayDeque;
-import java.time.Duration;
-import dev.keelson.partition.state.TransactionalBatches;
-import java.util.Map;
-import dev.keelson.partition.Partitions;
-import java.nio.ByteBuffer;
 import dev.keelson.cluster.returned.Coordinators.Commit;
 import dev.keelson.partition.PartitionReader.Isolation;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.Transaction;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.TransactionalBatches;
+import dev.keelson.record.RecordBatches;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /**
  * Mends one partition's part of commits whose decisions a recovery gave up. What the partition has
  * aborted of them is returned. What it has lost is in set-aside files, perhaps on another node, so
- * the partition gets the markers that {@link LostTransactions} looks for. Each step may be repeated.
+ * the partition gets the markers that {@link LostTransactions} looks for. Each step may be
+ * repeated.
  */
 final class TornCommits {
   /** A transaction lasts an hour at most. The rest allows for coordinators' clocks. */
@@ -126,7 +128,9 @@ final class TornCommits {
     for (ByteBuffer batch : shown.batches()) {
       var header = RecordBatches.view(batch);
       if (header.isControlBatch()) {
-        owners.put(header.baseOffset(), TransactionalBatches.transactionOf(TransactionalBatches.payloadOfMarker(batch)));
+        owners.put(
+            header.baseOffset(),
+            TransactionalBatches.transactionOf(TransactionalBatches.payloadOfMarker(batch)));
       }
     }
     owners.values().retainAll(sought);
@@ -166,7 +170,8 @@ final class TornCommits {
         aborted.add(
             new Parcel.Item(
                 new Ledger.Span(partitionId, epoch, 0, header.baseOffset(), header.nextOffset()),
-                Payload.batch(Payload.withoutTransaction(Payload.of(Partitions.NO_PRODUCER, batch)))));
+                Payload.batch(
+                    Payload.withoutTransaction(Payload.of(Partitions.NO_PRODUCER, batch)))));
       }
     }
     sender.send(

@@ -1,9 +1,7 @@
 package dev.keelson.kafka.transactions;
 
-import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.transaction.TransactionReply;
 import dev.keelson.transaction.TransactionRequest;
@@ -13,7 +11,6 @@ import java.security.Signature;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.EndTxnRequest;
 
 /**
@@ -21,9 +18,6 @@ import org.apache.kafka.common.requests.EndTxnRequest;
  * markers are too.
  */
 record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
-  private static final long PATIENCE_NANOS = Nanos.seconds(60);
-  private static final long PAUSE_NANOS = Nanos.millis(20);
-
   @Override
   public Signature<EndTxnRequestData> signature() {
     return new Signature<>(ApiKeys.END_TXN, 0, 5, EndTxnRequestData::new);
@@ -31,14 +25,13 @@ record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
 
   @Override
   public void handle(Call call, EndTxnRequestData request) {
-    ask(call, request, relay.originOf(call), relay.loop().nanos() + PATIENCE_NANOS);
+    ask(call, request, relay.originOf(call));
   }
 
-  private void ask(Call call, EndTxnRequestData request, Origin origin, long deadlineNanos) {
+  private void ask(Call call, EndTxnRequestData request, Origin origin) {
     var holder =
         new Holder(request.transactionalId(), request.producerId(), request.producerEpoch());
     boolean raisesEpoch = call.version() > EndTxnRequest.LAST_STABLE_VERSION_BEFORE_TRANSACTION_V2;
-    Loop loop = relay.loop();
     relay.send(
         call,
         TransactionRelay.refusalOf(call, holder.id()),
@@ -46,12 +39,9 @@ record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
         reply -> {
           boolean isDoubted = reply.openMillis() >= 0;
           if (isDoubted && reply.current().equals(TransactionRelay.lookedUpBy(call).get())) {
-            ask(call, request, relay.originOf(call), deadlineNanos);
+            ask(call, request, relay.originOf(call));
           } else if (isDoubted && mayBeOlderThanTransaction(call, reply)) {
             call.disconnect();
-          } else if (!raisesEpoch && wouldGiveUp(call, reply) && loop.nanos() < deadlineNanos) {
-            loop.schedule(
-                PAUSE_NANOS, () -> call.attempt(() -> ask(call, request, origin, deadlineNanos)));
           } else {
             answer(call, reply);
           }
@@ -64,12 +54,6 @@ record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
    */
   private boolean mayBeOlderThanTransaction(Call call, TransactionReply reply) {
     return relay.loop().nanos() - call.connectionOpenedAtNanos() > Nanos.millis(reply.openMillis());
-  }
-
-  private static boolean wouldGiveUp(Call call, TransactionReply reply) {
-    return (reply.error() == Errors.NOT_COORDINATOR
-            || reply.error() == Errors.COORDINATOR_LOAD_IN_PROGRESS)
-        && !call.client().has(Quirk.RETRIES_END_OF_TRANSACTION);
   }
 
   private static void answer(Call call, TransactionReply reply) {

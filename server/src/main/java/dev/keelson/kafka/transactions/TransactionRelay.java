@@ -1,8 +1,10 @@
 package dev.keelson.kafka.transactions;
 
 import dev.keelson.group.state.GroupLimits;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Transaction;
 import dev.keelson.transaction.TransactionReply;
 import dev.keelson.transaction.TransactionRequest;
@@ -23,6 +25,9 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
    * InitProducerId.
    */
   static final short FIRST_VERSION_WITH_FENCED = 2;
+
+  private static final long PATIENCE_NANOS = Nanos.seconds(60);
+  private static final long PAUSE_NANOS = Nanos.millis(20);
 
   private static final AttributeKey<AtomicReference<Origin>> LAST_ORIGIN =
       AttributeKey.valueOf("keelson.transactionOrigin");
@@ -89,7 +94,41 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
       Call call, Errors refusal, TransactionRequest request, Consumer<TransactionReply> done) {
     if (refusal != Errors.NONE) {
       done.accept(TransactionReply.of(refusal));
-    } else if (!(request instanceof TransactionRequest.End end && end.raisesEpoch())
+    } else {
+      sendUntil(
+          loop.nanos() + (isSentOnlyOnce(call, request) ? PATIENCE_NANOS : 0), call, request, done);
+    }
+  }
+
+  /** A client that repeats no EndTxn repeats no request to add a participant either. */
+  private static boolean isSentOnlyOnce(Call call, TransactionRequest request) {
+    return !call.client().has(Quirk.RETRIES_END_OF_TRANSACTION)
+        && ((request instanceof TransactionRequest.End end && !end.raisesEpoch())
+            || (request instanceof TransactionRequest.Join join
+                && !join.origin().equals(Origin.NONE)));
+  }
+
+  private void sendUntil(
+      long deadlineNanos, Call call, TransactionRequest request, Consumer<TransactionReply> done) {
+    sendOnce(
+        call,
+        request,
+        reply -> {
+          boolean isAway =
+              reply.error() == Errors.NOT_COORDINATOR
+                  || reply.error() == Errors.COORDINATOR_LOAD_IN_PROGRESS;
+          if (isAway && loop.nanos() < deadlineNanos) {
+            loop.schedule(
+                PAUSE_NANOS,
+                () -> call.attempt(() -> sendUntil(deadlineNanos, call, request, done)));
+          } else {
+            done.accept(reply);
+          }
+        });
+  }
+
+  private void sendOnce(Call call, TransactionRequest request, Consumer<TransactionReply> done) {
+    if (!(request instanceof TransactionRequest.End end && end.raisesEpoch())
         && !call.requester(List.of()).isWaiting().getAsBoolean()) {
       call.finishSilently(); // Its producer may have gone on by another connection.
     } else {
