@@ -472,7 +472,8 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   /**
    * A displaced topic gets no requests of clients, but its coordinators end what they have begun.
    */
-  private List<Long> coordinatedIds() {
+  @Override
+  public List<Long> coordinatedIds() {
     return ConsistentCuts.coordinatorsOf(cluster.metadata());
   }
 

@@ -221,6 +221,22 @@ class TransactionsTest {
     assertThat(end(old, true)).isEqualTo(lostAnswer);
   }
 
+  /** The coordinator sees the same as when a fenced producer commits its next transaction. */
+  @Test
+  @KnownBug(id = "TI1", failsWith = "behind a late request")
+  void aDecidedCommitIsAcknowledgedBehindALateRequestToJoin() {
+    Holder old = init("a", TIMEOUT_MILLIS);
+    writeInOlderProtocol(old, 0, "payment");
+    after(ask(new TransactionRequest.End(old, true, false, via.nextOrigin())));
+    init("a", TIMEOUT_MILLIS);
+    Origin late = nodes.connect(cluster.node(2)).nextOrigin();
+    ask(new TransactionRequest.Join(old, Participants.ofPartitions(List.of(orders)), late));
+
+    assertThat(ask(new TransactionRequest.End(old, true, false, via.nextOrigin())).error())
+        .as("a retry behind a late request")
+        .isEqualTo(Errors.NONE);
+  }
+
   @Test
   void aProducerCanBeReplacedWhileAPartitionOfItsAbortedTransactionIsDown() {
     Holder old = init("a", TIMEOUT_MILLIS);

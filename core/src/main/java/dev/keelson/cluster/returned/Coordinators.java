@@ -25,4 +25,9 @@ public interface Coordinators {
   default List<Map.Entry<String, List<Commit>>> commitsIn(ByteBuffer batch) {
     return List.of();
   }
+
+  /** The partitions of the coordinators' topics. */
+  default List<Long> coordinatedIds() {
+    return List.of();
+  }
 }

@@ -1,7 +1,6 @@
 package dev.keelson.cluster.returned;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.archive.ConsistentCuts;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.returned.Coordinators.Commit;
 import dev.keelson.loop.Loop;
@@ -68,7 +67,7 @@ final class LostDecisions {
   }
 
   private boolean isDue(Name file) {
-    return ConsistentCuts.coordinatorsOf(cluster.metadata()).contains(file.log())
+    return sender.coordinators().coordinatedIds().contains(file.log())
         && file.comparedVersion() != sender.recoveryOf(file.log()).version();
   }
 
