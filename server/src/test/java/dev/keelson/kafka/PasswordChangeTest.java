@@ -69,22 +69,26 @@ class PasswordChangeTest {
 
   @Test
   void changesForBothMechanismsAtOnceLeaveBoth() throws Exception {
-    set(SCRAM_SHA_256, "old");
-    set(SCRAM_SHA_512, "old");
     SimNode other = cluster.addNode();
-    cluster.runFor(Nanos.seconds(5));
-    EmbeddedChannel channel = SimKafka.connectForAccounts(other, Runnable::run);
+    // One of these cuts falls between the other request's plan and its commands.
+    for (int micros = 0; micros < 3_000; micros += 50) {
+      set(SCRAM_SHA_256, "old");
+      set(SCRAM_SHA_512, "old");
+      cluster.runFor(Nanos.seconds(5));
+      EmbeddedChannel channel = SimKafka.connectForAccounts(other, Runnable::run);
 
-    cluster.cutOff(List.of(other));
-    SimKafka.send(other, channel, (short) 0, request(SCRAM_SHA_512, "new"));
-    cluster.after(Nanos.millis(50), cluster.network()::heal);
-    set(SCRAM_SHA_256, "new");
-    cluster.await("the other answer", () -> !channel.outboundMessages().isEmpty());
-    channel.releaseOutbound();
+      SimKafka.send(other, channel, (short) 0, request(SCRAM_SHA_512, "new"));
+      cluster.after(Nanos.micros(micros), () -> cluster.cutOff(List.of(other)));
+      cluster.after(Nanos.millis(50), cluster.network()::heal);
+      cluster.runFor(Nanos.millis(5));
+      set(SCRAM_SHA_256, "new");
+      cluster.await("the other answer", () -> !channel.outboundMessages().isEmpty());
+      channel.releaseOutbound();
 
-    assertThat(SimSignIn.accountsOn(node).credentials("eve"))
-        .hasSize(2)
-        .allMatch(each -> each.accepts("new"));
+      assertThat(SimSignIn.accountsOn(node).credentials("eve"))
+          .hasSize(2)
+          .allMatch(each -> each.accepts("new"));
+    }
   }
 
   private void set(ScramMechanism mechanism, String password) throws GeneralSecurityException {

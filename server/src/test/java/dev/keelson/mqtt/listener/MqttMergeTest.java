@@ -22,6 +22,8 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MqttMergeTest {
   private final Simulation cluster = Simulation.ofNodes(5);
@@ -56,11 +58,12 @@ class MqttMergeTest {
         .containsExactly("PUBLISH orders/limit 50");
   }
 
-  @Test
-  void retainedMessageThatReturnsUndoesNoNewerValueOrRemoval() {
-    assertThat(retainedAfterTheReturn("orders/limit", true, List.of("30")))
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retainedMessageThatReturnsUndoesNoNewerValueOrRemoval(boolean isCopied) {
+    assertThat(retainedAfterTheReturn("orders/limit", isCopied, List.of("30")))
         .containsExactly("PUBLISH orders/limit 30");
-    assertThat(retainedAfterTheReturn("orders/limit", true, List.of(""))).isEmpty();
+    assertThat(retainedAfterTheReturn("orders/limit", isCopied, List.of(""))).isEmpty();
   }
 
   @Test
