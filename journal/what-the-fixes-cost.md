@@ -16,3 +16,18 @@ The host was busy: the machine's cores waited 180 to 436 s in a run of 147 s, an
 Publishes and fetches show no cost beyond the noise. Transactions lost 44% of their rate, and their p99 is now over 20 ms.
 A transaction takes four rounds of fsyncs where it took two: its batches wait to be admitted (J24), and its commit waits for the markers (J15).
 J15 alone took the rate from 1,054 to 887, in one run each on three cores. Both stay, since each ends a wrong answer.
+
+## With the later fixes, on a quiet host
+
+The same loads, with 4b82e3d0. The cores waited under 5 s in each run.
+
+| | 0.4.0 | 4b82e3d0 |
+|---|---|---|
+| publish p99, ms | 5.5; 5.5; 5.4 | 5.5; 5.5; 5.5 |
+| delivery p99, ms | 6.7; 6.7; 6.6 | 6.7; 6.7; 6.6 |
+| messages a CPU-second | 3,659; 3,597; 3,631 | 3,546; 3,716; 3,768 |
+| commits a second | 1,909; 1,881; 1,854 | 1,068; 1,046; 1,021 |
+| commit p50, ms | 7.4; 7.5; 7.7 | 13.4; 13.8; 14.1 |
+| commit p99, ms | 10.3; 10.5; 10.7 | 18.1; 18.4; 19.3 |
+
+The later fixes show no further cost. Both loads use Kafka's protocol, so they do not time the changes to HTTP's pages, keyed devices or MQTT.
