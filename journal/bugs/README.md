@@ -250,6 +250,7 @@ Models found these, as testers.
 - [J7: The copy of what a leader lacked was lost](j7-discarded-copy-is-lost.md)
 - [J19: A recovery hid that two replicas differ](j19-recovery-forgets-the-digest.md)
 - [J21: One wrong clock had an idle producer's retry stored again](j21-wrong-clock-hides-a-retry.md)
+- [TL1: A keyed device that had left memory had its retries stored again](tl1-keyed-retry-after-compaction.md)
 - [J35 to J54: Stalls that are still open](j35-open-stalls.md)
 - [CO6: Many descriptions showed healthy partitions with no leader](co6-descriptions-fake-an-outage.md)
 - [CO7: A retry got 503 when its leader's disk froze](co7-retry-refused-at-hand-off.md)

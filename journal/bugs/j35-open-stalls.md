@@ -16,6 +16,6 @@
 | J45 | A starved consumer [connects again](w4-stuck-thread-says-nothing-new.md) to a node whose control loop is stuck. | none |
 | J46 | A node that has left its mark with a peer keeps no copy, or a clone could use one and the original the other. | `StallsTest` |
 | J48 | Every replica compares logs and holds an election, which takes CPU. | `StallsTest` |
-| J49 | A node with no link tries [eight others every 5 s](n76-lone-start-finds-no-relay.md). | `StallsTest` |
+| J49 | A node with no link tries [eight others every 5 s](n76-lone-start-finds-no-relay.md). To dial all of them at once was tried, and was not enough. | `StallsTest` |
 | J50 | Stalls count only if they are at most 5 s apart. The test has only that kind of [fault that is not found](../../docs/incidents.md#what-is-found-late-or-never). | `StallsTest` |
-| J54 | A link behind a long queue is given up before its first heartbeat. | `SwampedStartTest` |
+| J54 | A link behind a long queue is given up before its first heartbeat. To allow it one more round trip was tried, and was not enough. | `SwampedStartTest` |

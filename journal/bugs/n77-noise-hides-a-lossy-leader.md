@@ -8,6 +8,6 @@
 
 **How long.** On six seeds of the test, the longest wait was 2.0 to 4.3 s, and the verdict came after 1.6 to 56 s. With no earlier loss it came within 1.8 s, and no wait reached 2 s.
 
-**Why it is open.** The memory of noise keeps leaders from going round and round on a network that is bad everywhere. A shorter one was not tried.
+**Why it is open.** The memory of noise keeps leaders from going round and round on a network that is bad everywhere. To cap the remembered loss below the hopeless level was tried. Six seconds after the noise, the leader was then found within 3 s on only two seeds of six, against none, so that was not kept.
 
 **Test.** `HealthyMajorityTest.writesGoOnWhenTheLeaderLosesManyPacketsSoonAfterAllNodesLostSome` is expected to fail.

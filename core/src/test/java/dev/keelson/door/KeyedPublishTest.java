@@ -11,6 +11,8 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.door.KeyedStream.Client;
 import dev.keelson.partition.BatchSender;
@@ -322,6 +324,65 @@ class KeyedPublishTest {
     assertThat(stream.connect(2).publish(40, "parcel-7=next"))
         .as("the answer to the next number")
         .isInstanceOf(OutOfSequence.class);
+  }
+
+  @Test
+  void aRetainedMessageIsNotStoredAgainThoughCompactionHasRemovedALaterOne() {
+    compactAwayTheSecondOfAPartitionAndDropItsDevice();
+
+    assertThat(stream.connect(2).publish(1, keyIn(1, 0) + "=kept")).isInstanceOf(Duplicate.class);
+    assertThat(stream.read(1)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @KnownBug(id = "TL1", failsWith = "the partition after the retry")
+  void aMessageThatWasCompactedAwayIsNotStoredAgainOnceItsDeviceHasLeftMemory() {
+    compactAwayTheSecondOfAPartitionAndDropItsDevice();
+
+    stream.connect(2).publish(2, keyIn(1, 1) + "=old");
+
+    assertThat(stream.read(1))
+        .as("the partition after the retry")
+        .doesNotContain(keyIn(1, 1) + "=old");
+  }
+
+  private void compactAwayTheSecondOfAPartitionAndDropItsDevice() {
+    var eager =
+        List.of(
+            SettingEdit.set(TopicSetting.CLEANUP_POLICY, "compact"),
+            SettingEdit.set(TopicSetting.SEGMENT_MS, 100),
+            SettingEdit.set(TopicSetting.MIN_CLEANABLE_DIRTY_RATIO, 0));
+    var scans = new Command.NewTopic("scans", 3, 3, TopicSettings.DEFAULT.with(eager));
+    Simulation cluster = Simulation.ofNodes(3).withTopics(List.of(scans));
+    stream = new KeyedStream(cluster);
+    List<String> texts =
+        List.of(
+            keyIn(2, 0) + "=a", keyIn(1, 0) + "=kept", keyIn(1, 1) + "=old", keyIn(2, 1) + "=b");
+    IntStream.range(0, 4).forEach(i -> stream.connect(1).publish(i, texts.get(i)));
+    stream.connect(1).send(Numbering.of("user", "van", 0), List.of(keyIn(1, 1) + "=new"), _ -> {});
+    cluster.runFor(seconds(15));
+    assertThat(stream.read(1)).hasSize(2);
+
+    long partitionId = stream.topic().partitionId(1);
+    SimNode leader = requireNonNull(cluster.currentLeaderOf(partitionId));
+    var replica =
+        requireNonNull(((ReplicaHost) leader.core().replicaManager()).replica(partitionId));
+    var drop = new PartitionCommand.ForgetIdle(ForgottenBelow.both(replica.log().endOffset()));
+    leader
+        .loop()
+        .loops()
+        .shardOf(partitionId)
+        .execute(() -> replica.raft().propose(Entry.Kind.COMMAND, 0, 0, drop.encode()));
+    cluster.runFor(seconds(2));
+    assertThat(replica.state().producerCount()).isZero();
+  }
+
+  private static String keyIn(int partition, int which) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> "crate-" + i)
+        .filter(key -> Home.of(key.getBytes(UTF_8), 3).partition() == partition)
+        .toList()
+        .get(which);
   }
 
   private void dropADeviceFromMemory() {

@@ -25,6 +25,8 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.store.disk.SimDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -451,6 +453,25 @@ class RestartRuleTest extends OnePartition {
     leader.resume();
 
     assertTheLeaderKeepsTheParcelAndSaysSo();
+  }
+
+  @Test
+  @KnownBug(id = "J7", failsWith = "the last copy")
+  void lastCopyOfASavedMessageIsKeptOnAFullDiskThoughItsFileIsLarge() throws IOException {
+    goOnWithoutTheParcelAfter(SimNode::cutPower);
+    leader.start();
+    assertTheLeaderKeepsTheParcelAndSaysSo();
+    SimDisk disk = leader.disk();
+    String name =
+        disk.list().stream().filter(any -> any.contains(".discarded-")).findAny().orElseThrow();
+    try (var file = disk.openOrCreate(name)) {
+      file.write(ByteBuffer.allocate(4 * (int) leader.store().capacityBytes()), file.size());
+    }
+
+    disk.setCapacityBytes(disk.usedBytes() + (1 << 20));
+    cluster.runFor(seconds(120));
+
+    assertThat(disk.list()).as("the last copy").contains(name);
   }
 
   @Test

@@ -38,7 +38,7 @@ final class ProducerRecall implements LogScans.Scan {
     static final Finding NOTHING = new Finding(null);
   }
 
-  private record Question(long key, long timeMillis, boolean looksBack) {}
+  private record Question(long key, long timeMillis, boolean looksBack, boolean isSpread) {}
 
   private final LogScans scans;
   private final KeyFilter filter;
@@ -92,9 +92,12 @@ final class ProducerRecall implements LogScans.Scan {
     // A batch that its leader stamped is stored under the leader's time, which may be earlier.
     long skewMillis = Payload.wantsAppendTime(payload) ? ProducerLimits.KEPT_MILLIS / 2 : 0;
     return isForSelfNamed
-        ? new Question(key, 0, false)
+        ? new Question(key, 0, false, Payload.spread(payload) > 1)
         : new Question(
-            key, Payload.firstTimeMillis(payload) - skewMillis, Payload.sequence(payload) != 0);
+            key,
+            Payload.firstTimeMillis(payload) - skewMillis,
+            Payload.sequence(payload) != 0,
+            false);
   }
 
   private void beginPass() {
@@ -141,7 +144,9 @@ final class ProducerRecall implements LogScans.Scan {
     for (ByteBuffer stored : payloads) {
       long key = Payload.producerKey(stored);
       soFar.computeIfPresent(key, (_, _) -> new Finding(Payload.headerOf(stored)));
-      if (isForSelfNamed && Payload.isSelfNamed(stored)) {
+      if (isForSelfNamed && Payload.isSuperseded(stored)) {
+        noteSuperseded(stored);
+      } else if (isForSelfNamed && Payload.isSelfNamed(stored)) {
         filter.add(replica.partitionId(), key);
       }
       cursor = Payload.baseOffset(stored) + Payload.records(stored);
@@ -153,6 +158,20 @@ final class ProducerRecall implements LogScans.Scan {
       endPass(); // Damage. The producers will ask again, and a peer will repair it.
     } else {
       goOn();
+    }
+  }
+
+  /**
+   * Where numbers are spread, a partition takes any number from a producer that it does not know.
+   * So an earlier batch is better than none. The mark has lost the sign of the producer's key.
+   */
+  private void noteSuperseded(ByteBuffer stored) {
+    long id = Payload.producerId(stored);
+    for (long key : new long[] {id, id | Long.MIN_VALUE}) {
+      filter.add(replica.partitionId(), key);
+      if (sought.contains(new Question(key, 0, false, true))) {
+        soFar.put(key, new Finding(Payload.headerOf(stored)));
+      }
     }
   }
 

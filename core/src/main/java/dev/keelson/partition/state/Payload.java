@@ -204,7 +204,7 @@ public final class Payload {
   }
 
   /** Whether this is a self-named producer's batch, and {@link #superseded}. */
-  static boolean isSuperseded(ByteBuffer payload) {
+  public static boolean isSuperseded(ByteBuffer payload) {
     return producerKey(payload) == (producerId(payload) ^ SUPERSEDED);
   }
 

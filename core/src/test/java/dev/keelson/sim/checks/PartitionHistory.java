@@ -250,6 +250,9 @@ public final class PartitionHistory {
       written.copied = SimBatches.messages(Payload.batch(entry.payload()));
     } else if (written.kind == Entry.Kind.DATA) {
       written.publish = history.publishIn(entry.payload());
+      if (written.publish == null && Payload.isSelfNamed(entry.payload())) {
+        written.copied = SimBatches.messages(Payload.batch(entry.payload()));
+      }
     }
     return written;
   }
