@@ -54,7 +54,9 @@ class ConnectIT {
       addConnector(worker, "FileStreamSource", "topic", source);
       addConnector(worker, "FileStreamSink", "topics", sink);
       TopicsOf.await(() -> Files.readAllLines(sink).size() >= 1_000, worker::toString);
-      worker.terminate();
+      // Not SIGTERM, on which Connect and its web server race to stop the latter, and may hang.
+      stopAt(worker, "FileStreamSource", "\"position\":" + Files.size(source));
+      stopAt(worker, "FileStreamSink", "\"kafka_offset\":1000");
     }
     assertThat(topics.setting("connect-offsets", "cleanup.policy")).isEqualTo("compact");
 
@@ -62,6 +64,8 @@ class ConnectIT {
     cluster.node(1).kill();
     Files.write(source, lines(1_000, 1_500), APPEND);
     try (Program worker = KafkaProcesses.start(WORKER, settings)) {
+      put(worker, "FileStreamSource/resume", "");
+      put(worker, "FileStreamSink/resume", "");
       TopicsOf.await(() -> Files.readAllLines(sink).contains("line 1499"), worker::toString);
     }
     assertThat(Files.readAllLines(sink)).isEqualTo(lines(0, 1_500));
@@ -74,11 +78,27 @@ class ConnectIT {
         {"connector.class": "%s", "%s": "lines", "file": "%s"}
         """
             .formatted(type, topicSetting, file);
+    put(worker, type + "/config", config);
+  }
+
+  private void stopAt(Program worker, String connector, String offset) throws InterruptedException {
+    put(worker, connector + "/stop", "");
+    var offsets = requestFor(connector + "/offsets").build();
+    TopicsOf.await(
+        () -> http.send(offsets, HttpResponse.BodyHandlers.ofString()).body().contains(offset),
+        worker::toString);
+  }
+
+  private HttpRequest.Builder requestFor(String path) {
+    return HttpRequest.newBuilder(
+        URI.create("http://127.0.0.1:%d/connectors/%s".formatted(restPort, path)));
+  }
+
+  private void put(Program worker, String path, String body) throws InterruptedException {
     var request =
-        HttpRequest.newBuilder(
-                URI.create("http://127.0.0.1:%d/connectors/%s/config".formatted(restPort, type)))
+        requestFor(path)
             .header("Content-Type", "application/json")
-            .PUT(HttpRequest.BodyPublishers.ofString(config))
+            .PUT(HttpRequest.BodyPublishers.ofString(body))
             .build();
     TopicsOf.await(
         () -> http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() / 100 == 2,

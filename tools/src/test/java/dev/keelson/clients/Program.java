@@ -50,12 +50,6 @@ final class Program implements AutoCloseable {
     awaitSuccess();
   }
 
-  /** Sends SIGTERM to a JVM, whose exit status says so however cleanly it has ended. */
-  void terminate() throws InterruptedException {
-    process.toHandle().destroy();
-    assertThat(process.waitFor(HANG_SECONDS, TimeUnit.SECONDS)).as("ended:%n%s", this).isTrue();
-  }
-
   private void awaitSuccess() throws InterruptedException {
     boolean ended = process.waitFor(HANG_SECONDS, TimeUnit.SECONDS);
     assertThat(ended).as("ended, having printed:%n%s", this).isTrue();

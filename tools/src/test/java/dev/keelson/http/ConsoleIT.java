@@ -284,7 +284,7 @@ class ConsoleIT {
     tab.press("Save");
     tab.press("Add partitions");
     page.getByLabel("Partitions in all").fill("4");
-    persist(() -> tab.press("Add 3 partitions"), 503);
+    tab.press("Add 3 partitions");
     assertThat(page.locator(".figures dd").first()).hasText("4");
     assertThat(page.locator(".figures dt")).hasText(new String[] {"Partitions", "Offsets", "Size"});
     tab.photograph("settings");
