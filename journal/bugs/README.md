@@ -502,3 +502,5 @@ Models found these, as testers.
 - [TQ3: A stream whose only disk went back leaves too low an end](tq3-old-disk-leaves-a-short-end.md)
 - [J4: A recovery that gives up a commit's decision leaves part of the transaction](j4-recovery-gives-up-a-decision.md)
 - [KA12: kafkajs's `sendOffsets` fails while its coordinator is away](ka12-kafkajs-cannot-add-offsets.md)
+- [TR4: A device's resend after a recovery stops nodes](tr4-resend-stops-nodes.md)
+- [TR5: A producer is fenced by its own late InitProducerId](tr5-own-late-init-fences.md)

@@ -6,10 +6,13 @@
 
 **Cause.** The decision was only in set-aside files of `__transaction_state`, which nothing read.
 
-**Fix.** Each node goes through those files. It searches each lost commit's partitions, and sends the batches that were aborted to the returned stream. A recovered partition also gets the missing marker, and every node compares its files of that partition again. After a recovery of the coordinator, an abort no longer settles a set-aside batch.
+**Tried, and undone** (152202d1). Each node went through those files, and sent each lost commit's aborted batches to the returned stream. After a recovery of the coordinator, an abort no longer settled a set-aside batch.
+A tester, a model, then showed three new bugs on real processes:
 
-**Cost.** Each such partition is read back to a commit that is a day older, or else whole. The status does not show that search.
+- TR1: unsettled batches between plain ones overflowed the ledger's 120 ranges, so 839 messages returned for 300.
+- TR2: so did a torn commit's own batches, with 482 for 301.
+- TR3: a decision that had never committed, and that a later leader had replaced, brought back a transaction that was rightly aborted.
 
-**What is left.** A decision that is on no disk cannot return, nor can a batch that cleanup has removed meanwhile. A group's offsets do not return.
+Another try must fill the ledger's gaps, and pass over a decision if the kept log has a later epoch below the recovery's cut.
 
-**Test.** `TransactionsTest.aCommitStaysWholeThoughARecoveryGaveUpItsDecision` and `aCommitStaysWholeThoughARecoveryGaveUpItsDecisionAndABatchThatHadNoMarker`.
+**Test.** `TransactionsTest.aCommitStaysWholeThoughARecoveryGaveUpItsDecision`, which is expected to fail.

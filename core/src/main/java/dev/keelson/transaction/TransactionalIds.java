@@ -20,7 +20,6 @@ import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,22 +121,14 @@ final class TransactionalIds {
 
   /** Only nodes write to the partition, so a batch that cannot be read is a bug. */
   void replay(ByteBuffer batch) {
-    read(
-        batch,
-        (name, id) -> {
-          put(name, id);
-          clock.onLoaded(id == null ? 0 : id.savedMillis);
-        });
-  }
-
-  /** An ID that the batch deletes is null. */
-  static void read(ByteBuffer batch, BiConsumer<String, @Nullable TransactionalId> sink) {
     try (RecordReader records = RecordReader.ofStored(batch)) {
       while (records.next()) {
         RecordReader.Fields fields = records.fields();
         String name = UTF_8.decode(requireNonNull(fields.key())).toString();
-        sink.accept(
-            name, fields.value() == null ? null : TransactionalId.decode(name, fields.value()));
+        TransactionalId id =
+            fields.value() == null ? null : TransactionalId.decode(name, fields.value());
+        put(name, id);
+        clock.onLoaded(id == null ? 0 : id.savedMillis);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

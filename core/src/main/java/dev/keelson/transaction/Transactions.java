@@ -276,33 +276,6 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   @Override
-  public boolean mayHaveForgotten(Transaction transaction) {
-    Placement placement = cluster.metadata().placement(partitionIdOf(transaction.producerId()));
-    return placement != null && placement.recovery().version() > 0;
-  }
-
-  @Override
-  public List<Map.Entry<String, List<Commit>>> commitsIn(ByteBuffer batch) {
-    var found = new ArrayList<Map.Entry<String, List<Commit>>>();
-    try {
-      TransactionalIds.read(
-          batch, (name, id) -> found.add(Map.entry(name, id == null ? List.of() : commitsOf(id))));
-    } catch (RuntimeException e) {
-      LOG.warn("A set-aside batch of {} cannot be read: {}", Topic.TRANSACTIONS, e.toString());
-    }
-    return found;
-  }
-
-  private static List<Commit> commitsOf(TransactionalId id) {
-    return id.decisions.stream()
-        .filter(TransactionalId.Decision::commits)
-        .map(
-            each ->
-                new Commit(each.transaction(), each.wallMillis(), each.participants().partitions()))
-        .toList();
-  }
-
-  @Override
   public void isOver(Transaction transaction, long partitionId, Consumer<Boolean> done) {
     inquire(
         new TransactionRequest.Inquire(
@@ -472,8 +445,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   /**
    * A displaced topic gets no requests of clients, but its coordinators end what they have begun.
    */
-  @Override
-  public List<Long> coordinatedIds() {
+  private List<Long> coordinatedIds() {
     return ConsistentCuts.coordinatorsOf(cluster.metadata());
   }
 

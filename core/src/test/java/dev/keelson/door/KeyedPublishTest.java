@@ -1,5 +1,6 @@
 package dev.keelson.door;
 
+import java.util.Arrays;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -47,6 +48,7 @@ class KeyedPublishTest {
   private static final String[] SCANS =
       IntStream.range(0, 40).mapToObj(i -> "parcel-" + i % 20 + "=" + i).toArray(String[]::new);
 
+  private final String[] sentBeforeRestore = SCANS.clone();
   private KeyedStream stream = new KeyedStream(1, 3, 6, 5);
 
   @Test
@@ -257,10 +259,10 @@ class KeyedPublishTest {
                 .withTopics(List.of(scans)));
     beforeTheScans.run();
     Client client = stream.connect(1);
-    IntStream.range(0, 20).forEach(i -> client.publish(i, SCANS[i]));
+    IntStream.range(0, 20).forEach(i -> client.publish(i, sentBeforeRestore[i]));
     stream.cluster.runFor(seconds(2));
     Set<String> early = Set.copyOf(stream.cluster.bucket().objects.keySet());
-    IntStream.range(20, 40).forEach(i -> client.publish(i, SCANS[i]));
+    IntStream.range(20, 40).forEach(i -> client.publish(i, sentBeforeRestore[i]));
     stream.cluster.runFor(seconds(2));
     String behind = "/" + stream.topic().partitionId(partition) + "/";
     stream
@@ -410,6 +412,16 @@ class KeyedPublishTest {
     assertThat(stream.connect(2).publish(lost[1], SCANS[lost[1]]))
         .isInstanceOf(OutOfSequence.class);
     assertThat(stream.connect(3).publish(lost[0], SCANS[lost[0]])).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void aResendAfterALossIsSavedThoughItsNumbersHadNoGap() {
+    IntStream.range(0, 20).forEach(i -> sentBeforeRestore[i] = "parcel-0=" + i);
+    restoreWithOnePartitionBehind(Home.of("parcel-0".getBytes(UTF_8), 3).partition());
+
+    assertThat(stream.connect(2).publish(15, Arrays.copyOfRange(sentBeforeRestore, 15, 24)))
+        .isInstanceOf(Saved.class);
+    assertThat(stream.readAll()).doesNotHaveDuplicates().contains(sentBeforeRestore[20]);
   }
 
   @Test

@@ -109,7 +109,7 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
     }
   }
 
-  void requireSaved(List<Outcome> outcomes, Runnable done) {
+  private void requireSaved(List<Outcome> outcomes, Runnable done) {
     if (outcomes.stream().allMatch(Outcome.Saved.class::isInstance)) {
       done.run();
     } else {

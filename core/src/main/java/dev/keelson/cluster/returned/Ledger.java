@@ -75,9 +75,7 @@ public final class Ledger {
 
   private long revision;
 
-  /**
-   * The version at which a returned partition last lost messages, or a lost commit was found; or 0.
-   */
+  /** The version of the last recovery that took messages from a returned partition; or 0. */
   long lossVersion;
 
   /** The copies and the unclaimed batches account for the returned partition up to this offset. */

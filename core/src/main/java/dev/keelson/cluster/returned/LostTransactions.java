@@ -82,11 +82,29 @@ final class LostTransactions {
                 each ->
                     each.log() == file.log() && each.recoveryVersion() == file.recoveryVersion());
     comparison.findLost(
-        Parcel.itemsOf(file.log(), part),
+        itemsOf(part),
         found -> {
           found.forEach(this::addLost);
           searchFiles(file, part, true, later.iterator());
         });
+  }
+
+  private List<Parcel.Item> itemsOf(SetAsideFiles.Part some) {
+    return some.entries().stream()
+        .filter(entry -> Parcel.isBatch(Payload.batch(entry.payload())))
+        .filter(entry -> Chunks.messagesIn(Payload.batch(entry.payload())) > 0)
+        .map(this::itemOf)
+        .toList();
+  }
+
+  /** An entry of compacted data also stands for the offsets that were removed before it. */
+  private Parcel.Item itemOf(Entry entry) {
+    ByteBuffer batch = Payload.batch(entry.payload());
+    long endOffset = RecordBatches.offsetAfter(batch);
+    int epoch = Payload.leaderEpochOfBatch(batch);
+    return new Parcel.Item(
+        new Ledger.Span(file.log(), epoch, entry.term(), endOffset - entry.records(), endOffset),
+        batch);
   }
 
   private void addLost(Parcel.Item item) {
@@ -107,7 +125,7 @@ final class LostTransactions {
         } else if (isOwn && Chunks.messagesIn(Payload.batch(payload)) > 0) {
           sought
               .computeIfAbsent(TransactionalBatches.transactionOf(payload), _ -> new ArrayList<>())
-              .add(Parcel.itemOf(file.log(), entry));
+              .add(itemOf(entry));
         }
       }
     }
@@ -130,7 +148,7 @@ final class LostTransactions {
   private void onMarkerInFiles(Entry entry) {
     List<Parcel.Item> kept = onMarker(entry.payload()).stream().filter(this::isKept).toList();
     if (!kept.isEmpty() && TransactionalBatches.commits(entry.payload())) {
-      Parcel.Item marker = Parcel.itemOf(file.log(), entry);
+      Parcel.Item marker = itemOf(entry);
       commitsOfKept.put(marker.span().endOffset(), new Commit(marker, kept));
     }
   }
@@ -167,16 +185,9 @@ final class LostTransactions {
           page.batches().stream()
               .filter(batch -> RecordBatches.view(batch).isControlBatch())
               .map(TransactionalBatches::payloadOfMarker)
-              .filter(this::isConclusive)
               .forEach(this::onMarker);
           searchPartition(page.isLast() ? Long.MAX_VALUE : page.nextOffset());
         });
-  }
-
-  /** {@link TornCommits} may write a commit marker behind an abort. */
-  private boolean isConclusive(ByteBuffer marker) {
-    return TransactionalBatches.commits(marker)
-        || !coordinators.mayHaveForgotten(TransactionalBatches.transactionOf(marker));
   }
 
   /** Returns the batches that the marker ends. */

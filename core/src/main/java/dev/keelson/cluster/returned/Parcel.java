@@ -1,12 +1,9 @@
 package dev.keelson.cluster.returned;
 
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.state.Payload;
-import dev.keelson.raft.Entry;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.store.SetAsideFiles;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
@@ -38,22 +35,5 @@ record Parcel(UUID returned, int partition, List<Item> items) {
     Decoder.require(
         parcel.items.stream().allMatch(item -> isBatch(item.batch)), "not a record batch");
     return in.end(parcel);
-  }
-
-  static List<Item> itemsOf(long log, SetAsideFiles.Part some) {
-    return some.entries().stream()
-        .filter(entry -> isBatch(Payload.batch(entry.payload())))
-        .filter(entry -> Chunks.messagesIn(Payload.batch(entry.payload())) > 0)
-        .map(entry -> itemOf(log, entry))
-        .toList();
-  }
-
-  /** An entry of compacted data also stands for the offsets that were removed before it. */
-  static Item itemOf(long log, Entry entry) {
-    ByteBuffer batch = Payload.batch(entry.payload());
-    long endOffset = RecordBatches.offsetAfter(batch);
-    int epoch = Payload.leaderEpochOfBatch(batch);
-    return new Item(
-        new Ledger.Span(log, epoch, entry.term(), endOffset - entry.records(), endOffset), batch);
   }
 }

@@ -74,15 +74,9 @@ public final class ReturnedMessages {
 
     var sending = new Rounds(loop, sender::hasWork, sender::round);
     var appending = new Rounds(loop, () -> !beingAppended().isEmpty(), this::appendWhatIsLedHere);
-    var decisions = new LostDecisions(loop, cluster, files, sender, attempts);
-    var mending = new Rounds(loop, decisions::hasWork, decisions::round);
-    Runnable wake =
-        () -> {
-          sending.wake();
-          mending.wake();
-        };
-    files.onAdded(new CoalescedTask(loop, LISTING_GAP_NANOS, () -> sender.listFiles(wake))::ask);
-    cluster.onChange(wake);
+    files.onAdded(
+        new CoalescedTask(loop, LISTING_GAP_NANOS, () -> sender.listFiles(sending::wake))::ask);
+    cluster.onChange(sending::wake);
     cluster.onChange(appending::wake);
     appending.wake();
   }

@@ -71,14 +71,6 @@ final class SetAsideSender {
     coordinators = those;
   }
 
-  Coordinators coordinators() {
-    return coordinators;
-  }
-
-  List<? extends Name> files() {
-    return files;
-  }
-
   void listFiles(Runnable done) {
     folder.list(
         all -> {
@@ -92,7 +84,7 @@ final class SetAsideSender {
     var streams = new TreeMap<String, String>();
     for (Name file : dueFiles()) {
       streams.merge(
-          requireNonNull(originOf(file.log())).name(),
+          requireNonNull(originOf(file)).name(),
           obstacles.getOrDefault(file.log(), ""),
           (one, other) -> one.isEmpty() ? other : one);
     }
@@ -114,36 +106,38 @@ final class SetAsideSender {
   }
 
   private boolean isDue(Name file) {
-    return originOf(file.log()) != null && file.comparedVersion() != lastLossOf(file);
+    return originOf(file) != null && file.comparedVersion() != lastLossOf(file);
   }
 
   /** The version of the last recovery that may have given up messages that the file has. */
   private long lastLossOf(Name file) {
-    return Math.max(recoveryOf(file.log()).version(), ledgerOf(file.log()).lossVersion);
+    return Math.max(recoveryOf(file).version(), ledgerOf(file).lossVersion);
   }
 
-  private Ledger ledgerOf(long log) {
-    long origin = requireNonNull(originOf(log)).partitionId(partitionOf(log));
+  private Ledger ledgerOf(Name file) {
+    long origin = requireNonNull(originOf(file)).partitionId(partitionOf(file));
     return new Ledger(cluster.metadata(), origin, -1);
   }
 
-  private int partitionOf(long log) {
-    return requireNonNull(cluster.metadata().topicOf(log)).partitionIds().indexOf(log);
+  private int partitionOf(Name file) {
+    return requireNonNull(cluster.metadata().topicOf(file.log()))
+        .partitionIds()
+        .indexOf(file.log());
   }
 
   /**
    * Null if the stream is deleted or is Keelson's own: old offsets would take groups back. What a
    * returned stream has lost is returned to it again.
    */
-  @Nullable Topic originOf(long log) {
-    Topic topic = cluster.metadata().topicOf(log);
+  private @Nullable Topic originOf(Name file) {
+    Topic topic = cluster.metadata().topicOf(file.log());
     return topic == null || !topic.settings().isReadOnly()
         ? topic
         : ReturnedStreams.originOf(topic, cluster.metadata());
   }
 
-  RecoveryPoint recoveryOf(long log) {
-    return requireNonNull(cluster.metadata().placement(log)).recovery();
+  private RecoveryPoint recoveryOf(Name file) {
+    return requireNonNull(cluster.metadata().placement(file.log())).recovery();
   }
 
   /** A partition's later files wait for one that has failed, so that its messages stay in order. */
@@ -198,25 +192,25 @@ final class SetAsideSender {
           }
           var comparison =
               new StreamComparison(
-                  attempt, file, recoveryOf(file.log()), leader.epoch(), cluster.hasStrayed());
+                  attempt, file, recoveryOf(file), leader.epoch(), cluster.hasStrayed());
           new LostTransactions(
                   comparison,
                   folder,
                   coordinators,
                   part.get(),
-                  lost -> send(attempt, file.log(), lost, () -> goOnAfter.accept(part.get())))
+                  lost -> send(attempt, file, lost, () -> goOnAfter.accept(part.get())))
               .settle(files);
         });
   }
 
-  void send(Attempt attempt, long log, List<Parcel.Item> lost, Runnable done) {
-    Topic origin = originOf(log);
+  private void send(Attempt attempt, Name file, List<Parcel.Item> lost, Runnable done) {
+    Topic origin = originOf(file);
     if (origin == null) {
       attempt.fail("The stream is gone.");
       return;
     }
-    int partition = partitionOf(log);
-    Ledger ledger = ledgerOf(log);
+    int partition = partitionOf(file);
+    Ledger ledger = ledgerOf(file);
     List<Parcel.Item> items = lost.stream().filter(item -> !ledger.has(item.span())).toList();
     if (items.isEmpty()) {
       done.run();
@@ -228,7 +222,7 @@ final class SetAsideSender {
           returned == null
               ? creationFor(origin)
               : new Command.AddPartitions(returned.id(), origin.partitions()),
-          () -> send(attempt, log, items, done));
+          () -> send(attempt, file, items, done));
       return;
     }
     int count = Math.min(items.size(), Chunks.MAX_BATCHES);
@@ -240,23 +234,11 @@ final class SetAsideSender {
         reply -> new Decoder(reply).text(),
         answer -> {
           if (ReturnedWriter.SAVED.equals(answer)) {
-            send(attempt, log, items.subList(count, items.size()), done);
+            send(attempt, file, items.subList(count, items.size()), done);
           } else {
             attempt.fail(requireNonNullElse(answer, "The returned stream has no leader."));
           }
         });
-  }
-
-  /** Makes every node go through its files of the partition again. */
-  void compareAgain(Attempt attempt, long log, Runnable done) {
-    Metadata metadata = cluster.metadata();
-    Topic origin = requireNonNull(originOf(log));
-    int partition = partitionOf(log);
-    long returned =
-        ReturnedStreams.of(origin, metadata).map(each -> each.partitionId(partition)).orElse(-1L);
-    var ledger = new Ledger(metadata, origin.partitionId(partition), returned);
-    ledger.lossVersion = metadata.version();
-    attempt.submit(ledger.nextRevision(), done);
   }
 
   /** Nodes choose the same name, so only the first of them creates a stream. */
