@@ -4,6 +4,7 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
+import dev.keelson.partition.state.SpreadNumbers;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.record.decode.RecordReader;
 import java.io.IOException;
@@ -58,7 +59,9 @@ final class RetryComparison extends Comparison {
     ByteBuffer sent = publish.payload();
     // A producer's first offset is known only for as long as its numbers have had no gap.
     if (Payload.spread(sent) > 1
-        && (trail.firstOffset() < 0 || Payload.firstNumber(sent) != Payload.sequence(sent))) {
+        && (trail.firstOffset() < 0
+            || Payload.firstNumber(sent) != Payload.sequence(sent)
+            || SpreadNumbers.asksHowManyFrom(sent))) {
       scans.request(new SpreadComparison(scans, replica, publish, trail, ifEqual));
       return;
     }
