@@ -6,10 +6,10 @@
 
 **Cause.** An EndTxn on another connection than its transaction's must be repeated, since it may be late. kafkajs repeats none.
 
-**Fix.** kafkajs looks up its coordinator before each EndTxn. For a client that gives no name, the node asks whether the open transaction began under another coordinator. If so it names itself, and lets that connection end that transaction. It also repeats the request for up to a minute while the coordinator or a participant is away.
+**Fix.** kafkajs looks up its coordinator before each EndTxn. For a client that gives no name and asks with kafkajs's version of FindCoordinator, the node asks whether a transaction is open. If so it names itself, and lets that connection end that transaction. That covers a broken connection too.
+The node also repeats the request for up to a minute while the coordinator or a participant is away.
+To trust every connection that is newer than the transaction would let one late EndTxn tear it, through a proxy that connects late.
 
-**Cost.** Each lookup by such a client asks the coordinator.
+**Cost.** Each lookup by such a client asks the coordinator, and its EndTxn is often forwarded.
 
-**What is left.** A connection that breaks while the coordinator stays. To trust every connection that is newer than the transaction would let one late EndTxn tear it, through a proxy that connects late, for a client that sends no ApiVersions first.
-
-**Test.** `TransactionApisTest.aClientThatLooksUpItsMovedCoordinatorCommitsAtOnceOnAnOldConnection` and `aCommitGetsNoErrorWhileMostDisksAreFrozenForTenSeconds`. `theOlderProtocolCommitsAtOnceOnAConnectionThatIsNewerThanTheTransaction` is expected to fail.
+**Test.** `TransactionApisTest.aClientThatLooksUpItsMovedCoordinatorCommitsAtOnceOnAnOldConnection`, `theOlderProtocolCommitsAtOnceOnAConnectionThatIsNewerThanTheTransaction`, `oneLateCommitOnALateConnectionDoesNotEndTheNextTransaction` and `aCommitGetsNoErrorWhileMostDisksAreFrozenForTenSeconds`.

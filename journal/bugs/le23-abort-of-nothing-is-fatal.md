@@ -6,6 +6,9 @@
 
 **Cause.** It is taken for an abort of the last transaction, which has committed.
 
-**What is left.** All of it. The two requests have the same bytes. To grant both was tried, and acknowledged the abort of a committed transaction ([TD4](td4-abort-granted-after-commit.md)), which is worse. In an epoch's first transaction an abort of nothing is granted, and counts as that transaction.
+**Fix.** The two requests have the same bytes, and to grant both acknowledged the abort of a committed transaction ([TD4](td4-abort-granted-after-commit.md)).
+But from release 2.0, librdkafka goes on with a commit that has timed out, and sends no abort meanwhile (`rdkafka_txnmgr.c` of 2.0.2). So the node grants the abort of a client that names such a release in ApiVersions.
 
-**Test.** `TransactionsTest.theOlderProtocolMayAbortATransactionThatNeverReachedItsCoordinator`, which is expected to fail.
+**What is left.** librdkafka 1.x is refused, as in Kafka. It sends the same request after a commit whose answer it has missed, so no answer is right for both cases.
+
+**Test.** `TransactionApisTest.anAbortBehindACommitIsGrantedOnlyIfItCannotMeanThatTransaction`. `TransactionsTest.theOlderProtocolMayAbortATransactionThatNeverReachedItsCoordinator` is expected to fail.

@@ -7,12 +7,18 @@
 **Cause.** A decided commit gets a retriable error until its markers are saved. The successor replaced all that the ID knew of it, so the retry looked like a zombie's commit. In 0.4.0 that took a lost answer.
 
 **Fix.** If a producer's last act before it was replaced was a commit, the ID's record keeps it. A repeat gets the answer that the first request would have got, with an epoch that is fenced by then.
-The commit is forgotten when that producer tries to begin another transaction, since in the older protocol that one's commit would look the same.
+In the older protocol the next transaction's commit would look the same, so a commit is refused on a connection on which that producer has tried to begin one.
 To put off the fence instead would have left the producer's pause between retries as a window.
 
 **Cost.** An ignorable field of about 30 bytes for each commit in such an ID's record.
 
-**What is left.** Only eight such commits are kept. A repeat is still fenced if it comes after eight successors have committed and been replaced in turn, after a coordinator of 0.4.0 has saved the ID,
-or behind a late request of the older protocol to add a partition. A recovery of `__transaction_state` fences producers without keeping their commits, since it cannot know which was the last.
+**What is left.** A repeat is still fenced where the coordinator cannot know the answer:
 
-**Test.** `TransactionsTest.aDecidedCommitIsAcknowledgedThoughASuccessorHasTakenTheId`, `aDecidedCommitIsAcknowledgedThoughSeveralSuccessorsHaveCommitted` and `aFencedProducersNextCommitDoesNotPassForARepeatOfItsLast`.
+- after nine successors have committed in turn. Any record of bounded size has such a number.
+- after a coordinator of 0.4.0 has saved the ID, which drops the field.
+- after a recovery of `__transaction_state`, in the older protocol, where a later commit that was lost would look the same. In KIP-890's protocol a commit that the recovery kept is acknowledged.
+
+The protocol has no final error for "unknown". A retriable one would keep a producer that really is fenced from ever hearing so.
+
+**Test.** `TransactionsTest.aDecidedCommitIsAcknowledgedThoughASuccessorHasTakenTheId`, `aDecidedCommitIsAcknowledgedThoughSeveralSuccessorsHaveCommitted`, `aDecidedCommitIsAcknowledgedBehindALateRequestToJoin`, `aCommitThatARecoveryKeptIsAcknowledgedIfItNamesItsTransaction` and `aFencedProducersNextCommitDoesNotPassForARepeatOfItsLast`.
+`aDecidedCommitIsAcknowledgedAfterAnyNumberOfSuccessors` is expected to fail.

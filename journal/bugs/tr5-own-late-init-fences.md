@@ -6,6 +6,9 @@
 
 **Cause.** The first request waits in `LeaderCalls` though its connection has closed, and is applied second.
 
-**Fix.** None yet.
+**Fix.** A node repeats a producer's request only while that producer is connected. That also keeps a request to add a partition from beginning a transaction that nobody would end.
+A request can be late between two nodes as well. So InitProducerId names the holder whom it replaces: the node learns that from the coordinator, sees that its client still waits, and asks again.
 
-**Test.** None yet.
+**Cost.** One more round between nodes for a producer that takes an existing ID, and an ignorable field. A coordinator of 0.4.0 ignores the field.
+
+**Test.** `TransactionApisTest.aProducerIsNotFencedByAnInitThatItGaveUp` and `aRequestToJoinThatWasGivenUpBeginsNoTransactionThatWouldTimeOut`.

@@ -59,10 +59,21 @@ public final class LeaderCalls<R> {
       long timeoutNanos,
       long patienceNanos,
       Consumer<R> done) {
-    attempt(request, timeoutNanos, loop.nanos() + patienceNanos, 0, done);
+    repeatWhile(then -> then.accept(true), request, timeoutNanos, patienceNanos, done);
+  }
+
+  /** The same, but each attempt after the first is made only once {@code isWanted} says yes. */
+  public void repeatWhile(
+      Consumer<Consumer<Boolean>> isWanted,
+      Supplier<@Nullable ByteBuffer> request,
+      long timeoutNanos,
+      long patienceNanos,
+      Consumer<R> done) {
+    attempt(isWanted, request, timeoutNanos, loop.nanos() + patienceNanos, 0, done);
   }
 
   private void attempt(
+      Consumer<Consumer<Boolean>> isWanted,
       Supplier<@Nullable ByteBuffer> request,
       long timeoutNanos,
       long deadlineNanos,
@@ -74,6 +85,14 @@ public final class LeaderCalls<R> {
       return;
     }
     int node = nodeToAsk(failures);
+    Consumer<Boolean> again =
+        wanted -> {
+          if (wanted) {
+            attempt(isWanted, request, timeoutNanos, deadlineNanos, failures + 1, done);
+          } else {
+            done.accept(notHere);
+          }
+        };
     Consumer<@Nullable R> take =
         reply -> {
           if (reply != null && !reply.equals(notHere)) {
@@ -85,7 +104,7 @@ public final class LeaderCalls<R> {
             lastAnsweredBy = lastAnsweredBy == node ? -1 : lastAnsweredBy;
             loop.schedule(
                 Math.min(Nanos.millis((long) failures * failures), MAX_PAUSE_NANOS),
-                () -> attempt(request, timeoutNanos, deadlineNanos, failures + 1, done));
+                () -> isWanted.accept(again));
           }
         };
     if (node == cluster.self() || rpc.pathTo(node) != null) {

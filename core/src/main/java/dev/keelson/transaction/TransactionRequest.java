@@ -4,6 +4,7 @@ import dev.keelson.partition.Transaction;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import dev.keelson.schema.TooNewException;
+import org.jspecify.annotations.Nullable;
 
 /** What a node asks of a coordinator. Each may be carried out twice. */
 public sealed interface TransactionRequest {
@@ -31,8 +32,22 @@ public sealed interface TransactionRequest {
     }
   }
 
-  /** InitProducerId. A new holder has the producer ID -1. */
-  record Init(Holder holder, String user, int timeoutMillis) implements TransactionRequest {}
+  /**
+   * InitProducerId. A new holder has the producer ID -1.
+   *
+   * @param replaces stands for the holder whom a new one may fence. If another has the ID, the
+   *     reply is CONCURRENT_TRANSACTIONS, and names what stands for that one. Null fences any.
+   */
+  record Init(Holder holder, String user, int timeoutMillis, @Nullable Transaction replaces)
+      implements TransactionRequest {
+    public Init(Holder holder, String user, int timeoutMillis) {
+      this(holder, user, timeoutMillis, null);
+    }
+
+    Init replacing(Transaction known) {
+      return new Init(holder, user, timeoutMillis, known);
+    }
+  }
 
   /** Adds participants to the holder's transaction, and begins that if need be. */
   record Join(Holder holder, Participants participants, Origin origin)
@@ -70,7 +85,12 @@ public sealed interface TransactionRequest {
 
   default Encoder write(Encoder out) {
     return switch (this) {
-      case Init init -> init.holder.write(out.number(0)).text(init.user).number(init.timeoutMillis);
+      case Init init ->
+          init.holder
+              .write(out.number(0))
+              .text(init.user)
+              .number(init.timeoutMillis)
+              .ignorable(1, init.replaces, null, known -> known.write(out));
       case Join join ->
           join.origin.write(join.participants.write(join.holder.write(out.number(1))));
       case Verify verify -> verify.participants.write(verify.holder.write(out.number(2)));
@@ -87,7 +107,12 @@ public sealed interface TransactionRequest {
     int kind = in.integer();
     return in.end(
         switch (kind) {
-          case 0 -> new Init(Holder.read(in), in.text(), in.integer());
+          case 0 ->
+              new Init(
+                  Holder.read(in),
+                  in.text(),
+                  in.integer(),
+                  in.tagged(1, () -> Transaction.read(in)));
           case 1 -> new Join(Holder.read(in), Participants.read(in), Origin.read(in));
           case 2 -> new Verify(Holder.read(in), Participants.read(in));
           case 3 -> new End(Holder.read(in), in.flag(), in.flag(), Origin.read(in));

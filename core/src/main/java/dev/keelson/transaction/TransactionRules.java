@@ -72,7 +72,7 @@ final class TransactionRules {
     return switch (request) {
       case TransactionRequest.Init init -> init(init);
       case TransactionRequest.Join join -> {
-        forgetPartingCommitOf(join.holder());
+        noteIfParted(join);
         yield ifHeld(join.holder(), id -> join(id, join.participants(), join.origin()));
       }
       case TransactionRequest.Verify(Holder holder, Participants some) ->
@@ -97,10 +97,7 @@ final class TransactionRules {
 
   private TransactionReply describe(String name) {
     TransactionalId id = ids.named(name);
-    if (id == null) {
-      return TransactionReply.of(List.of());
-    }
-    return TransactionReply.describing(id.describe(true), id.isInherited);
+    return TransactionReply.of(id == null ? List.of() : List.of(id.describe(true)));
   }
 
   private TransactionReply ifHeld(Holder holder, Function<TransactionalId, TransactionReply> then) {
@@ -132,16 +129,24 @@ final class TransactionRules {
       return isNewHolder ? create(init) : TransactionReply.of(Errors.PRODUCER_FENCED);
     } else if (!isNewHolder && !holds(holder, id.current)) {
       return isOneBehind(holder, id) ? id.granted() : TransactionReply.of(Errors.PRODUCER_FENCED);
+    } else if (isNewHolder && init.replaces() != null && !init.replaces().equals(id.heldSince)) {
+      return TransactionReply.heldSince(id.heldSince);
     }
     id.timeoutMillis = init.timeoutMillis();
-    if (isNewHolder && id.ending == Ending.COMMITTED && !id.isOpen()) {
+    if (isNewHolder) {
+      keepPartingCommit(id);
+    }
+    conclude(id, isNewHolder ? Ending.FENCED : Ending.RESTARTED, inNextEpoch(id));
+    return id.granted();
+  }
+
+  private static void keepPartingCommit(TransactionalId id) {
+    if (id.ending == Ending.COMMITTED && !id.isOpen()) {
       id.partingCommits =
           Stream.concat(id.partingCommits.stream(), Stream.of(new Commit(id.previous, id.current)))
               .skip(id.partingCommits.size() < MAX_PARTING_COMMITS ? 0 : 1)
               .toList();
     }
-    conclude(id, isNewHolder ? Ending.FENCED : Ending.RESTARTED, inNextEpoch(id));
-    return id.granted();
   }
 
   private TransactionReply create(TransactionRequest.Init init) {
@@ -184,13 +189,16 @@ final class TransactionRules {
     return id.granted();
   }
 
-  /** In the older protocol, the commit of the transaction that it begins would look the same. */
-  private void forgetPartingCommitOf(Holder holder) {
-    TransactionalId id = ids.named(holder.id());
-    if (id != null && id.partingCommits.stream().anyMatch(each -> holds(holder, each.next()))) {
-      id.partingCommits =
-          id.partingCommits.stream().filter(each -> !holds(holder, each.next())).toList();
-      ids.save(id);
+  /**
+   * In the older protocol, a commit that follows on the same connection is of the transaction that
+   * the request would begin. Any other is a repeat, and the request was late: a producer that has
+   * had no answer, or a refusal, does not go on to commit.
+   */
+  private void noteIfParted(TransactionRequest.Join join) {
+    TransactionalId id = ids.named(join.holder().id());
+    if (id != null
+        && id.partingCommits.stream().anyMatch(each -> holds(join.holder(), each.transaction()))) {
+      id.fencedJoin = join.origin();
     }
   }
 
@@ -201,7 +209,8 @@ final class TransactionRules {
   private TransactionReply end(TransactionRequest.End end) {
     Ending wanted = end.commits() ? Ending.COMMITTED : Ending.ABORTED;
     TransactionalId id = ids.named(end.holder().id());
-    for (Commit parting : id == null ? List.<Commit>of() : id.partingCommits) {
+    for (Commit parting :
+        id == null || followsFencedJoin(end, id) ? List.<Commit>of() : id.partingCommits) {
       if (end.commits() && holds(end.holder(), parting.transaction())) {
         return parting.granted();
       }
@@ -219,6 +228,10 @@ final class TransactionRules {
     }
     boolean wasItsChoice = id.ending == Ending.COMMITTED || id.ending == Ending.ABORTED;
     return TransactionReply.of(wasItsChoice ? Errors.INVALID_TXN_STATE : Errors.PRODUCER_FENCED);
+  }
+
+  private static boolean followsFencedJoin(TransactionRequest.End end, TransactionalId id) {
+    return !end.raisesEpoch() && end.origin().connection() == id.fencedJoin.connection();
   }
 
   private TransactionReply endWithEpoch(TransactionalId id, Ending wanted) {
@@ -318,6 +331,10 @@ final class TransactionRules {
                 .formatted(id.current.producerId()));
       }
       id.recoveryEpoch = recoveryEpoch;
+      // Within an epoch, a later commit that the recovery lost would look the same.
+      if (!id.current.sharesEpoch()) {
+        keepPartingCommit(id);
+      }
       conclude(id, Ending.FENCED, ofNewProducer());
     }
   }
@@ -331,10 +348,12 @@ final class TransactionRules {
     }
     id.participants = Participants.NONE;
     id.doubted = Origin.NONE;
-    id.isInherited = false;
     id.previous = id.current;
     id.ending = ending;
     id.current = next;
+    if (ending == Ending.FENCED) {
+      id.heldSince = next;
+    }
     ids.save(id);
     if (needsMarkers) {
       onDecided.accept(id, decision);

@@ -84,8 +84,11 @@ final class TransactionalId {
   /** See {@link TransactionReply}. It is not stored, so a new coordinator assumes the worst. */
   long abortedBelow;
 
-  /** Whether the open transaction began under another coordinator. It is not stored. */
-  boolean isInherited;
+  /** The holder's first transaction that this coordinator knows of. It is not stored. */
+  Transaction heldSince;
+
+  /** The last request to join that a replaced producer made. It is not stored. */
+  Origin fencedJoin = Origin.NONE;
 
   /** The lowest leader epoch since the last recovery of the coordinator's partition. */
   int recoveryEpoch;
@@ -101,6 +104,7 @@ final class TransactionalId {
     this.user = user;
     current = first;
     previous = first;
+    heldSince = first;
   }
 
   boolean isOpen() {
@@ -182,7 +186,6 @@ final class TransactionalId {
     var id = new TransactionalId(name, in.text(), Transaction.read(in));
     id.abortedBelow = id.current.serial();
     id.participants = Participants.read(in);
-    id.isInherited = id.isOpen();
     id.previous = Transaction.read(in);
     id.origin = Origin.read(in);
     id.ending = in.constant(Ending.values());

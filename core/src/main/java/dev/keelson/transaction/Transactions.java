@@ -41,6 +41,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -250,6 +251,44 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   /** Asks the coordinator that the request concerns. */
   public void ask(TransactionRequest request, Consumer<TransactionReply> done) {
+    send(request, () -> true, done);
+  }
+
+  /**
+   * The same for a client, which may give its request up and go on by another connection. The
+   * request is repeated only while the client {@code isWaiting}, which runs on the caller's loop.
+   */
+  public void ask(
+      TransactionRequest request, BooleanSupplier isWaiting, Consumer<TransactionReply> done) {
+    if (request instanceof TransactionRequest.Init init) {
+      takeOver(init.replacing(TransactionReply.NOT_HERE.current()), isWaiting, done);
+    } else {
+      send(request, isWaiting, done);
+    }
+  }
+
+  /**
+   * The node first learns who holds the ID, and then sees that its client still waits. So that
+   * holder is not the client itself, by a later request.
+   */
+  private void takeOver(
+      TransactionRequest.Init init, BooleanSupplier isWaiting, Consumer<TransactionReply> done) {
+    send(
+        init,
+        isWaiting,
+        reply -> {
+          if (reply.error() == Errors.CONCURRENT_TRANSACTIONS
+              && reply.namesTransaction()
+              && isWaiting.getAsBoolean()) {
+            takeOver(init.replacing(reply.current()), isWaiting, done);
+          } else {
+            done.accept(reply);
+          }
+        });
+  }
+
+  private void send(
+      TransactionRequest request, BooleanSupplier isWaiting, Consumer<TransactionReply> done) {
     long hash =
         switch (request) {
           case TransactionRequest.Init init -> Hash.of(init.holder().id());
@@ -265,7 +304,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
         || request instanceof TransactionRequest.Verify) {
       prepareIfMissing();
     }
-    ask(partitionIdOf(hash), request, done);
+    sendTo(partitionIdOf(hash), request, isWaiting, done);
   }
 
   /** A producer from before a restore looks for no coordinator, but only one can refuse it. */
@@ -305,22 +344,34 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
       return;
     }
     int partition = Math.floorMod(inquiry.transaction().producerId(), PARTITIONS);
-    ask(
+    sendTo(
         displaced.get(index).partitionId(partition),
         inquiry,
+        () -> true,
         reply -> inquireOfDisplaced(index + 1, inquiry, reply, done));
   }
 
-  private void ask(long partitionId, TransactionRequest request, Consumer<TransactionReply> done) {
+  private void sendTo(
+      long partitionId,
+      TransactionRequest request,
+      BooleanSupplier isWaiting,
+      Consumer<TransactionReply> done) {
     Consumer<TransactionReply> reply = loops.replyHere(done);
     ByteBuffer bytes = request.write(new Encoder().bits(partitionId)).end().written();
+    Loop caller = loops.current();
+    Consumer<Consumer<Boolean>> isWanted =
+        then -> {
+          Consumer<Boolean> answer = loops.replyHere(then);
+          caller.execute(() -> answer.accept(isWaiting.getAsBoolean()));
+        };
+    long patienceNanos = partitionId < 0 ? 0 : PATIENCE_NANOS;
     loops
         .shardOf(partitionId)
         .execute(
             () ->
                 calls
                     .computeIfAbsent(partitionId, this::newCalls)
-                    .call(bytes, CALL_TIMEOUT_NANOS, partitionId < 0 ? 0 : PATIENCE_NANOS, reply));
+                    .repeatWhile(isWanted, () -> bytes, CALL_TIMEOUT_NANOS, patienceNanos, reply));
   }
 
   private LeaderCalls<TransactionReply> newCalls(long partitionId) {

@@ -221,9 +221,38 @@ class TransactionsTest {
     assertThat(end(old, true)).isEqualTo(lostAnswer);
   }
 
-  /** The coordinator sees the same as when a fenced producer commits its next transaction. */
   @Test
-  @KnownBug(id = "TI1", failsWith = "behind a late request")
+  @KnownBug(id = "TI1", failsWith = "nine successors")
+  void aDecidedCommitIsAcknowledgedAfterAnyNumberOfSuccessors() {
+    Holder old = init("a", TIMEOUT_MILLIS);
+    write(old, 0, "payment");
+    TransactionReply lostAnswer = end(old, true);
+    for (int i = 0; i < 9; i++) {
+      after(end(init("a", TIMEOUT_MILLIS), true));
+    }
+
+    assertThat(end(old, true)).as("after nine successors").isEqualTo(lostAnswer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitThatARecoveryKeptIsAcknowledgedIfItNamesItsTransaction(boolean raisesEpoch) {
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    write(holder, 0, "payment");
+    var commit = new TransactionRequest.End(holder, true, raisesEpoch, via.nextOrigin());
+    after(ask(commit));
+    cluster.runFor(seconds(1));
+    List.of(2, 3).forEach(node -> cluster.node(node).crash());
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(cluster.node(1));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(20));
+
+    assertThat(ask(commit).error()).isEqualTo(raisesEpoch ? Errors.NONE : Errors.PRODUCER_FENCED);
+    assertThat(read()).containsExactly("payment");
+  }
+
+  @Test
   void aDecidedCommitIsAcknowledgedBehindALateRequestToJoin() {
     Holder old = init("a", TIMEOUT_MILLIS);
     writeInOlderProtocol(old, 0, "payment");

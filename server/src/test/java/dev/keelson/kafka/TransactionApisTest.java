@@ -29,6 +29,7 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -57,6 +58,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions as they look on the wire. */
@@ -324,14 +326,100 @@ class TransactionApisTest {
     assertThat(committedValues()).as("a late connection").doesNotContain("two");
   }
 
-  /** A proxy that connects late makes a late commit look just the same. */
   @Test
-  @KnownBug(id = "KA6", failsWith = "CONCURRENT_TRANSACTIONS")
+  void oneLateCommitOnALateConnectionDoesNotEndTheNextTransaction() {
+    commitOneAndWriteTwo();
+    cluster.runFor(millis(300));
+    var late = new EmbeddedChannel();
+    client.listener.serve(late);
+
+    SimKafka.ask(client.node, late, (short) 1, ending(true));
+
+    assertThat(committedValues()).contains("one").doesNotContain("two");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProducerIsNotFencedByAnInitThatItGaveUp(boolean isOnItsWay) {
+    var first = new Client(cluster.node(client.findCoordinator() % 3 + 1));
+    var second = new Client(cluster.node(client.findCoordinator()));
+    var init =
+        new InitProducerIdRequestData().setTransactionalId("a").setTransactionTimeoutMs(60_000);
+    sendAndGiveUp(first, 5, init, isOnItsWay);
+
+    producer.setProducerEpoch(
+        ((InitProducerIdResponseData) second.ask(5, init).data()).producerEpoch());
+    cluster.network().heal();
+    cluster.runFor(seconds(10));
+
+    assertThat(second.errorsOf(5, ending(true))).containsOnly(Errors.NONE);
+  }
+
+  @Test
+  void aRequestToJoinThatWasGivenUpBeginsNoTransactionThatWouldTimeOut() {
+    var first = new Client(cluster.node(client.findCoordinator() % 3 + 1));
+    var join =
+        new AddOffsetsToTxnRequestData()
+            .setTransactionalId("a")
+            .setGroupId("readers")
+            .setProducerId(producer.producerId())
+            .setProducerEpoch(producer.producerEpoch());
+    sendAndGiveUp(first, 3, join, false);
+
+    cluster.network().heal();
+    cluster.runFor(seconds(70));
+
+    assertThat(addPartition(3)).containsOnly(Errors.NONE);
+  }
+
+  /** The request is then between the nodes, or else waits in its node for a way to be sent. */
+  private void sendAndGiveUp(Client from, int version, ApiMessage request, boolean isOnItsWay) {
+    from.node.host().isolate();
+    if (!isOnItsWay) {
+      from.node.host().resetConnections();
+    }
+    SimKafka.send(from.node, from.channel, (short) version, request);
+    cluster.runFor(millis(20));
+    var _ = from.channel.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, 2.0.2, NONE",
+    "confluent-kafka-python, 1.7.0-rdkafka-2.0.2, NONE",
+    "librdkafka, 1.9.2, INVALID_TXN_STATE",
+    "node-rdkafka, 2.14.0-librdkafka-1.9.2, INVALID_TXN_STATE",
+    "other, 2.0.2, INVALID_TXN_STATE"
+  })
+  void anAbortBehindACommitIsGrantedOnlyIfItCannotMeanThatTransaction(
+      String software, String version, Errors answer) {
+    client.ask(
+        3,
+        new ApiVersionsRequestData()
+            .setClientSoftwareName(software)
+            .setClientSoftwareVersion(version));
+    addPartition(3);
+    produce(11, "one");
+    end(1, true);
+
+    assertThat(end(1, false)).containsOnly(answer);
+
+    addPartition(3);
+    produce(11, "two");
+    assertThat(end(1, true)).containsOnly(Errors.NONE);
+    assertThat(committedValues()).contains("one", "two");
+  }
+
+  /** kafkajs looks up its coordinator before each commit. */
+  @Test
   void theOlderProtocolCommitsAtOnceOnAConnectionThatIsNewerThanTheTransaction() {
     commitOneAndWriteTwo();
     cluster.runFor(millis(300));
 
-    assertThat(new Client(cluster.node(2)).errorsOf(1, ending(true))).containsOnly(Errors.NONE);
+    List<Client> renewed = cluster.nodes().stream().map(Client::new).toList();
+    int named = renewed.getFirst().findCoordinator();
+
+    assertThat(renewed.get(named - 1).errorsOf(1, ending(true))).containsOnly(Errors.NONE);
   }
 
   @Test

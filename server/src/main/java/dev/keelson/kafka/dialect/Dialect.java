@@ -31,6 +31,12 @@ public final class Dialect {
   /** Nothing is assumed of a client that gives no name. */
   public static final Dialect UNNAMED = new Dialect("");
 
+  private static final String LIBRDKAFKA = ".*rdkafka.*|confluent-kafka.*|karafka.*";
+
+  /** Release 2 or later. A binding may put its own version first. */
+  private static final Pattern NEWER_LIBRDKAFKA =
+      Pattern.compile("(?>(?:.*rdkafka-)?)v?(?:[2-9]|[1-9][0-9]+)\\..*");
+
   /** The first that matches counts. */
   private static final List<Dialect> TABLE =
       List.of(
@@ -47,7 +53,7 @@ public final class Dialect {
               TRIES_LEADER_BESIDE_ERROR,
               MERGES_GROUP_LISTS),
           new Dialect(
-              ".*rdkafka.*|confluent-kafka.*|karafka.*",
+              LIBRDKAFKA,
               INSISTS_ON_OLDEST_BATCH,
               RETRIES_END_OF_TRANSACTION,
               NAMES_MEMBER_WITHOUT_JOINING,
@@ -86,6 +92,17 @@ public final class Dialect {
         .filter(row -> row.softwareNames.matcher(softwareName).matches())
         .findFirst()
         .orElse(UNNAMED);
+  }
+
+  /** With the quirks that depend on the version that the client gives beside its name. */
+  public Dialect at(String softwareVersion) {
+    if (!softwareNames.pattern().equals(LIBRDKAFKA)
+        || !NEWER_LIBRDKAFKA.matcher(softwareVersion).matches()) {
+      return this;
+    }
+    var newer = new Dialect(LIBRDKAFKA, Quirk.NEVER_ABORTS_A_COMMIT);
+    newer.quirks.addAll(quirks);
+    return newer;
   }
 
   public boolean has(Quirk quirk) {

@@ -38,6 +38,9 @@ public enum Quirk {
   /** It repeats an EndTxn that gets a retriable error. kafkajs, which gives no name, does not. */
   RETRIES_END_OF_TRANSACTION,
 
+  /** Once it has sent a commit, it aborts nothing until it has the commit's final answer. */
+  NEVER_ABORTS_A_COMMIT,
+
   /** Its admin call that commits a group's offsets is never repeated, whatever the error. */
   RESETS_OFFSETS_ONCE,
 

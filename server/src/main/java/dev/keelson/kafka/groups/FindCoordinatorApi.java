@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** Names the node to which the requests of a group, or of a transactional ID, should go. */
 record FindCoordinatorApi(Groups groups, Transactions transactions)
     implements Api<FindCoordinatorRequestData> {
+  /** kafkajs gives no name, and is known only by that and by this version. */
+  private static final short VERSION_OF_KAFKAJS = 2;
+
   @Override
   public Signature<FindCoordinatorRequestData> signature() {
     return new Signature<>(ApiKeys.FIND_COORDINATOR, 0, 6, FindCoordinatorRequestData::new);
@@ -44,7 +47,8 @@ record FindCoordinatorApi(Groups groups, Transactions transactions)
       answer.run();
     } else if (isForTransactions(request.keyType())) {
       transactions.prepare(
-          batched || call.client().has(Quirk.RETRIES_END_OF_TRANSACTION)
+          call.version() != VERSION_OF_KAFKAJS
+                  || call.client().has(Quirk.RETRIES_END_OF_TRANSACTION)
               ? answer
               : () -> answerAfterAsking(call, request.key()));
     } else {
@@ -67,14 +71,7 @@ record FindCoordinatorApi(Groups groups, Transactions transactions)
 
   /** See {@link TransactionRelay#lookUp}. */
   private void answerAfterAsking(Call call, String id) {
-    TransactionRelay.lookUp(
-        transactions,
-        call,
-        id,
-        reply -> {
-          Node node = reply.namesTransaction() ? transactions.thisNode() : transactions.nodeFor(id);
-          call.reply(single(naming(reply.error() == Errors.NONE ? node : null, id)));
-        });
+    TransactionRelay.lookUp(transactions, call, id, node -> call.reply(single(naming(node, id))));
   }
 
   private static Coordinator naming(@Nullable Node node, String key) {

@@ -162,7 +162,7 @@ public final class ClientContext {
         || Dialect.of(clientId.substring(0, Math.min(clientId.length(), 32))).has(quirk);
   }
 
-  void introduce(String softwareName) {
-    dialect = Dialect.of(softwareName);
+  void introduce(String softwareName, String softwareVersion) {
+    dialect = Dialect.of(softwareName).at(softwareVersion);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.transactions;
 
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Nanos;
@@ -11,6 +12,7 @@ import java.security.Signature;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.EndTxnRequest;
 
 /**
@@ -42,6 +44,8 @@ record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
             ask(call, request, relay.originOf(call));
           } else if (isDoubted && mayBeOlderThanTransaction(call, reply)) {
             call.disconnect();
+          } else if (!raisesEpoch && abortsNothing(call, request, reply)) {
+            answer(call, TransactionReply.of(Errors.NONE));
           } else {
             answer(call, reply);
           }
@@ -54,6 +58,17 @@ record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
    */
   private boolean mayBeOlderThanTransaction(Call call, TransactionReply reply) {
     return relay.loop().nanos() - call.connectionOpenedAtNanos() > Nanos.millis(reply.openMillis());
+  }
+
+  /**
+   * The coordinator refuses an abort that follows a commit, since it may mean the same transaction.
+   * From some clients it can only mean the next, none of which has reached the coordinator.
+   */
+  private static boolean abortsNothing(
+      Call call, EndTxnRequestData request, TransactionReply reply) {
+    return !request.committed()
+        && reply.error() == Errors.INVALID_TXN_STATE
+        && call.client().has(Quirk.NEVER_ABORTS_A_COMMIT);
   }
 
   private static void answer(Call call, TransactionReply reply) {

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.transactions;
 
+import dev.keelson.cluster.metadata.Node;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
@@ -7,16 +8,19 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Transaction;
 import dev.keelson.transaction.TransactionReply;
+import dev.keelson.transaction.TransactionReply.Description;
 import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Origin;
 import dev.keelson.transaction.Transactions;
 import io.netty.util.AttributeKey;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /** Passes a producer's request to its transaction's coordinator, if the client may make it. */
 public record TransactionRelay(Loop loop, Transactions transactions) {
@@ -36,23 +40,25 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
       AttributeKey.valueOf("keelson.lookedUpTransaction");
 
   /**
-   * A client that never retries EndTxn looks up its coordinator before it sends one. If that has
-   * moved, the request would come on another connection than the transaction's, and be refused as
-   * perhaps late. So such a client is told to stay on this connection, whose next requests are
-   * known to have been sent after the transaction began.
+   * A client that never retries EndTxn looks up its coordinator before it sends one. After a move
+   * or a broken connection, the request would come on another connection than the transaction's,
+   * and be refused as perhaps late. So such a client is told to stay on this connection, whose next
+   * requests are known to have been sent after the transaction began.
    *
-   * @param done gets a reply that names the transaction if the client is to stay
+   * @param done gets the node to name, or null if the coordinator cannot be reached
    */
   public static void lookUp(
-      Transactions transactions, Call call, String id, Consumer<TransactionReply> done) {
+      Transactions transactions, Call call, String id, Consumer<@Nullable Node> done) {
     call.holdLaterRequests();
     transactions.ask(
         new TransactionRequest.Describe(id),
         reply ->
             call.attempt(
                 () -> {
-                  lookedUpBy(call).set(reply.current());
-                  done.accept(reply);
+                  var open = reply.descriptions().stream().filter(Description::isOpen).findAny();
+                  open.ifPresent(found -> lookedUpBy(call).set(found.transaction()));
+                  Node node = open.isPresent() ? transactions.thisNode() : transactions.nodeFor(id);
+                  done.accept(reply.error() == Errors.NONE ? node : null);
                 }));
   }
 
@@ -128,13 +134,17 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
   }
 
   private void sendOnce(Call call, TransactionRequest request, Consumer<TransactionReply> done) {
-    if (!(request instanceof TransactionRequest.End end && end.raisesEpoch())
-        && !call.requester(List.of()).isWaiting().getAsBoolean()) {
+    BooleanSupplier isWanted =
+        request instanceof TransactionRequest.End end && end.raisesEpoch()
+            ? () -> true
+            : call.requester(List.of()).isWaiting();
+    if (!isWanted.getAsBoolean()) {
       call.finishSilently(); // Its producer may have gone on by another connection.
     } else {
       call.holdLaterRequests();
       loop.runOrFail(
-          () -> transactions.ask(request, reply -> call.attempt(() -> done.accept(reply))));
+          () ->
+              transactions.ask(request, isWanted, reply -> call.attempt(() -> done.accept(reply))));
     }
   }
 
