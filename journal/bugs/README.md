@@ -504,3 +504,6 @@ Models found these, as testers.
 - [KA12: kafkajs's `sendOffsets` fails while its coordinator is away](ka12-kafkajs-cannot-add-offsets.md)
 - [TR4: A device's resend after a recovery stops nodes](tr4-resend-stops-nodes.md)
 - [TR5: A producer is fenced by its own late InitProducerId](tr5-own-late-init-fences.md)
+- [J41: A producer without idempotence is sent to a node that is full](j41-forwarded-producer-sent-to-full-node.md)
+- [J42: librdkafka and coordinators' clients stay on the smaller side of a split](j42-clients-on-the-smaller-side.md)
+- [J38: With the controller down, a restarted node lets no user in](j38-restarted-node-lets-nobody-in.md)

@@ -9,9 +9,7 @@
 | J39 | Two nodes that are off look the same as two on which the controller was recovered. | `StallsTest` |
 | J37 | A final refusal needs the controller's word that no limit was raised. To ask the partition instead has not been tried. | `MissedSettingTest` |
 | J38, expiry | A dead controller looks the same as one that has lifted the retention out of reach. | `StallsTest` |
-| J38, sign-in | A process lets users in only once the controller has answered it. To trust a clean start has not been tried. | `MissedGrantTest` |
 | J40 | librdkafka before 2.1 leaves a dead follower only after [five minutes](../follower-reads.md). | none |
-| J41, J42 | Only some clients are [kept from a full node](f12-full-successor.md), or [sent across a split](n61-client-stays-on-the-wrong-side.md). | `UnconfirmedAnswersTest` |
 | J44 | Each leader [reads the log](../producers-in-the-log.md) to learn which devices have left memory. | `ForgottenProducerTest` |
 | J45 | A starved consumer [connects again](w4-stuck-thread-says-nothing-new.md) to a node whose control loop is stuck. | none |
 | J46 | A node that has left its mark with a peer keeps no copy, or a clone could use one and the original the other. | `StallsTest` |

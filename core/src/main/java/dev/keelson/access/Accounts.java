@@ -121,12 +121,9 @@ public final class Accounts {
         && (cluster.isSyncedWithController() || !cluster.isRestoring());
   }
 
-  /**
-   * Whether this node may act for users. What it has from its disk may lack a revocation, until the
-   * controller has answered this process. A node that has been removed hears of none.
-   */
+  /** Whether this node may act for users. A node that has been removed hears of no revocation. */
   public boolean areConfirmed() {
-    return cluster.isSyncedWithController() && areKnown();
+    return cluster.hasAllRevocations() && areKnown();
   }
 
   /** Whether this node is still waiting to be told of a cluster, or to found or restore one. */

@@ -59,6 +59,13 @@ public interface Cluster {
   boolean isSyncedWithController();
 
   /**
+   * True once the metadata holds every revocation that has been answered as done. That needs no
+   * controller if the disk cannot have gone back, since each was first saved on it. Any loop may
+   * ask.
+   */
+  boolean hasAllRevocations();
+
+  /**
    * Asks the controller how far the metadata has got. The result turns true once {@link #metadata}
    * holds every change that was committed before this call. Only what is looked up after that shows
    * that something does not exist, or that a list is whole.

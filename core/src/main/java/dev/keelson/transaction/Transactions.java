@@ -178,9 +178,14 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
     }
   }
 
+  /** The ID's partition, or -1 before {@link #prepare} has worked. */
+  public long partitionOf(String id) {
+    return partitionIdOf(Hash.of(id));
+  }
+
   /** Where an ID's requests are best sent: to its coordinator, or else here, to be forwarded. */
   public @Nullable Node nodeFor(String id) {
-    LeaderAndEpoch leader = cluster.leaderOf(partitionIdOf(Hash.of(id)));
+    LeaderAndEpoch leader = cluster.leaderOf(partitionOf(id));
     return leader == null
         ? null
         : cluster.metadata().node(cluster.isUp(leader.node()) ? leader.node() : cluster.self());

@@ -68,6 +68,7 @@ public final class KafkaListener implements ApiRegistry {
   private final Partitions partitions;
   private final Cluster cluster;
   private final MetadataWaiters metadataWaiters;
+  private final Routing routing;
 
   private final Dispatcher dispatcher;
 
@@ -109,7 +110,7 @@ public final class KafkaListener implements ApiRegistry {
     this.cluster = cluster;
 
     this.metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
-    var routing = new Routing(loop, partitions, cluster, metadataWaiters);
+    this.routing = new Routing(loop, partitions, cluster, metadataWaiters);
     this.dispatcher = new Dispatcher(loop, cluster, AuditedApi::isDenial);
     var versions = new ApiVersionsApi(dispatcher::signatures, routing::isThisNode);
     dispatcher.register(versions);
@@ -224,6 +225,10 @@ public final class KafkaListener implements ApiRegistry {
   /** For the APIs that are registered afterwards. */
   public MetadataWaiters metadataWaiters() {
     return metadataWaiters;
+  }
+
+  public Routing routing() {
+    return routing;
   }
 
   public KafkaStats stats() {

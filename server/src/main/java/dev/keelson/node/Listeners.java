@@ -190,7 +190,14 @@ final class Listeners {
                   + (signIn == null ? 0 : signIn.heapBytes()));
           division.updateDirect(linkBuffers.usedDirectMemory());
         });
-    GroupApis.register(kafka, loop, groups, transactions, core.cluster(), kafka.metadataWaiters());
+    GroupApis.register(
+        kafka,
+        loop,
+        groups,
+        transactions,
+        core.cluster(),
+        kafka.metadataWaiters(),
+        kafka.routing());
     kafka.serveTransactions(loop, transactions, groups, threads("keelson-match-", 1));
 
     if (signIn == null) {

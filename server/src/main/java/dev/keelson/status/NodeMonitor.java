@@ -144,7 +144,7 @@ public final class NodeMonitor {
    */
   public @Nullable String whyNotReady() {
     String outOfTouch = whyOutOfTouch();
-    if (outOfTouch == null && hasUsers && !cluster.isSyncedWithController()) {
+    if (outOfTouch == null && hasUsers && !cluster.hasAllRevocations()) {
       return "This node lets no user in until it has reached the controller.";
     }
     Sickness sickness = replicaManager.sickness();

@@ -120,6 +120,11 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
+  public boolean hasAllRevocations() {
+    return isSyncedWithController();
+  }
+
+  @Override
   public boolean isSyncedWithController() {
     return checked;
   }

@@ -57,7 +57,13 @@ public final class SimKafka {
     var transactions =
         new Transactions(loop, core::rpcOf, core.partitions(), core.cluster(), groups, 1 << 20);
     GroupApis.register(
-        listener, loop, groups, transactions, core.cluster(), listener.metadataWaiters());
+        listener,
+        loop,
+        groups,
+        transactions,
+        core.cluster(),
+        listener.metadataWaiters(),
+        listener.routing());
     listener.serveTransactions(loop, transactions, groups, Runnable::run);
   }
 

@@ -754,7 +754,8 @@ class TransactionApisTest {
           groups,
           nodes.on(node),
           node.core().cluster(),
-          listener.metadataWaiters());
+          listener.metadataWaiters(),
+          listener.routing());
       listener.serveTransactions(node.loop(), nodes.on(node), groups, Runnable::run);
       listener.authorizeWith(this);
       listener.serve(channel);

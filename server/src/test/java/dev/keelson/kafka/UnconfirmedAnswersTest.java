@@ -219,6 +219,23 @@ class UnconfirmedAnswersTest {
   }
 
   @Test
+  void producerWithoutIdempotenceStaysWithTheNodeThatForwardsItsBatchesToAFullLeader() {
+    for (String topic : List.of("scans", "notes")) {
+      var partition = node.lead(topic);
+      partition.end();
+      node.cluster.announce(partition.partitionId(), new LeaderAndEpoch(2, 5));
+    }
+    node.cluster.full.add(2);
+
+    ask(12, produce("notes", batch("a")), ProduceResponseData.class);
+    assertThat(leaderOfScans()).as("for batches that go straight to the leader").isEqualTo(2);
+    ask(12, produce("scans", batch("a")), ProduceResponseData.class);
+    assertThat(leaderOfScans()).as("for batches that are forwarded").isEqualTo(1);
+    node.runMillis(60_000);
+    assertThat(leaderOfScans()).as("once the producer has moved on").isEqualTo(2);
+  }
+
+  @Test
   @KnownBug(id = "J41", failsWith = "where the client is sent")
   void clientWithNoProducerIdIsNotSentToALeaderThatRefusesClients() {
     var scans = node.lead("scans");
@@ -231,7 +248,6 @@ class UnconfirmedAnswersTest {
 
   /** A client that is given no leader goes on asking on its open connection. */
   @Test
-  @KnownBug(id = "J42", failsWith = "where the client is sent")
   void librdkafkaOnTheSmallerSideOfASplitIsSentToTheOther() {
     node.lead("scans").end();
     node.cluster.down.addAll(List.of(2, 3));
@@ -242,7 +258,31 @@ class UnconfirmedAnswersTest {
             .setClientSoftwareVersion("2"),
         ApiVersionsResponseData.class);
 
+    assertThat(leaderOfScans()).as("what a tool is shown, which asks once").isEqualTo(-1);
+    keepAsking();
+
     assertThat(leaderOfScans()).as("where the client is sent").isIn(2, 3);
+    node.runMillis(5_000);
+    assertThat(leaderOfScans()).as("after a pause").isEqualTo(-1);
+  }
+
+  @Test
+  @KnownBug(id = "J42", failsWith = "where the client is sent")
+  void otherClientsOnTheSmallerSideOfASplitAreSentToTheOther() {
+    node.lead("scans").end();
+    node.cluster.down.addAll(List.of(2, 3));
+
+    keepAsking();
+
+    assertThat(leaderOfScans()).as("where the client is sent").isIn(2, 3);
+  }
+
+  private void keepAsking() {
+    for (int asked = 0; asked < 3; asked++) {
+      client.send(12, metadata("scans"));
+      node.runMillis(1_000);
+      client.answer(MetadataResponseData.class);
+    }
   }
 
   private int leaderOfScans() {

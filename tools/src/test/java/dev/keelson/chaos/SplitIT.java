@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -63,6 +64,34 @@ class SplitIT {
     }
 
     assertThat(read).isEqualTo(sent);
+  }
+
+  /** Some of the groups have their coordinator's majority on the other side. */
+  @Test
+  void javaConsumersThatKnowOnlyTheSmallerSideFindTheirCoordinatorsOnTheOther() throws Exception {
+    String address = cluster.node(4).kafka().toString();
+    try (var admin = Admin.create(Map.<String, Object>of("bootstrap.servers", address))) {
+      admin.createTopics(List.of(new NewTopic("notes", Map.of(0, List.of(4, 5, 3))))).all().get();
+      commitAsTenGroups(address);
+      split();
+      while (admin.describeCluster().nodes().get().size() == 5) {
+        Thread.sleep(100);
+      }
+    }
+
+    commitAsTenGroups(address);
+  }
+
+  private static void commitAsTenGroups(String address) {
+    var offsets = Map.of(new TopicPartition("notes", 0), new OffsetAndMetadata(0));
+    for (int group = 0; group < 10; group++) {
+      Map<String, Object> settings = Map.of("bootstrap.servers", address, "group.id", "g" + group);
+      try (var consumer =
+          new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+        consumer.commitSync(offsets);
+        assertThat(consumer.committed(offsets.keySet())).isEqualTo(offsets);
+      }
+    }
   }
 
   private static boolean isLedBy4(Admin admin, String topic) throws Exception {

@@ -106,6 +106,7 @@ public final class ClusterMember implements Cluster {
   private boolean isCutOff;
 
   private boolean awaitingController = true;
+  private volatile boolean trustsOwnDisk;
 
   /** {@link #isRestoring}, which each publish would otherwise look up. */
   private volatile boolean awaitsBackup;
@@ -230,6 +231,19 @@ public final class ClusterMember implements Cluster {
   @Override
   public boolean isSyncedWithController() {
     return registration.wasAnswered() && !awaitsBackup;
+  }
+
+  @Override
+  public boolean hasAllRevocations() {
+    return (registration.wasAnswered() || trustsOwnDisk) && !awaitsBackup;
+  }
+
+  /**
+   * No revocation waits for a node that has been declared dead. In case this one is started all the
+   * same, it must also be ready: it has then caught up with a peer, and waited for the controller.
+   */
+  private boolean mayTrustOwnDisk() {
+    return peers.restartWait().remembersAllSince(cache.version() + 1) && isReady();
   }
 
   @Override
@@ -412,6 +426,8 @@ public final class ClusterMember implements Cluster {
     registration.check();
     if (registration.wasAnswered()) {
       startRecord.writeIfMissing();
+    } else if (!awaitingController) {
+      trustsOwnDisk = mayTrustOwnDisk();
     }
     List<Integer> downNow = gossip.health().downFor(0);
     if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers().chosen())) {

@@ -229,7 +229,7 @@ public final class RestartWait {
   }
 
   /** Whether this node can have forgotten nothing of what began at this version of the metadata. */
-  boolean remembersAllSince(long version) {
+  public boolean remembersAllSince(long version) {
     return version > trust.above;
   }
 

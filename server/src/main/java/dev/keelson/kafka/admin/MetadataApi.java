@@ -4,15 +4,14 @@ import dev.keelson.access.Identity;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.kafka.routing.AbsentReplicas;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.ProducerConnections;
 import dev.keelson.kafka.routing.Routing;
+import dev.keelson.kafka.routing.Steering;
 import dev.keelson.kafka.routing.TopicRefusals;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -50,7 +49,6 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   private final MetadataWaiters metadataWaiters;
   private final AutoTopicCreator creator;
   private final SlowResponses answers;
-  private final AbsentReplicas absentReplicas;
 
   public MetadataApi(
       Cluster cluster,
@@ -65,7 +63,6 @@ public final class MetadataApi implements Api<MetadataRequestData> {
     this.metadataWaiters = metadataWaiters;
     this.creator = creator;
     this.answers = answers;
-    absentReplicas = new AbsentReplicas(routing);
   }
 
   @Override
@@ -90,10 +87,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
         creatable.stream()
             .filter(name -> mayDescribe(call, name) && TopicRefusals.mayCreate(call, name))
             .toList());
-    // An admin client, which shows the leaders to people, never allows creation.
-    boolean isProducer = request.allowAutoTopicCreation() && producers.includes(call);
-    boolean mayBeAdmin =
-        !request.allowAutoTopicCreation() && call.client().use() != ClientContext.Use.READS;
+    var steering = Steering.of(call, request.allowAutoTopicCreation(), producers);
     // The wait is short. A client that hears nothing about its other topics cannot follow leaders.
     metadataWaiters.awaitTopics(
         call,
@@ -107,8 +101,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
                         call,
                         sizeOf(wanted),
                         creatable.isEmpty() && call.client().clingsToRack().isEmpty()
-                            ? keyOf(
-                                call, request, List.of(List.copyOf(wanted), isProducer, mayBeAdmin))
+                            ? keyOf(call, request, List.of(List.copyOf(wanted), steering))
                             : call,
                         () ->
                             plan(
@@ -116,18 +109,8 @@ public final class MetadataApi implements Api<MetadataRequestData> {
                                 request,
                                 wanted,
                                 topic -> describe(call, topic, creatable),
-                                (partitionId, partition) -> {
-                                  if (isProducer
-                                      && partition.leaderId() >= 0
-                                      && routing.standsInForLeader(partitionId)) {
-                                    // To a producer the leader is only where to publish, and this
-                                    // node forwards.
-                                    partition.setLeaderId(cluster.self());
-                                  }
-                                  if (!mayBeAdmin) {
-                                    absentReplicas.steer(call, partitionId, partition);
-                                  }
-                                }))));
+                                (partitionId, partition) ->
+                                    steering.amend(routing, call, partitionId, partition)))));
   }
 
   /** All that a response depends on, beside the cluster's state. */
@@ -137,7 +120,6 @@ public final class MetadataApi implements Api<MetadataRequestData> {
         call.version(),
         viewer,
         call.isMetadataConfirmed(),
-        call.client().has(Quirk.TRIES_LEADER_BESIDE_ERROR),
         request.includeClusterAuthorizedOperations(),
         request.includeTopicAuthorizedOperations(),
         question);

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.dialect;
 
+import static dev.keelson.kafka.dialect.Quirk.ASKS_UNTIL_LEADER_ANSWERS;
 import static dev.keelson.kafka.dialect.Quirk.CHANGES_METADATA_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FETCHES_OFFSETS_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FOLLOWS_HINT_AT_ONCE;
@@ -62,6 +63,7 @@ public final class Dialect {
               TAKES_PARTIAL_FETCH,
               MISREADS_EMPTY_BATCH,
               STAYS_WITH_DEAD_FOLLOWER,
+              ASKS_UNTIL_LEADER_ANSWERS,
               FETCHES_OFFSETS_ONCE),
           new Dialect(
               "kafka-python.*",

@@ -59,6 +59,9 @@ public enum Quirk {
   /** Given a leader beside LEADER_NOT_AVAILABLE, it tries that node and also asks again. */
   TRIES_LEADER_BESIDE_ERROR,
 
+  /** It tries any leader that it is given, and asks each second until it has reached one. */
+  ASKS_UNTIL_LEADER_ANSWERS,
+
   /** It gives a member ID even to a consumer that never joins a group. */
   NAMES_MEMBER_WITHOUT_JOINING,
 

@@ -5,6 +5,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.routing.AbsentReplicas;
 import dev.keelson.kafka.transactions.TransactionRelay;
 import dev.keelson.transaction.Transactions;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Names the node to which the requests of a group, or of a transactional ID, should go. */
-record FindCoordinatorApi(Groups groups, Transactions transactions)
+record FindCoordinatorApi(Groups groups, Transactions transactions, AbsentReplicas absent)
     implements Api<FindCoordinatorRequestData> {
   /** kafkajs gives no name, and is known only by that and by this version. */
   private static final short VERSION_OF_KAFKAJS = 2;
@@ -65,8 +66,14 @@ record FindCoordinatorApi(Groups groups, Transactions transactions)
     if (error != Errors.NONE) {
       return result.setErrorCode(error.code());
     }
-    return naming(
-        isForTransactions(keyType) ? transactions.nodeFor(key) : groups.nodeFor(key), key);
+    boolean isOfGroup = !isForTransactions(keyType);
+    Node guess =
+        absent.guessCoordinator(
+            call, isOfGroup ? groups.partitionOf(key) : transactions.partitionOf(key));
+    if (guess != null) {
+      return naming(guess, key);
+    }
+    return naming(isOfGroup ? groups.nodeFor(key) : transactions.nodeFor(key), key);
   }
 
   /** See {@link TransactionRelay#lookUp}. */

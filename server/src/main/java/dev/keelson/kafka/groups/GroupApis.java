@@ -3,7 +3,9 @@ package dev.keelson.kafka.groups;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.network.ApiRegistry;
+import dev.keelson.kafka.routing.AbsentReplicas;
 import dev.keelson.kafka.routing.MetadataWaiters;
+import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.Loop;
 import dev.keelson.transaction.Transactions;
 
@@ -17,9 +19,10 @@ public final class GroupApis {
       Groups groups,
       Transactions transactions,
       Cluster cluster,
-      MetadataWaiters waiters) {
+      MetadataWaiters waiters,
+      Routing routing) {
     var relay = new CoordinatorRelay(groups, cluster);
-    registry.register(new FindCoordinatorApi(groups, transactions));
+    registry.register(new FindCoordinatorApi(groups, transactions, new AbsentReplicas(routing)));
     registry.register(new JoinGroupApi(relay));
     registry.register(new SyncGroupApi(relay));
     registry.register(new HeartbeatApi(relay));

@@ -11,6 +11,7 @@ import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.ClientContext;
+import dev.keelson.kafka.routing.ForwardedPartitions;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.BatchSender;
@@ -480,6 +481,8 @@ public final class ProduceApi implements Api<ProduceRequest> {
         position = RetryDetector.position(header().producerEpoch(), header().baseSequence());
         if (header().hasProducerId()) {
           call.client().noteUse(ClientContext.Use.NUMBERED_PUBLISHES);
+        } else if (!routing.leads(partitionId())) {
+          ForwardedPartitions.of(call).add(partitionId(), loop.nanos());
         }
         resends = producer.arrived(partitionId(), position);
         call.publishedTo(partitionId());

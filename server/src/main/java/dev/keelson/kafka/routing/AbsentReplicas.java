@@ -1,6 +1,7 @@
 package dev.keelson.kafka.routing;
 
-import dev.keelson.kafka.dialect.Quirk;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Nanos;
 import io.netty.util.AttributeKey;
@@ -8,6 +9,7 @@ import java.util.List;
 import org.agrona.collections.LongHashSet;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** What Metadata must say of replicas that seem to be down, so that no client is stuck. */
 public record AbsentReplicas(Routing routing) {
@@ -22,21 +24,32 @@ public record AbsentReplicas(Routing routing) {
         : List.of();
   }
 
-  /** Amends a description for a client that publishes or reads, and does not show it to people. */
-  public void steer(Call call, long partitionId, MetadataResponsePartition partition) {
-    if (call.client().has(Quirk.TRIES_LEADER_BESIDE_ERROR)) {
-      guessLeader(call, partitionId, partition);
+  /**
+   * Where a client should look for a coordinator whose partition is on the larger side of a split.
+   * Null unless most of its replicas are absent, and at least half of all nodes.
+   */
+  public @Nullable Node guessCoordinator(Call call, long partitionId) {
+    Placement placement = routing.metadata().placement(partitionId);
+    if (placement == null || routing.leads(partitionId)) {
+      return null;
     }
-    if (!call.client().clingsToRack().isEmpty()) {
-      recallFromDeadFollower(call, partitionId, partition);
-    }
+    int replicas = placement.replicas().size();
+    var absent = placement.replicas().stream().filter(node -> !routing.isUp(node)).toList();
+    return 2 * absent.size() > replicas
+            && 2 * routing.liveNodes().size() <= routing.metadata().nodes().size()
+        ? routing.node(inTurn(call, absent))
+        : null;
+  }
+
+  private static int inTurn(Call call, List<Integer> nodes) {
+    return nodes.get((int) (call.loop().nanos() / NANOS_PER_GUESS % nodes.size()));
   }
 
   /**
    * This node cannot tell a split from dead nodes, but the client can, by trying one. The error
    * stays, so that the client goes on asking here in case they are dead.
    */
-  private void guessLeader(Call call, long partitionId, MetadataResponsePartition partition) {
+  void guessLeader(Call call, long partitionId, MetadataResponsePartition partition) {
     List<Integer> absent = possibleMajority(partition);
     if (!absent.isEmpty()) {
       var last = routing.leaderOf(partitionId);
@@ -44,13 +57,12 @@ public record AbsentReplicas(Routing routing) {
       partition.setLeaderId(
           needsAll && last != null && absent.contains(last.node())
               ? last.node()
-              : absent.get((int) (call.loop().nanos() / NANOS_PER_GUESS % absent.size())));
+              : inTurn(call, absent));
     }
   }
 
   /** Told once of another leader, the client goes there, and is sent on to the real one. */
-  private void recallFromDeadFollower(
-      Call call, long partitionId, MetadataResponsePartition partition) {
+  void recallFromDeadFollower(Call call, long partitionId, MetadataResponsePartition partition) {
     String rack = call.client().clingsToRack();
     LongHashSet recalled = call.client().state(RECALLED, _ -> new LongHashSet());
     if (partition.offlineReplicas().stream().noneMatch(node -> routing.isInRack(node, rack))) {
