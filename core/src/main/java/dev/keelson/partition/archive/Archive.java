@@ -113,6 +113,18 @@ public final class Archive {
     uploads.await(turn -> run(turn, bytes, job, done));
   }
 
+  /** As {@link #transfer}, for a small job that only reads, and so runs in a full bucket too. */
+  public <T> void lookUpForDeletion(BucketClient.Job<T> job, Consumer<@Nullable T> done) {
+    uploads.await(
+        turn -> {
+          turn.hasRead(0);
+          client.call(job, result -> {
+            turn.hasEnded(false);
+            done.accept(result);
+          });
+        });
+  }
+
   private <T> void run(
       UploadQueue.Turn turn,
       long bytes,

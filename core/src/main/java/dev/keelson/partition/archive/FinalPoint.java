@@ -1,5 +1,6 @@
 package dev.keelson.partition.archive;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.archive.Bucket;
@@ -20,7 +21,7 @@ import java.util.function.Consumer;
  * Saves what the bucket lacks of a replica whose stream has been deleted, before its log goes. The
  * partition commits nothing any more, so the messages go into a {@link Chain}, which only this
  * point names. Any replica may do so, and {@code stream restore} takes the one that got furthest.
- * The replica must be fenced meanwhile. This runs on its shard.
+ * It then mends any holes among the older objects. The replica must be fenced meanwhile. This runs on its shard.
  *
  * <p>A replica cannot know whether its last entries have committed, or others in their place. So
  * each records its {@link LastEntry}, and saves such entries only if it would win an election.
@@ -60,6 +61,7 @@ public final class FinalPoint {
 
   private long startOffset;
   private Stamp stamp;
+  private @Nullable Reupload reupload;
   private boolean isOver;
 
   /** {@code done} runs once, later, when the log may go. */
@@ -93,6 +95,34 @@ public final class FinalPoint {
   public void start(boolean wasLeader) {
     loop.schedule(wasLeader ? 0 : retryNanos(), this::vote);
     loop.schedule(retryNanos(), this::watch);
+  }
+
+  /** Writes no point, and only uploads again the objects that the bucket has lost. */
+  public void onlyMend() {
+    loop.execute(this::mend);
+    loop.schedule(retryNanos(), this::watch);
+  }
+
+  private void mend() {
+    mendWith(new Reupload(loop, archive, source.log, source::state, false));
+  }
+
+  private void mendWith(Reupload objects) {
+    reupload = objects;
+    if (isOver || objects.hasDoneAllItCan()) {
+      end();
+    } else {
+      objects.review(Reupload.FOLLOWING, source.state.archive());
+      loop.schedule(retryNanos() / 4, () -> mendWith(objects));
+    }
+  }
+
+  private void onSaved() {
+    if (source.isTiered) {
+      mend();
+    } else {
+      end();
+    }
   }
 
   public boolean isOver() {
@@ -157,7 +187,7 @@ public final class FinalPoint {
         this::findPoints,
         found -> {
           if (found.furthest.filter(this::hasEverything).isPresent()) {
-            end();
+            onSaved();
           } else {
             copyFrom(
                 found
@@ -244,7 +274,7 @@ public final class FinalPoint {
           archive.client.requireMarker(bucket);
           return point;
         },
-        _ -> end());
+        _ -> onSaved());
   }
 
   private <T> void persist(long bytes, BucketClient.Job<T> job, Consumer<T> then) {
@@ -266,6 +296,9 @@ public final class FinalPoint {
   private void end() {
     if (!isOver) {
       isOver = true;
+      if (reupload != null) {
+        reupload.close();
+      }
       done.run();
     }
   }

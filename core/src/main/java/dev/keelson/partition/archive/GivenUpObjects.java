@@ -150,12 +150,12 @@ final class GivenUpObjects implements SetAsideFiles {
     return new Part(entries, entries.isEmpty() ? offset : ObjectHead.endOf(entries), 0, true);
   }
 
-  /** Blocks. The copies that the last point of each earlier history names, in their order. */
+  /** Blocks. The copies that the last points of each earlier history name, in their order. */
   static List<GivenUp> copiesBefore(long history, long log, BucketClient client, Bucket bucket)
       throws IOException {
     String folder = client.folderOf(log);
     var copies = new ArrayList<GivenUp>();
-    for (String point : RestorePoint.lastOfEachBefore(history, bucket, folder)) {
+    for (String point : RestorePoint.givenUpBefore(history, bucket, folder)) {
       try {
         for (Chain.Copy copy : RestorePoint.read(bucket, folder, point).point().chain().copies()) {
           var given = new GivenUp(log, copy.name());

@@ -78,7 +78,7 @@ final class ObjectCollector {
   }
 
   private void list(Sweep sweep, String after) {
-    if (!client.isTrusted()) {
+    if (!client.mayDelete()) {
       loop.execute(() -> end(false));
       return;
     }

@@ -261,8 +261,22 @@ public record RestorePoint(
     return in.end(new Stored(name, term, point));
   }
 
+  /**
+   * Blocks. The names of the last point of each history before this one, and of the final points
+   * that no point has followed, oldest first.
+   */
+  static List<String> givenUpBefore(long history, Bucket bucket, String folder) throws IOException {
+    List<String> last = lastOfEachBefore(history, bucket, folder);
+    var first = new Stamp(history, 0, 0);
+    Stream<String> finals =
+        bucket.listAll(folder, FINAL).stream()
+            .filter(first::isAfter)
+            .filter(name -> last.stream().noneMatch(point -> Stamp.follows(point, name)));
+    return Stream.concat(last.stream(), finals).sorted(Stamp.OLDEST_FIRST).toList();
+  }
+
   /** Blocks. The name of the last point of each history before this one, oldest first. */
-  static List<String> lastOfEachBefore(long history, Bucket bucket, String folder)
+  private static List<String> lastOfEachBefore(long history, Bucket bucket, String folder)
       throws IOException {
     var names = new ArrayList<String>();
     for (String prefix = Stamp.pointsOf(history); !prefix.equals(Stamp.pointsOf(0)); ) {

@@ -38,6 +38,7 @@ public final class Reupload {
   private final BucketClient client;
   private final StoredLog log;
   private final Supplier<PartitionState> state;
+  private final boolean isCompacted;
   private long term = FOLLOWING;
   private long checkedTerm = FOLLOWING;
   private long checkedLosses = -1;
@@ -49,7 +50,12 @@ public final class Reupload {
   private boolean isClosed;
   private @Nullable String reportedKey;
 
-  public Reupload(Loop loop, Archive archive, StoredLog log, Supplier<PartitionState> state) {
+  /**
+   * A log that {@code isCompacted} cannot mend objects. It has a {@link Chain} in their place, so
+   * only the holes below its start count.
+   */
+  public Reupload(Loop loop, Archive archive, StoredLog log, Supplier<PartitionState> state, boolean isCompacted) {
+    this.isCompacted = isCompacted;
     this.loop = loop;
     this.archive = archive;
     this.log = log;
@@ -67,7 +73,16 @@ public final class Reupload {
 
   /** Whether the log may have the only copy of messages that count as archived. */
   public boolean isMending() {
-    return !holes.isEmpty() && holes.getLast().endOffset() > heldOffset();
+    return !isCompacted && !holes.isEmpty() && holes.getLast().endOffset() > heldOffset();
+  }
+
+  public boolean isCompacted() {
+    return isCompacted;
+  }
+
+  /** Whether the log has nothing more that it could give the bucket. */
+  boolean hasDoneAllItCan() {
+    return !isBusy && (mayDropArchived() || checksWithoutChange > CHECKS_LEFT_TO_LEADER);
   }
 
   /** Whether the last check still holds, and found no hole above the start. */
@@ -103,7 +118,8 @@ public final class Reupload {
         found -> {
           checkedLosses = losses;
           checkedTerm = ledTerm;
-          onHoles(found.stream().filter(hole -> hole.endOffset() > from).toList(), index);
+          long end = isCompacted ? heldOffset() : Long.MAX_VALUE;
+onHoles(found.stream().filter(hole -> Math.max(from, hole.firstOffset()) < Math.min(end, hole.endOffset())).toList(), index);
         };
     if (hasObjectsFrom(from, index)) {
       listFrom(new Page(List.of(), from, null), index, new ArrayList<>(), onChecked);
@@ -281,6 +297,7 @@ public final class Reupload {
   private <T> void goOn(@Nullable T result, Consumer<T> then) {
     if (result == null || isClosed || !client.isTrusted()) {
       isBusy = false;
+      checksWithoutChange = Math.min(checksWithoutChange, CHECKS_LEFT_TO_LEADER);
       checkAtNanos = loop.nanos();
       retryAtNanos = loop.nanos() + client.settings().retryNanos();
     } else {

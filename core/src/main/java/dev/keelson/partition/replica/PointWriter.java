@@ -525,13 +525,9 @@ final class PointWriter implements CutMember {
       done.accept(ownStart);
       return;
     }
-    archive.transfer(
-        0,
+    archive.lookUpForDeletion(
         bucket -> pointToRestore(bucket).map(found -> found.point().startOffset()).orElse(0L),
-        (start, release) -> {
-          release.run();
-          done.accept(start == null ? 0 : Math.min(start, ownStart));
-        });
+        start -> done.accept(start == null ? 0 : Math.min(start, ownStart)));
   }
 
   private boolean needsCut() {

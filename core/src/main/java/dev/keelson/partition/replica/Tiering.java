@@ -56,7 +56,7 @@ public final class Tiering {
   private @Nullable PointWriter points;
   private @Nullable Inheritance inheritance;
 
-  /** Null unless the partition is archived. */
+  /** Null unless the partition is archived, or has messages from when it was. */
   private @Nullable Reupload reupload;
 
   private long reuploadMember;
@@ -110,7 +110,7 @@ public final class Tiering {
     noteEndOfTerm();
     Assignment assignment = replica.assignment();
     if (assignment == null || replica.isDeleted() || replica.isFenced()) {
-      keepReupload(false);
+      keepReupload(false, false);
       replica.relyOnArchive(false, LocalRetention.ALL);
       reportBacklog(-1);
       archive.setSearching(replica.partitionId(), false);
@@ -120,10 +120,10 @@ public final class Tiering {
     CleanupPolicy policy = assignment.policy();
     LocalRetention local = localRetention(policy);
     boolean isTrusted = archive.client().isTrusted();
-    keepReupload(local != null);
-    replica.setArchiveInDoubt(reupload != null && !(isTrusted && reupload.isWhole()));
+    keepReupload(local != null || replica.state().archive().endOffset() > replica.state().startOffset(), isCompacted(policy));
+    replica.setArchiveInDoubt(local != null && reupload != null && !(isTrusted && reupload.isWhole()));
     replica.relyOnArchive(
-        isTrusted && reupload != null && reupload.mayDropArchived(), toKeep(local));
+        isTrusted && local != null && reupload != null && reupload.mayDropArchived(), toKeep(local));
     long waitedMillis = backlogAgeMillis(local != null);
     replica.tiered().noteStart();
     replica
@@ -159,22 +159,26 @@ public final class Tiering {
       if (points != null && expiredPoint != null && points.deleteBefore(expiredPoint)) {
         expiredPoint = null;
       }
+    } else if (mayPropose() && archive.client().mayDelete()) {
+      sweepIfDue(history);
     }
   }
 
   /**
-   * Whether the log of a replica that has lost its slot may go. If its stream has been deleted,
-   * this first begins a {@link FinalPoint}, and {@code retry} runs after that.
+   * Whether the log of a replica that has lost its slot may go. If its stream has been deleted, or
+   * it is mending the bucket, this first begins a {@link FinalPoint}, and {@code retry} runs after that.
    */
   public boolean mayBeDeleted(BooleanSupplier isStreamDeleted, Runnable retry) {
     if (finalPoint != null) {
       return finalPoint.isOver();
     }
     Assignment assignment = replica.assignment();
+    boolean isMending = reupload != null && reupload.isMending();
+    boolean isMoved = !isStreamDeleted.getAsBoolean();
     BooleanSupplier mustGiveUp =
-        () -> !isStreamDeleted.getAsBoolean() || links.health().report().isFull();
+        () -> !(isMoved || isStreamDeleted.getAsBoolean()) || links.health().report().isFull();
     if (assignment == null
-        || !assignment.policy().isBackedUp()
+        || !(isMending || (!isMoved && assignment.policy().isBackedUp()))
         || replica.isFenced()
         || replica.state().logEndOffset() == 0
         || log.lacksRetainedData()
@@ -194,7 +198,11 @@ public final class Tiering {
             replica.startOffset(),
             localRetention(assignment.policy()) != null);
     finalPoint = new FinalPoint(loop, archive, source, mustGiveUp, retry);
-    finalPoint.start(wasLeader);
+    if (isMoved || !assignment.policy().isBackedUp()) {
+      finalPoint.onlyMend();
+    } else {
+      finalPoint.start(wasLeader);
+    }
     return false;
   }
 
@@ -220,13 +228,13 @@ public final class Tiering {
   }
 
   /** After a recovery the replica is another member, whose offsets may have other messages. */
-  private void keepReupload(boolean isWanted) {
-    if (reupload != null && (!isWanted || reuploadMember != replica.member())) {
+  private void keepReupload(boolean isWanted, boolean isCompacted) {
+    if (reupload != null && (!isWanted || reuploadMember != replica.member() || reupload.isCompacted() != isCompacted)) {
       reupload.close();
       reupload = null;
     }
     if (reupload == null && isWanted) {
-      reupload = new Reupload(loop, archive, log, replica::state);
+      reupload = new Reupload(loop, archive, log, replica::state, isCompacted);
       reuploadMember = replica.member();
     }
   }
@@ -277,8 +285,12 @@ public final class Tiering {
    * tombstones may be gone, while the bucket has the values from before the compaction.
    */
   private @Nullable LocalRetention localRetention(CleanupPolicy policy) {
+    return isCompacted(policy) ? null : policy.local();
+  }
+
+  private boolean isCompacted(CleanupPolicy policy) {
     CleanupOffsets cleanup = replica.state().cleanup();
-    return cleanup.compactBelow() > cleanup.startOffset() ? null : policy.local();
+    return policy.compacts() || cleanup.compactBelow() > cleanup.startOffset();
   }
 
   /**

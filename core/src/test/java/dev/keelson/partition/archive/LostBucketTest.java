@@ -310,7 +310,6 @@ class LostBucketTest {
   }
 
   @Test
-  @KnownBug(id = "TJ5", failsWith = "the status names the hole")
   void aHoleIsReportedThoughTheStreamIsNoLongerArchived() {
     String lost = stream.withHistory(200).keys().get(3);
     stream.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, true);
@@ -335,6 +334,26 @@ class LostBucketTest {
 
   @Test
   void aFollowerUploadsWhatItsLeaderNoLongerHas() {
+    loseWhatOnlyFollowersHave();
+    cluster.runFor(seconds(10));
+
+    assertThat(isHealthy(cluster)).isTrue();
+    assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void aReplicaThatIsMovedAwayFirstUploadsWhatOnlyItHas() {
+    loseWhatOnlyFollowersHave();
+    cluster.await("a hole to be reported", () -> healthOf(stream.leader()).damage() != null);
+    cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(stream.partitionId, List.of(4)))));
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.node(1).log(stream.partitionId)).isNull();
+    stream.assertWhole();
+  }
+
+  private void loseWhatOnlyFollowersHave() {
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(300);
     cluster.runFor(seconds(2));
@@ -351,10 +370,6 @@ class LostBucketTest {
     assertThat(stream.logOf(added).startOffset()).isEqualTo(300);
     cluster.history.of(stream.partitionId).mayLoseCommits = true;
     loseTheBucket();
-    cluster.runFor(seconds(10));
-
-    assertThat(isHealthy(cluster)).isTrue();
-    assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
   }
 
   @Test
@@ -457,4 +472,62 @@ class LostBucketTest {
 
     assertThat(stream.keys()).as("the expired objects").isEmpty();
   }
+
+
+  @Test
+  void aHoleIsMendedThoughUploadsAreOff() {
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(300);
+    cluster.runFor(seconds(3));
+    stream.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, true);
+    stream.bucket.objects.remove(stream.keys().get(3));
+    stream.leader().restart();
+    cluster.runFor(seconds(10));
+
+    assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStreamThatBecameCompactedReportsOnlyTheHolesBelowItsLog(boolean isBelow) {
+    stream.withHistory(200).set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(200);
+    cluster.runFor(seconds(3));
+    stream.set(TopicSetting.CLEANUP_POLICY, "compact");
+    cluster.history.of(stream.partitionId).mayLoseCommits = true;
+    stream.bucket.objects.remove(isBelow ? stream.keys().get(3) : stream.keys().getLast());
+    stream.leader().restart();
+    cluster.runFor(seconds(10));
+
+    assertThat(isHealthy(cluster)).isEqualTo(!isBelow);
+  }
+
+  @Test
+  void aDeletedStreamsReplicasMendItsHolesBeforeTheyGo() {
+    var deleted = RestoreTest.withLongGrace();
+    deleted.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    deleted.publish(300);
+    deleted.cluster.runFor(seconds(3));
+    deleted.cluster.history.of(deleted.partitionId).mayLoseCommits = true;
+    deleted.bucket.objects.remove(deleted.keys().get(3));
+    deleted.cluster.submit(new Command.DeleteTopics(List.of(deleted.topicId())));
+
+    RestoreTest.undelete(deleted, NAME);
+
+    deleted.assertWhole();
+  }
+
+  @Test
+  void objectsThatHadExpiredBeforeTheBucketFilledUpLeaveIt() {
+    stream.withHistory(10);
+    cluster.trimBefore(stream.partitionId, 10);
+    cluster.runFor(millis(1_500));
+    assertThat(stream.keys()).isNotEmpty();
+    stream.bucket.isFull = true;
+    stream.publish(1);
+    cluster.runFor(seconds(10));
+
+    assertThat(stream.keys()).isEmpty();
+  }
+
 }

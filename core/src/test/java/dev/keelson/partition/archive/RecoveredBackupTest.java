@@ -256,4 +256,26 @@ class RecoveredBackupTest {
     stream.cluster.runFor(seconds(30));
     stream.assertWhole();
   }
+
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "compact"})
+  void whatOnlyAFinalPointNamesComesBackIfARecoveryFollowsTheRestore(String policy) {
+    var stream = RestoreTest.withLongGrace();
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.set(TopicSetting.CLEANUP_POLICY, policy);
+    Operator operator =
+        recoverAfter(
+            stream.cluster,
+            () -> {
+              put(stream, "last", "saved");
+              stream.cluster.submit(new Command.DeleteTopics(List.of(stream.topicId())));
+              RestoreTest.undelete(stream, NAME);
+              stream.bucket.failures = 1;
+              stream.cluster.after(seconds(4), stream.bucket::heal);
+            });
+
+    assertThat(operator.readWithReturned(NAME)).isEqualTo(stream.texts);
+  }
+
 }
