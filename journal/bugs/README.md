@@ -507,3 +507,5 @@ Models found these, as testers.
 - [J41: A producer without idempotence is sent to a node that is full](j41-forwarded-producer-sent-to-full-node.md)
 - [J42: librdkafka and coordinators' clients stay on the smaller side of a split](j42-clients-on-the-smaller-side.md)
 - [J38: With the controller down, a restarted node lets no user in](j38-restarted-node-lets-nobody-in.md)
+- [BU22: A recovery just after `stream restore` loses the last messages](bu22-recovery-after-stream-restore.md)
+- [BU23: A replica that leaves takes the only copy of a lost object](bu23-replica-leaves-with-the-only-copy.md)

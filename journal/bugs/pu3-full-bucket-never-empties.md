@@ -6,11 +6,11 @@
 
 **Cause.** A failed write ended the trust in the bucket, which deletions needed.
 
-**Fix.** Deleted streams go while only writes fail, if the marker, the signature and the metadata's version are right.
+**Fix.** Deleted streams go while only writes fail, if the marker, the signature and the metadata's version are right. So do the expired objects that the last point no longer names, which in a steady stream are a whole grace's worth.
 
 **Cost.** None that was seen.
 
-**What is left.** Expired objects stay, since the last point names them and no newer one can be written. To delete them all the same would leave a backup whose readers wait at its start, and a restore could not tell such a hole from a loss.
-So that was not tried. A node that has started since the bucket filled up cannot sign, and deletes nothing.
+**What is left.** Objects that expire later stay, since the last point names them and no newer one can be written. To delete them all the same would leave a backup whose readers wait at its start, and a restore could not tell such a hole from a loss.
+So that was not tried. A node that has started since the bucket filled up cannot sign, and deletes nothing. Nor does a leader that has written no point.
 
-**Test.** `LostBucketTest.deletingAStreamEmptiesAFullBucket`. `expiredObjectsLeaveAFullBucket` is expected to fail.
+**Test.** `LostBucketTest.deletingAStreamEmptiesAFullBucket` and `objectsThatHadExpiredBeforeTheBucketFilledUpLeaveIt`. `expiredObjectsLeaveAFullBucket` is expected to fail.

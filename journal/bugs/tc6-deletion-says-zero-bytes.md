@@ -12,4 +12,4 @@
 
 It gives no size for the archive, since no interface has that figure. The size that it does give is that on the disks, as [the guide](../../docs/archive.md#what-is-kept-where) says.
 
-**Test.** `OperatorIT`.
+**Test.** `OperatorIT` checks the question.

@@ -10,4 +10,8 @@
 
 **Cost.** If the bucket fails, such a marker stays owed for up to 90 s. It is then given up, like the stream's last messages.
 
+**What is left.** Both cases stay. Below level 6, a node of 0.4.0 aborts a seed's open transactions, and replicas must not differ.
+To keep the marker owed for longer was not tried. Its producer would wait for the bucket, and the transaction would still be torn wherever [its messages were given up](th5-final-point-lacks-saved.md).
+`aCommitReachesADeletedStreamThoughTheBucketFailsForLong` is expected to fail.
+
 **Test.** `TransactionsTest.aTransactionThatIsOpenWhileItsStreamIsDeletedAndRestoredCommitsThere` and `aTransactionThatCommitsWhileItsStreamIsDeletedIsThereAfterTheRestore`.

@@ -12,6 +12,6 @@ Random runs showed that an orphan with the same offsets can hide a hole in a lis
 
 **Cost.** Three more GETs for each partition that gets messages, each 45 s. For each partition, a LIST and two GETs for each 1,000 objects, at each election and each day.
 
-**What is left.** The objects of a stream that is no longer archived are not checked, as `aHoleIsReportedThoughTheStreamIsNoLongerArchived` shows. No fix has been tried.
+That goes on for as long as a stream has archived messages, even if its uploads are off. A compacted log cannot mend objects and has copies in their place, so it only reports the holes below its start.
 
-**Test.** `LostBucketTest.aBucketThatIsPutBackFromALaggingReplicaGetsTheNewestObjectsAgain`, `aBucketThatKeepsLosingObjectsIsWholeInTheEnd`, `aBucketThatGoesBackWithNoFailureIsMended`, `aNewLeaderMendsHolesAmidOtherObjects` and `aHoleThatNoNodeCanMendIsReportedBeforeAnyoneReadsIt`.
+**Test.** `LostBucketTest.aBucketThatIsPutBackFromALaggingReplicaGetsTheNewestObjectsAgain`, `aBucketThatKeepsLosingObjectsIsWholeInTheEnd`, `aBucketThatGoesBackWithNoFailureIsMended`, `aHoleIsReportedThoughTheStreamIsNoLongerArchived`, `aHoleIsMendedThoughUploadsAreOff`, `aNewLeaderMendsHolesAmidOtherObjects` and `aHoleThatNoNodeCanMendIsReportedBeforeAnyoneReadsIt`.

@@ -6,7 +6,11 @@
 
 **Cause.** The origin's backup can be newer than the metadata's, so no ledger can say what had been appended.
 
-**Fix.** None. One attempt had an append leave out the batches that a restored stream had got since its recovery, byte for byte. A tester, a model, showed that this loses a returned message which only equals a later one (TP4), so it was undone.
-To restore the ledgers too would cover only appends that the metadata's backup had seen, and has not been tried.
+**Fix.** From level 6, each step of an append leaves a mark in the origin's own state (`AppendMark`), which a backup has if and only if it has got that far. An append with no ledger goes on from the mark.
+An earlier attempt left out the batches that the stream had got since its recovery, byte for byte. A tester, a model, showed that this loses a returned message which only equals a later one (TP4), so it was undone.
 
-**Test.** `RecoveredBackupTest.anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice`, a known bug.
+**What is left.** A restore point that falls between a chunk and its mark doubles that chunk. To compare its bytes would bring TP4 back. Level 5 has no place for the mark.
+
+**Cost.** One more entry for each chunk. A message that was left out because another partition had its retry is not looked at again, even if the restore lost that retry.
+
+**Test.** `RecoveredBackupTest.anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice`, and `anAppendThatIsOrderedAgainAddsNothingTwiceAtLevelFive`, a known bug.

@@ -7,7 +7,8 @@
 **Cause.** A cluster restore aborted the seed's open transactions, and did not look for [their commits](th1-restore-tears-transaction.md).
 
 **Fix.** It takes along those commits that are older than the cut, and leaves the seed's transactions to be settled by them.
+At first two nodes' clocks said which was older. Now the metadata's version does: a commit has the controller make a new one, and a cut records the version while all markers are held.
 
-**Cost.** A commit and a cut are ordered by two nodes' clocks here. That matters only if the commit, the stream's restore and the loss all fall between two cuts.
+**Cost.** The marker for a deleted stream waits for the controller, as well as for the bucket.
 
-**Test.** `TransactionsTest.aCommitThatOnlyTheBucketKnowsOfSurvivesTheLossOfTheSite`.
+**Test.** `TransactionsTest.aCommitThatOnlyTheBucketKnowsOfSurvivesTheLossOfTheSite`, and the two after it.

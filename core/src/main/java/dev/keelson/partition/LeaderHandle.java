@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import dev.keelson.partition.milestone.AppendMark;
 import dev.keelson.partition.milestone.Milestones;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -82,6 +83,12 @@ public interface LeaderHandle {
    *     answer is false.
    */
   void settleCleanup(boolean interrupts, Consumer<Boolean> done);
+
+  /** The last that has committed. */
+  void appendMark(Consumer<AppendMark> done);
+
+  /** It needs feature level 6. */
+  void setAppendMark(long returnedPartitionId, long offset, Consumer<Outcome> done);
 
   /** Moves the start offset forward, on every replica. */
   void trimBefore(long offset, Consumer<Outcome> done);

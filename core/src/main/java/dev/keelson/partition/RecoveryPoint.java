@@ -82,6 +82,12 @@ public record RecoveryPoint(
     return new RecoveryPoint(0, 0, 0, 0, 0, 0, epoch, 0, offset, List.of(), 0, List.of(), 0);
   }
 
+  /** Has only what finds a partition's points in the bucket. */
+  public static RecoveryPoint ofBackup(long version, long restoredTerm) {
+    return new RecoveryPoint(
+        version, 0, 0, 0, 0, restoredTerm, 0, 0, 0, List.of(), 0, List.of(), 0);
+  }
+
   private boolean isBeginning() {
     return equals(beginningAt(epoch, resumeOffset));
   }
@@ -127,6 +133,11 @@ public record RecoveryPoint(
   /** See {@link #restored}. No survivor has a last term without a last index. */
   public long seedTerm() {
     return lastIndex == 0 ? lastTerm : 0;
+  }
+
+  /** A later recovery forgets the seed's term, and keeps only the restore's cut. */
+  public boolean mayHaveHadSeed() {
+    return seedTerm() > 0 || cuts.size() > 1;
   }
 
   /**

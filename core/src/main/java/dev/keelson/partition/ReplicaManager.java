@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.peer.health.DiskReport;
@@ -59,6 +60,9 @@ public interface ReplicaManager {
 
     /** Null if the metadata has no such partition. */
     @Nullable Versions versionsOf(long partitionId);
+
+    /** See {@link DeletedReplicas}. */
+    DeletedReplicas.@Nullable Slot deletedSlotIn(long partitionId);
 
     /** The id of the first partition of this partition's stream, or its own if that is unknown. */
     long streamOf(long partitionId);

@@ -24,6 +24,7 @@ public enum Feature {
   CLAIMS_BY_KEY(6, "a device's will outlives the renewal of its fleet's authority"),
   TICKETS_WITH_SPREADS(6, "an MQTT message at QoS 2 needs no partition of its stream but its own"),
   SESSION_FENCES(6, "an MQTT client's late message or will is not stored after its newer ones"),
+  APPEND_MARKS(6, "an append that is ordered again after a restore goes on where it had got to"),
   TIERED_RETURNS(6, "a returned stream keeps no more on its nodes than its origin does"),
   RESTORED_TRANSACTIONS(6, "a transaction goes on in a stream that is deleted and restored"),
   ARCHIVE_FLOORS(

@@ -152,7 +152,7 @@ final class OrphanSweeper {
         };
     Placement placement = markers.cluster().metadata().placement(partitionId);
     if (placement != null
-        && placement.recovery().seedTerm() > 0
+        && placement.recovery().mayHaveHadSeed()
         && open.firstOffset() < placement.recovery().resumeOffset()) {
       markers.cluster().backup().findCommit(partitionId, open.transaction().toHex(), mark);
     } else {

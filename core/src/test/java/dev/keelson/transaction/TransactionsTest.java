@@ -893,6 +893,70 @@ class TransactionsTest {
   void aCommitThatOnlyTheBucketKnowsOfSurvivesTheLossOfTheSite() {
     end(writeAndDeleteTheStream(), true);
     cluster.runFor(seconds(5));
+    restoreTheStreamAndLoseTheSite();
+
+    assertThat(read()).containsExactly("credit");
+  }
+
+  @Test
+  void aCommitFromBeforeTheLastCutIsRestoredThoughTheClocksWentBack() {
+    end(writeAndDeleteTheStream(), true);
+    cluster.runFor(seconds(1));
+    cluster.nodes().forEach(node -> node.loop().jumpWallClock(-60_000));
+    cluster.runFor(seconds(5));
+    restoreTheStreamAndLoseTheSite();
+
+    assertThat(read()).containsExactly("credit");
+  }
+
+  @Test
+  void aCommitFromAfterTheLastCutIsNotRestoredThoughTheClocksWentBack() {
+    Holder holder = writeAndDeleteTheStream();
+    cluster.runFor(seconds(3));
+    cluster.bucket().loses = key -> key.contains("/cut-");
+    cluster.nodes().forEach(node -> node.loop().jumpWallClock(-60_000));
+    end(holder, true);
+    restoreTheStreamAndLoseTheSite();
+
+    assertThat(read()).isEmpty();
+  }
+
+  @Test
+  void aCommitThatOnlyTheBucketKnowsOfSurvivesARecovery() {
+    end(writeAndDeleteTheStream(), true);
+    cluster.runFor(seconds(1));
+    cluster.restore(
+        (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, "orders", "orders", reply));
+    cluster.runFor(millis(400));
+    cluster.bucket().failures = 1;
+    cluster.runFor(seconds(2));
+    cluster.node(1).wipe();
+    cluster.node(2).wipe();
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(cluster.node(3));
+    cluster.runFor(seconds(10));
+    cluster.bucket().heal();
+    cluster.runFor(seconds(60));
+
+    assertThat(read()).containsExactly("credit");
+  }
+
+  @Test
+  @KnownBug(id = "TH1", failsWith = "the committed message")
+  void aCommitReachesADeletedStreamThoughTheBucketFailsForLong() {
+    Holder holder = writeAndDeleteTheStream();
+    cluster.bucket().failures = 1;
+    end(holder, true);
+    cluster.runFor(seconds(10));
+    cluster.bucket().heal();
+    restoreTheStream();
+    cluster.runFor(seconds(90));
+
+    assertThat(read()).as("the committed message").containsExactly("credit");
+  }
+
+  private void restoreTheStreamAndLoseTheSite() {
     cluster.bucket().loses = key -> key.contains("/cut-");
     restoreTheStream();
     cluster = Simulation.setup(3).startInPlaceOf(cluster);
@@ -901,8 +965,6 @@ class TransactionsTest {
     cluster.restore();
     nodes = new TransactionNodes(cluster, 1 << 20);
     cluster.runFor(seconds(30));
-
-    assertThat(read()).containsExactly("credit");
   }
 
   private Holder writeAndDeleteTheStream() {

@@ -11,6 +11,7 @@ import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.Transaction;
+import dev.keelson.partition.milestone.AppendMark;
 import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
@@ -402,6 +403,16 @@ final class MemoryPartitions implements Partitions {
     @Override
     public void settleCleanup(boolean interrupts, Consumer<Boolean> done) {
       done.accept(true);
+    }
+
+    @Override
+    public void appendMark(Consumer<AppendMark> done) {
+      done.accept(AppendMark.NONE);
+    }
+
+    @Override
+    public void setAppendMark(long returnedPartitionId, long offset, Consumer<Outcome> done) {
+      throw new UnsupportedOperationException();
     }
 
     @Override

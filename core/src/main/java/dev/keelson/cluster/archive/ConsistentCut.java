@@ -9,14 +9,17 @@ import java.util.TreeMap;
 /**
  * A restore point of each partition that had had transactions, from one instant at which no marker
  * was on its way. So each transaction has its markers in all of them, or in none.
+ *
+ * @param version the metadata's at that instant, which orders it among the commits that {@link
+ *     StoredBackup#keepCommit} has kept
  */
-record ConsistentCut(long wallMillis, Map<Long, Stamp> points) {
+record ConsistentCut(long wallMillis, Map<Long, Stamp> points, long version) {
   Encoder write(Encoder out) {
-    return writePoints(out.number(wallMillis), points).end();
+    return writePoints(out.number(wallMillis), points).ignorable(1, version, 0L, out::number).end();
   }
 
   static ConsistentCut read(Decoder in) {
-    return in.end(new ConsistentCut(in.number(), readPoints(in)));
+    return in.end(new ConsistentCut(in.number(), readPoints(in), in.tagged(1, in::number, 0L)));
   }
 
   static Encoder writePoints(Encoder out, Map<Long, Stamp> points) {

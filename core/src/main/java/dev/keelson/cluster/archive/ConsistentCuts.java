@@ -135,6 +135,7 @@ public final class ConsistentCuts {
     private final long beganNanos = loop.nanos();
     private final long wallMillis = loop.wallMillis();
     private final int epoch;
+    private long heldVersion;
 
     // As of the release, when every partition that a transaction in the cut has used is known here.
     private long contentVersion;
@@ -156,6 +157,7 @@ public final class ConsistentCuts {
           id,
           held -> {
             if (held.sum == coordinatorsIn(cluster.metadata())) {
+              heldVersion = cluster.metadata().version();
               steps.askAll(Step.CAPTURE, id, this::release);
             } else {
               release(new Tally());
@@ -193,7 +195,7 @@ public final class ConsistentCuts {
       if (!awaited.isEmpty() || !metadataBackup.hasStored(contentVersion)) {
         loop.schedule(archive.client().settings().retryNanos(), this::collect);
       } else {
-        store(new ConsistentCut(wallMillis, points));
+        store(new ConsistentCut(wallMillis, points, heldVersion));
       }
     }
 

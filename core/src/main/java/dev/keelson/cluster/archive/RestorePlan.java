@@ -179,7 +179,7 @@ final class RestorePlan {
               && found.get().term() == before.seedTerm()
               && StoredBackup.copyCommits(
                   state.openTransactions(),
-                  transactions == null ? Long.MAX_VALUE : transactions.wallMillis(),
+                  transactions == null ? Long.MAX_VALUE : transactions.version(),
                   source,
                   folder,
                   own,

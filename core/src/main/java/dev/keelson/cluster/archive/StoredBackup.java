@@ -4,9 +4,13 @@ import dev.keelson.archive.BackupView;
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.Sealed;
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Transaction;
@@ -14,6 +18,7 @@ import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.archive.RestorePoint;
 import dev.keelson.schema.Encoder;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -26,6 +31,8 @@ public final class StoredBackup implements BackupView {
 
   private static final String COMMIT = "commit-";
 
+  private record Commit(String folder, String name, Consumer<Boolean> isSettled) {}
+
   private final Loop loop;
   private final Cluster cluster;
   private final Archive archive;
@@ -33,6 +40,8 @@ public final class StoredBackup implements BackupView {
   private final long startedNanos;
   private long storedVersion;
   private boolean isLooking;
+  private final List<Commit> undated = new ArrayList<>();
+  private boolean isDating;
 
   public StoredBackup(Loop loop, Cluster cluster, Archive archive) {
     this.loop = loop;
@@ -93,16 +102,52 @@ public final class StoredBackup implements BackupView {
               && loop.loops().nanos() - startedNanos > patienceNanos);
       return;
     }
-    String folder = client.folderOf(partitionId);
-    long wallMillis = loop.loops().current().wallMillis();
+    Consumer<Boolean> reply = loop.loops().replyHere(isSettled);
+    loop.execute(
+        () -> {
+          undated.add(new Commit(client.folderOf(partitionId), COMMIT + transaction, reply));
+          dateCommits();
+        });
+  }
+
+  /** A version that is made now is above those of all cuts so far, and of none to come. */
+  private void dateCommits() {
+    if (isDating || undated.isEmpty()) {
+      return;
+    }
+    isDating = true;
+    List<Commit> commits = List.copyOf(undated);
+    undated.clear();
+    ValueFamily<Long> family = ValueFamily.KEPT_COMMITS;
+    cluster.submit(
+        Actor.KEELSON,
+        new Command.PutValue(
+            family.key(ValueFamily.ONLY), family.encode(loop.random().nextLong()), false),
+        result -> {
+          isDating = false;
+          for (Commit commit : commits) {
+            if (result instanceof CommandResult.Decided) {
+              store(commit, cluster.metadata().version());
+            } else {
+              commit.isSettled.accept(false);
+            }
+          }
+          dateCommits();
+        });
+  }
+
+  /** A new coordinator sends its markers again, and a cut may have had the first ones. */
+  private void store(Commit commit, long version) {
     client.call(
         bucket -> {
-          bucket.put(folder + RestorePoint.NONE_YET, List.of());
-          Sealed.put(bucket, folder + COMMIT + transaction, new Encoder().number(wallMillis).end());
+          if (!bucket.has(commit.folder, commit.name)) {
+            bucket.put(commit.folder + RestorePoint.NONE_YET, List.of());
+            Sealed.put(bucket, commit.folder + commit.name, new Encoder().number(version).end());
+          }
           client.requireMarker(bucket);
           return true;
         },
-        isStored -> isSettled.accept(isStored != null));
+        isStored -> commit.isSettled.accept(isStored != null));
   }
 
   @Override
@@ -122,12 +167,12 @@ public final class StoredBackup implements BackupView {
   }
 
   /**
-   * Blocks. Copies these transactions' commits from before a time, and tells whether there are any.
-   * The copies precede every cut of the new cluster.
+   * Blocks. Copies these transactions' commits up to a version of the metadata, and tells whether
+   * there are any. The copies precede every cut of the new cluster.
    */
   static boolean copyCommits(
       List<Transaction.Open> open,
-      long beforeMillis,
+      long lastVersion,
       Bucket from,
       String fromFolder,
       Bucket to,
@@ -137,7 +182,7 @@ public final class StoredBackup implements BackupView {
     for (Transaction.Open each : open) {
       String name = COMMIT + each.transaction().toHex();
       if (from.has(fromFolder, name)
-          && Sealed.get(from, fromFolder + name, in -> in.end(in.number())) < beforeMillis) {
+          && Sealed.get(from, fromFolder + name, in -> in.end(in.number())) <= lastVersion) {
         Sealed.put(to, toFolder + name, new Encoder().number(0).end());
         hasCopied = true;
       }

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.controller.ControllerClient;
@@ -51,6 +52,11 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     this.barrier = barrier;
     this.grants = grants;
     this.reconciler = reconciler;
+  }
+
+  @Override
+  public DeletedReplicas.@Nullable Slot deletedSlotIn(long partitionId) {
+    return reconciler.deleted().slotIn(partitionId);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.PausedCleanup;
@@ -68,6 +69,7 @@ final class ReplicaReconciler {
   private final MetadataCache cache;
   private final ControllerReporter reporter;
   private final ForgottenSlots forgotten;
+  private final DeletedReplicas deleted;
   private final ControllerReporter renewals;
   private final Runnable coReplicasChanged;
 
@@ -138,6 +140,7 @@ final class ReplicaReconciler {
     store.logs().forEach(log -> unknownLogs.put(log.id(), log.generation()));
     unknownLogs.keySet().forEach(partitionId -> leftovers.put(partitionId, 0L));
     forgotten = new ForgottenSlots(store);
+    deleted = new DeletedReplicas(store);
     renewals = new ControllerReporter(loop, client, () -> forgotten.request(self, this::isWanted));
     unopened =
         new NewReplicas(
@@ -297,6 +300,7 @@ final class ReplicaReconciler {
     if (before != null && (replica == null || replica.generation() != before.generation())) {
       leftovers.put(partitionId, cache.version());
       ends.onUnassigned(partitionId, before.nameHash());
+      noteIfDeleted(before);
     }
     noteRegistration();
     countSlots(before, -1);
@@ -308,6 +312,25 @@ final class ReplicaReconciler {
       assign(replica);
     }
     coReplicasChanged.run();
+  }
+
+  private void noteIfDeleted(WantedReplica replica) {
+    Assignment last = replica.assignment();
+    if (cache.metadata().placement(last.partitionId()) == null
+        && last.policy().isBackedUp()
+        && ValueFamily.ARCHIVE.has(cache.metadata(), ValueFamily.ONLY)) {
+      deleted.add(
+          last.partitionId(),
+          new DeletedReplicas.Slot(
+              replica.generation(),
+              last.recovery().version(),
+              last.recovery().restoredTerm(),
+              last.policy().local() != null));
+    }
+  }
+
+  DeletedReplicas deleted() {
+    return deleted;
   }
 
   private void countSlots(@Nullable WantedReplica replica, int sign) {
@@ -378,6 +401,7 @@ final class ReplicaReconciler {
    */
   private Runnable deletionAsOfNow() {
     noteRegistration();
+    deleted.save(leftovers::containsKey);
     var generations = new TreeMap<Long, Long>();
     leftovers
         .keySet()

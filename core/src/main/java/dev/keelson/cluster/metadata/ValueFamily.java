@@ -160,6 +160,10 @@ public final class ValueFamily<V> {
   /** The marker by which nodes know the cluster's bucket: see {@code BucketWatch}. */
   public static final ValueFamily<ByteBuffer> ARCHIVE = of("archive", Codec.BYTES, MergeRule.NOTE);
 
+  /** A random number, which is put only to make a new version: see {@code StoredBackup}. */
+  public static final ValueFamily<Long> KEPT_COMMITS =
+      of("kept-commits", Codec.LONG, MergeRule.OF_ONE_HISTORY);
+
   /** {@code NODE}: it has been unable to use the archive since its start, so others should lead. */
   public static final ValueFamily<Boolean> WITHOUT_ARCHIVE =
       of("without-archive/", Codec.MARK, MergeRule.OF_ONE_HISTORY);

@@ -90,6 +90,11 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
     leader.trimBefore(0, outcome -> requireSaved(List.of(outcome), done));
   }
 
+  void mark(LeaderHandle leader, long returnedPartitionId, long offset, Runnable done) {
+    leader.setAppendMark(
+        returnedPartitionId, offset, outcome -> requireSaved(List.of(outcome), done));
+  }
+
   /** If this fails, any of the batches may have been saved, but none in a later leadership. */
   void append(
       BiConsumer<ByteBuffer, Consumer<Outcome>> leader, List<ByteBuffer> batches, Runnable done) {

@@ -7,7 +7,9 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.partition.milestone.AppendMark;
 import dev.keelson.record.RecordBatches;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -53,16 +55,27 @@ record ReturnedAppender(
    */
   void begin() {
     if (ledger.appendedOffset == Ledger.NOT_APPENDING) {
-      ledger.catchUp(attempt, () -> record(0, this::beginWindow));
+      ledger.catchUp(attempt, () -> origin.appendMark(this::beginAfter));
     } else {
       attempt.flush(origin, this::beginWindow);
     }
   }
 
+  /** A restore or a recovery may have lost the ledger of an append that the origin has kept. */
+  private void beginAfter(AppendMark mark) {
+    boolean hasBegun = mark.returnedPartitionId() == returnedPartitionId;
+    record(hasBegun ? Math.min(mark.appendedOffset(), ledger.endOffset) : 0, this::beginWindow);
+  }
+
   private void record(long appendedOffset, Runnable then) {
     ledger.appendedOffset = appendedOffset;
     ledger.originOffset = origin.endOffset();
-    attempt.submit(ledger.nextRevision(), then);
+    Runnable revise = () -> attempt.submit(ledger.nextRevision(), then);
+    if (attempt.cluster().metadata().isOn(Feature.APPEND_MARKS)) {
+      attempt.mark(origin, returnedPartitionId, appendedOffset, revise);
+    } else {
+      revise.run();
+    }
   }
 
   private void beginWindow() {

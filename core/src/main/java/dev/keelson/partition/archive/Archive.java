@@ -118,10 +118,12 @@ public final class Archive {
     uploads.await(
         turn -> {
           turn.hasRead(0);
-          client.call(job, result -> {
-            turn.hasEnded(false);
-            done.accept(result);
-          });
+          client.call(
+              job,
+              result -> {
+                turn.hasEnded(false);
+                done.accept(result);
+              });
         });
   }
 

@@ -1,6 +1,5 @@
 package dev.keelson.partition.archive;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.archive.Bucket;
@@ -16,12 +15,15 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves what the bucket lacks of a replica whose stream has been deleted, before its log goes. The
  * partition commits nothing any more, so the messages go into a {@link Chain}, which only this
  * point names. Any replica may do so, and {@code stream restore} takes the one that got furthest.
- * It then mends any holes among the older objects. The replica must be fenced meanwhile. This runs on its shard.
+ * It then mends any holes among the older objects. The replica must be fenced meanwhile. This runs
+ * on its shard.
  *
  * <p>A replica cannot know whether its last entries have committed, or others in their place. So
  * each records its {@link LastEntry}, and saves such entries only if it would win an election.
@@ -151,12 +153,17 @@ public final class FinalPoint {
           return last;
         },
         _ -> {
-          if (last.index() > source.state.appliedIndex()) {
+          if (last.index() > source.state.appliedIndex() && hasItsTailInMemory()) {
             countVotes(LOOKS_FOR_VOTES);
           } else {
             save(source.state);
           }
         });
+  }
+
+  private boolean hasItsTailInMemory() {
+    return LongStream.rangeClosed(source.state.appliedIndex() + 1, last.index())
+        .allMatch(index -> source.log.cached(index) != null);
   }
 
   private void countVotes(int looksLeft) {

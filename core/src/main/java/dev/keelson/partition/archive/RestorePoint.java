@@ -261,20 +261,6 @@ public record RestorePoint(
     return in.end(new Stored(name, term, point));
   }
 
-  /**
-   * Blocks. The names of the last point of each history before this one, and of the final points
-   * that no point has followed, oldest first.
-   */
-  static List<String> givenUpBefore(long history, Bucket bucket, String folder) throws IOException {
-    List<String> last = lastOfEachBefore(history, bucket, folder);
-    var first = new Stamp(history, 0, 0);
-    Stream<String> finals =
-        bucket.listAll(folder, FINAL).stream()
-            .filter(first::isAfter)
-            .filter(name -> last.stream().noneMatch(point -> Stamp.follows(point, name)));
-    return Stream.concat(last.stream(), finals).sorted(Stamp.OLDEST_FIRST).toList();
-  }
-
   /** Blocks. The name of the last point of each history before this one, oldest first. */
   private static List<String> lastOfEachBefore(long history, Bucket bucket, String folder)
       throws IOException {
@@ -291,17 +277,30 @@ public record RestorePoint(
   }
 
   /**
+   * Blocks. The points that may name what a recovery gave up: each earlier history's last, and the
+   * final points of replicas that returned while their stream was deleted.
+   */
+  static List<String> givenUpBefore(long history, Bucket bucket, String folder) throws IOException {
+    var names = new ArrayList<>(lastOfEachBefore(history, bucket, folder));
+    bucket.listAll(folder, FINAL).reversed().stream()
+        .filter(new Stamp(history, 0, 0)::isAfter)
+        .forEach(names::add);
+    return names;
+  }
+
+  /**
    * Blocks. Deletes the seeds, and the points and copies from before a stamp, but for some. An
-   * earlier history keeps its last point and its copies, which may have what a recovery gave up.
+   * earlier history keeps its copies, and the points that were {@link #givenUpBefore} this one.
    */
   public static void deleteBefore(Stamp stamp, Set<String> kept, Bucket bucket, String folder)
       throws IOException {
     List<String> givenUp = lastOfEachBefore(stamp.history(), bucket, folder);
     String ownCopies = Stamp.COPY + Sealed.newestFirst(stamp.history());
+    String ownFinals = FINAL + Sealed.newestFirst(stamp.history());
     Predicate<String> isOld =
         name ->
             name.startsWith(SEED)
-                || (Stream.of(Stamp.POINT, ownCopies, FINAL).anyMatch(name::startsWith)
+                || (Stream.of(Stamp.POINT, ownCopies, ownFinals).anyMatch(name::startsWith)
                     && stamp.isAfter(name)
                     && !kept.contains(name)
                     && !givenUp.contains(name));

@@ -54,7 +54,12 @@ public final class Reupload {
    * A log that {@code isCompacted} cannot mend objects. It has a {@link Chain} in their place, so
    * only the holes below its start count.
    */
-  public Reupload(Loop loop, Archive archive, StoredLog log, Supplier<PartitionState> state, boolean isCompacted) {
+  public Reupload(
+      Loop loop,
+      Archive archive,
+      StoredLog log,
+      Supplier<PartitionState> state,
+      boolean isCompacted) {
     this.isCompacted = isCompacted;
     this.loop = loop;
     this.archive = archive;
@@ -119,7 +124,12 @@ public final class Reupload {
           checkedLosses = losses;
           checkedTerm = ledTerm;
           long end = isCompacted ? heldOffset() : Long.MAX_VALUE;
-onHoles(found.stream().filter(hole -> Math.max(from, hole.firstOffset()) < Math.min(end, hole.endOffset())).toList(), index);
+          onHoles(
+              found.stream()
+                  .filter(
+                      hole -> Math.max(from, hole.firstOffset()) < Math.min(end, hole.endOffset()))
+                  .toList(),
+              index);
         };
     if (hasObjectsFrom(from, index)) {
       listFrom(new Page(List.of(), from, null), index, new ArrayList<>(), onChecked);

@@ -1,6 +1,5 @@
 package dev.keelson.partition.archive;
 
-import java.util.Comparator;
 import dev.keelson.archive.Sealed;
 
 /**
@@ -12,9 +11,6 @@ import dev.keelson.archive.Sealed;
 public record Stamp(long history, long term, long count) {
   static final String POINT = "point-";
   static final String COPY = "copy-";
-
-  /** Orders the names of points and copies. */
-  static final Comparator<String> OLDEST_FIRST = Comparator.comparing(Stamp::textIn).reversed();
 
   static String pointsOf(long history) {
     return POINT + Sealed.newestFirst(history) + "-";
@@ -30,17 +26,7 @@ public record Stamp(long history, long term, long count) {
 
   /** Whether a point or a copy of that name was written before this stamp. */
   boolean isAfter(String name) {
-    return textIn(name).compareTo(toString()) > 0;
-  }
-
-  /** Whether the one name is of the other's history, and was written after it. */
-  static boolean follows(String name, String other) {
-    return textIn(name).startsWith(textIn(other).replaceFirst("-.*", "-"))
-        && OLDEST_FIRST.compare(name, other) > 0;
-  }
-
-  private static String textIn(String name) {
-    return name.substring(name.indexOf('-') + 1);
+    return name.substring(name.indexOf('-') + 1).compareTo(toString()) > 0;
   }
 
   /** The newest sorts first. */

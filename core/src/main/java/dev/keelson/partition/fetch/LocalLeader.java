@@ -9,6 +9,7 @@ import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.Transaction;
+import dev.keelson.partition.milestone.AppendMark;
 import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
@@ -299,6 +300,19 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
             reply.accept(false);
           }
         },
+        done);
+  }
+
+  @Override
+  public void appendMark(Consumer<AppendMark> done) {
+    onShard(reply -> reply.accept(replica.state().appendMark()), done);
+  }
+
+  @Override
+  public void setAppendMark(long returnedPartitionId, long offset, Consumer<Outcome> done) {
+    write(
+        Entry.Kind.COMMAND,
+        new PartitionCommand.Appended(returnedPartitionId, offset).encode(),
         done);
   }
 

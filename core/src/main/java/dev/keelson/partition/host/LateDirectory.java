@@ -1,5 +1,6 @@
 package dev.keelson.partition.host;
 
+import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaManager.Versions;
 import dev.keelson.partition.milestone.Milestone;
@@ -112,5 +113,10 @@ final class LateDirectory implements Directory {
     if (real != null) {
       real.settled(partitionId, version);
     }
+  }
+
+  @Override
+  public DeletedReplicas.@Nullable Slot deletedSlotIn(long partitionId) {
+    return real == null ? null : real.deletedSlotIn(partitionId);
   }
 }

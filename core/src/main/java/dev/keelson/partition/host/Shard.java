@@ -707,6 +707,7 @@ final class Shard {
           && (tiering == null
               || tiering.mayBeDeleted(
                   () -> node.directory.versionsOf(replica.partitionId()) == null,
+                  node.directory.deletedSlotIn(replica.partitionId()),
                   this::reportSetAside));
     }
 

@@ -1,6 +1,6 @@
 /**
- * Where changes of the metadata fall in a partition's log. These are immutable values, for any
- * thread.
+ * Where changes of the metadata, and the steps of an append, fall in a partition's log. These are
+ * immutable values, for any thread.
  */
 @NullMarked
 package dev.keelson.partition.milestone;

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.ArchivedObject;
+import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.CleanupPolicy;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.archive.FinalPoint;
 import dev.keelson.partition.archive.RestorePoint;
@@ -120,10 +122,14 @@ public final class Tiering {
     CleanupPolicy policy = assignment.policy();
     LocalRetention local = localRetention(policy);
     boolean isTrusted = archive.client().isTrusted();
-    keepReupload(local != null || replica.state().archive().endOffset() > replica.state().startOffset(), isCompacted(policy));
-    replica.setArchiveInDoubt(local != null && reupload != null && !(isTrusted && reupload.isWhole()));
+    keepReupload(
+        local != null || replica.state().archive().endOffset() > replica.state().startOffset(),
+        policy.compacts() || hasCompactedMessages());
+    replica.setArchiveInDoubt(
+        local != null && reupload != null && !(isTrusted && reupload.isWhole()));
     replica.relyOnArchive(
-        isTrusted && local != null && reupload != null && reupload.mayDropArchived(), toKeep(local));
+        isTrusted && local != null && reupload != null && reupload.mayDropArchived(),
+        toKeep(local));
     long waitedMillis = backlogAgeMillis(local != null);
     replica.tiered().noteStart();
     replica
@@ -166,19 +172,24 @@ public final class Tiering {
 
   /**
    * Whether the log of a replica that has lost its slot may go. If its stream has been deleted, or
-   * it is mending the bucket, this first begins a {@link FinalPoint}, and {@code retry} runs after that.
+   * it is mending the bucket, this first begins a {@link FinalPoint}, and {@code retry} runs after
+   * that.
+   *
+   * @param slot stands in for the assignment, if the node has restarted since the deletion
    */
-  public boolean mayBeDeleted(BooleanSupplier isStreamDeleted, Runnable retry) {
+  public boolean mayBeDeleted(
+      BooleanSupplier isStreamDeleted, DeletedReplicas.@Nullable Slot slot, Runnable retry) {
     if (finalPoint != null) {
       return finalPoint.isOver();
     }
-    Assignment assignment = replica.assignment();
-    boolean isMending = reupload != null && reupload.isMending();
     boolean isMoved = !isStreamDeleted.getAsBoolean();
     BooleanSupplier mustGiveUp =
         () -> !(isMoved || isStreamDeleted.getAsBoolean()) || links.health().report().isFull();
-    if (assignment == null
-        || !(isMending || (!isMoved && assignment.policy().isBackedUp()))
+    Assignment assignment = replica.assignment();
+    boolean needsPoint = !isMoved && (assignment == null || assignment.policy().isBackedUp());
+    FinalPoint.Source source = asSource(slot);
+    if (source == null
+        || !(needsPoint || (reupload != null && reupload.isMending()))
         || replica.isFenced()
         || replica.state().logEndOffset() == 0
         || log.lacksRetainedData()
@@ -188,22 +199,34 @@ public final class Tiering {
     }
     boolean wasLeader = replica.raft().isLeader();
     replica.fence();
-    var source =
-        new FinalPoint.Source(
-            log,
-            replica.state(),
-            assignment.recovery(),
-            replica.member(),
-            replica.raft().membership(),
-            replica.startOffset(),
-            localRetention(assignment.policy()) != null);
     finalPoint = new FinalPoint(loop, archive, source, mustGiveUp, retry);
-    if (isMoved || !assignment.policy().isBackedUp()) {
-      finalPoint.onlyMend();
-    } else {
+    if (needsPoint) {
       finalPoint.start(wasLeader);
+    } else {
+      finalPoint.onlyMend();
     }
     return false;
+  }
+
+  private FinalPoint.@Nullable Source asSource(DeletedReplicas.@Nullable Slot slot) {
+    Assignment assignment = replica.assignment();
+    if (assignment != null) {
+      return asSource(assignment.recovery(), assignment.policy().local() != null);
+    }
+    return slot == null || slot.generation() != log.generation()
+        ? null
+        : asSource(RecoveryPoint.ofBackup(slot.history(), slot.restoredTerm()), slot.isTiered());
+  }
+
+  private FinalPoint.Source asSource(RecoveryPoint recovery, boolean isTiered) {
+    return new FinalPoint.Source(
+        log,
+        replica.state(),
+        recovery,
+        replica.member(),
+        replica.raft().membership(),
+        replica.startOffset(),
+        isTiered && !hasCompactedMessages());
   }
 
   private void noteEndOfTerm() {
@@ -229,7 +252,10 @@ public final class Tiering {
 
   /** After a recovery the replica is another member, whose offsets may have other messages. */
   private void keepReupload(boolean isWanted, boolean isCompacted) {
-    if (reupload != null && (!isWanted || reuploadMember != replica.member() || reupload.isCompacted() != isCompacted)) {
+    if (reupload != null
+        && (!isWanted
+            || reuploadMember != replica.member()
+            || reupload.isCompacted() != isCompacted)) {
       reupload.close();
       reupload = null;
     }
@@ -285,12 +311,12 @@ public final class Tiering {
    * tombstones may be gone, while the bucket has the values from before the compaction.
    */
   private @Nullable LocalRetention localRetention(CleanupPolicy policy) {
-    return isCompacted(policy) ? null : policy.local();
+    return hasCompactedMessages() ? null : policy.local();
   }
 
-  private boolean isCompacted(CleanupPolicy policy) {
+  private boolean hasCompactedMessages() {
     CleanupOffsets cleanup = replica.state().cleanup();
-    return policy.compacts() || cleanup.compactBelow() > cleanup.startOffset();
+    return cleanup.compactBelow() > cleanup.startOffset();
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.keelson.partition.state;
 
 import dev.keelson.archive.ArchivedObject;
 import dev.keelson.partition.BatchSender;
+import dev.keelson.partition.milestone.AppendMark;
 import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -80,8 +81,13 @@ public sealed interface PartitionCommand {
   /** The batches from here on were stored by leaders that knew this. It needs feature level 6. */
   record Passed(Milestone milestone) implements PartitionCommand {}
 
+  /** Replaces the partition's {@link AppendMark}. It needs feature level 6. */
+  record Appended(long returnedPartitionId, long offset) implements PartitionCommand {}
+
   default ByteBuffer encode() {
     return switch (this) {
+      case Appended(long id, long offset) ->
+          encode(28, new Encoder().number(id).number(offset).end());
       case Passed(Milestone(long rulesVersion, int partitions)) ->
           encode(35, new Encoder().number(rulesVersion).number(partitions).end());
       case RaiseFence(long fence) -> encode(30, new Encoder().number(fence).end());
@@ -137,6 +143,7 @@ public sealed interface PartitionCommand {
           case 13 -> in.end(new AdmitSince(in.number()));
           case 20 -> in.end(new Copied(in.number()));
           case 27 -> in.end(new Floor(in.number()));
+          case 28 -> in.end(new Appended(in.number(), in.number()));
           case 21 -> in.end(new Untrim(in.number()));
           case 30 -> in.end(new RaiseFence(in.number()));
           case 35 -> in.end(new Passed(new Milestone(in.number(), in.integer())));

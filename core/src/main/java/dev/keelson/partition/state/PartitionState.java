@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Transaction;
+import dev.keelson.partition.milestone.AppendMark;
 import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.partition.state.LeaderEpochs.Epoch;
 import dev.keelson.partition.state.ProducerStates.BatchStart;
@@ -53,6 +54,7 @@ public final class PartitionState {
   private static final int TRANSACTIONS = 7;
 
   private static final int DIGEST = 10;
+  private static final int APPEND_MARK = 15;
   private static final int FENCES = 20;
   private static final int EARLIER_SPREADS = 21;
   private static final int MILESTONES = 25;
@@ -88,6 +90,8 @@ public final class PartitionState {
   private record EpochStarted(long index, Epoch epoch) implements Summary {}
 
   private record Allowed(long index, CleanupOffsets offsets) implements Summary {}
+
+  private record Marked(long index, AppendMark mark) implements Summary {}
 
   private record Untrimmed(long index, long offset) implements Summary {}
 
@@ -135,6 +139,7 @@ public final class PartitionState {
   private long appliedIndex;
   private CleanupOffsets cleanup = CleanupOffsets.NONE;
   private ArchiveIndex archive = ArchiveIndex.EMPTY;
+  private AppendMark appendMark = AppendMark.NONE;
   private @Nullable PartitionTransactions transactions;
   private long serviceMillis;
   private long endOffset;
@@ -204,6 +209,10 @@ public final class PartitionState {
 
   public long startOffset() {
     return cleanup.startOffset();
+  }
+
+  public AppendMark appendMark() {
+    return appendMark;
   }
 
   public ArchiveIndex archive() {
@@ -522,6 +531,8 @@ public final class PartitionState {
           new Spread(index, followedBy(logSpreads, partitions));
       case PartitionCommand.Uploaded(var object, long clockMillis) ->
           new Indexed(index, before -> before.offer(object, clockMillis, serviceMillis));
+      case PartitionCommand.Appended(long id, long offset) ->
+          new Marked(index, new AppendMark(id, offset, logEndOffset));
       case PartitionCommand.Untrim(long offset) -> new Untrimmed(index, offset);
       case PartitionCommand.Floor(long offset) ->
           new Indexed(index, before -> before.brokenBelow(Math.min(offset, startOffset())));
@@ -567,7 +578,7 @@ public final class PartitionState {
       }
       case ForgotOne forgot -> forgettingIndex = forgot.index;
       case Spread raised -> logSpreads = raised.spreads;
-      case Allowed _, Untrimmed _, Declared _, Indexed _ -> {}
+      case Allowed _, Untrimmed _, Marked _, Declared _, Indexed _ -> {}
     }
   }
 
@@ -620,6 +631,7 @@ public final class PartitionState {
       }
       if (entry.kind() == Entry.Kind.COMMAND) {
         switch (PartitionCommand.decode(payload)) {
+          case PartitionCommand.Appended _ -> {} // It goes with the messages that it follows.
           case PartitionCommand.Copied _ -> {} // The copies are there in any history.
           case PartitionCommand.Archived confirmation -> confirmations.add(confirmation);
           case PartitionCommand.Uploaded _ -> {} // The new history will never confirm it.
@@ -671,6 +683,7 @@ public final class PartitionState {
               ? new LogDigest(index, 0)
               : new LogDigest(digestSinceIndex, digestSum - seenDigestSum));
       archive = earlierArchive();
+      appendMark = appendMark.originOffset() > offset ? AppendMark.NONE : appendMark;
       epochs.rewind(offset);
       milestones = milestones.cutAt(offset);
       producers().rewind(offset, firstByProducer);
@@ -735,6 +748,10 @@ public final class PartitionState {
         case Declared declared -> producers().declare(declared.user);
         case Spread raised -> {
           spreads = raised.spreads;
+          allowSections();
+        }
+        case Marked marked -> {
+          appendMark = marked.mark;
           allowSections();
         }
         case Untrimmed lowered ->
@@ -1006,6 +1023,7 @@ public final class PartitionState {
 
       var digest = new LogDigest(digestSinceIndex, digestSum);
       sections.tagged(DIGEST, digest, null, each -> each.write(sections));
+      sections.tagged(APPEND_MARK, appendMark, AppendMark.NONE, mark -> mark.write(sections));
       sections.tagged(FENCES, fences, Fences.NONE, all -> all.write(sections));
       List<Integer> earlier = spreads.subList(0, Math.max(1, spreads.size() - 1));
       sections.ignorable(
@@ -1052,6 +1070,8 @@ public final class PartitionState {
           sections.tagged(TRANSACTIONS, () -> PartitionTransactions.read(sections));
 
       state.setDigest(sections.tagged(DIGEST, () -> LogDigest.read(sections), state.logDigest()));
+      state.appendMark =
+          sections.tagged(APPEND_MARK, () -> AppendMark.read(sections), AppendMark.NONE);
       state.fences = sections.tagged(FENCES, () -> Fences.read(sections), Fences.NONE);
       List<Integer> earlier =
           sections.tagged(EARLIER_SPREADS, () -> sections.list(sections::integer), UNSPREAD);

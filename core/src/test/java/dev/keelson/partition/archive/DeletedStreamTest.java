@@ -11,6 +11,7 @@ import static dev.keelson.partition.archive.TieredStream.NAME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -224,8 +225,7 @@ class DeletedStreamTest {
     stream.publish(2);
     stream.cluster.submit(others.getFirst(), new Command.DeleteTopics(List.of(stream.topicId())));
     stream.cluster.runFor(seconds(2));
-    others.forEach(SimNode::restart);
-    stream.cluster.runFor(seconds(5));
+    stream.cluster.runFor(seconds(100)); // The others give up.
     stream.bucket.heal();
     stream.cluster.network().heal();
     stream.cluster.runFor(seconds(30));
@@ -233,5 +233,41 @@ class DeletedStreamTest {
     var done = (RestoreResult.Done) undelete(stream, NAME);
 
     assertThat(done.ends().getFirst().endOffset()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"delete", "compact"})
+  void itsReplicasSaveItThoughAllRestartBeforeTheirUploads(String policy) {
+    var stream = atProductionPace();
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.set(TopicSetting.CLEANUP_POLICY, policy);
+    put(stream, "first", "old");
+    stream.cluster.runFor(seconds(50));
+    stream.bucket.failures = 1;
+    put(stream, "last", "new");
+    delete(stream);
+    stream.cluster.runFor(seconds(2));
+    stream.cluster.nodes().forEach(SimNode::restart);
+    stream.cluster.runFor(seconds(5));
+    stream.bucket.heal();
+
+    assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Done.class);
+    stream.assertWhole();
+  }
+
+  @Test
+  @KnownBug(id = "TH5", failsWith = "all that was saved")
+  void itHasItsLastMessagesThoughTheBucketFailedForMinutes() {
+    var stream = atProductionPace();
+    stream.cluster.runFor(seconds(20));
+    stream.bucket.failures = 1;
+    stream.publish(1);
+    delete(stream);
+    stream.cluster.runFor(seconds(120));
+    stream.bucket.heal();
+
+    undelete(stream, NAME);
+
+    assertThat(stream.cluster.readAll(NAME)).as("all that was saved").isEqualTo(stream.texts);
   }
 }

@@ -473,7 +473,6 @@ class LostBucketTest {
     assertThat(stream.keys()).as("the expired objects").isEmpty();
   }
 
-
   @Test
   void aHoleIsMendedThoughUploadsAreOff() {
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
@@ -529,5 +528,4 @@ class LostBucketTest {
 
     assertThat(stream.keys()).isEmpty();
   }
-
 }

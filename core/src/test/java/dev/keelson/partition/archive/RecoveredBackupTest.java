@@ -13,6 +13,7 @@ import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -157,9 +158,22 @@ class RecoveredBackupTest {
   }
 
   @Test
-  @KnownBug(id = "TN6", failsWith = "each message once")
   void anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice() {
-    var stream = RestoreTest.withLongGrace();
+    appendAgainAfterARestore(Release.ofThisBuild("simulated"));
+  }
+
+  @Test
+  @KnownBug(id = "TN6", failsWith = "each message once")
+  void anAppendThatIsOrderedAgainAddsNothingTwiceAtLevelFive() {
+    appendAgainAfterARestore(Release.ofThisBuild("simulated").limitedTo(5));
+  }
+
+  private static void appendAgainAfterARestore(Release release) {
+    var stream =
+        new TieredStream(
+            Simulation.setup(3)
+                .releases(_ -> release)
+                .archive(bucket -> bucket.graceNanos = seconds(60)));
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     recoverAfter(stream.cluster, () -> stream.publish(5));
     Command append =
@@ -257,7 +271,6 @@ class RecoveredBackupTest {
     stream.assertWhole();
   }
 
-
   @ParameterizedTest
   @ValueSource(strings = {"delete", "compact"})
   void whatOnlyAFinalPointNamesComesBackIfARecoveryFollowsTheRestore(String policy) {
@@ -277,5 +290,4 @@ class RecoveredBackupTest {
 
     assertThat(operator.readWithReturned(NAME)).isEqualTo(stream.texts);
   }
-
 }
