@@ -26,9 +26,10 @@ final class Bookmarks {
    * The place in one partition.
    *
    * @param serial counts the bookmarks that the session has made
+   * @param goneMillis when the session found the partition deleted
    * @param starts where its subscriptions begin that the cursor had not reached
    */
-  private record Bookmark(long serial, long offset, Map<String, Long> starts) {}
+  private record Bookmark(long serial, long goneMillis, long offset, Map<String, Long> starts) {}
 
   /** Partitions that were created and deleted while the session was away. */
   private record Unseen(long serial, long fromId, long toId) {}
@@ -41,14 +42,17 @@ final class Bookmarks {
 
   private long lastSerial;
 
-  void put(Reading.Cursor cursor) {
+  /** Returns since when the partition has been known to be deleted. */
+  long put(Reading.Cursor cursor, long nowMillis) {
     Bookmark old = byPartition.get(cursor.partitionId);
     long serial = old == null ? ++lastSerial : old.serial;
+    long goneMillis = old == null ? nowMillis : old.goneMillis;
     byPartition.put(
-        cursor.partitionId, new Bookmark(serial, cursor.sentBelow, new TreeMap<>(cursor.starts)));
+        cursor.partitionId, new Bookmark(serial, goneMillis, cursor.sentBelow, new TreeMap<>(cursor.starts)));
     if (byPartition.size() > MAX_KEPT) {
       byPartition.pollFirstEntry();
     }
+    return goneMillis;
   }
 
   boolean has(long partitionId) {
@@ -100,7 +104,7 @@ final class Bookmarks {
           && resumeOffset != Reading.UNKNOWN
           && each.fromId <= partitionId
           && partitionId < each.toId) {
-        mark = new Bookmark(each.serial, 0, Map.of());
+        mark = new Bookmark(each.serial, 0, 0, Map.of());
       }
     }
     if (mark == null) {
@@ -154,7 +158,7 @@ final class Bookmarks {
         each -> {
           Bookmark mark = each.getValue();
           write(
-              out.number(each.getKey().longValue()).number(mark.serial).number(mark.offset),
+              out.number(each.getKey().longValue()).number(mark.serial).number(mark.goneMillis).number(mark.offset),
               mark.starts);
         });
   }
@@ -169,7 +173,7 @@ final class Bookmarks {
     newer.putAll(readByText(in));
     unseen.addAll(in.list(() -> new Unseen(in.number(), in.number(), in.number())));
     for (int left = in.integer(); left > 0; left--) {
-      byPartition.put(in.number(), new Bookmark(in.number(), in.number(), readByText(in)));
+      byPartition.put(in.number(), new Bookmark(in.number(), in.number(), in.number(), readByText(in)));
     }
     return this;
   }

@@ -338,7 +338,7 @@ final class Outflow {
   void tick() {
     if (unacknowledged.hasLeftovers()) {
       own.catchUp();
-      unacknowledged.endThoseNotToRepeat(retained::mayRepeat);
+      unacknowledged.endThoseNotToRepeat(retained::mayRepeat, sources.partitions().clock().earliestMillis());
     }
     retained.tick();
     keyOrder.forgetAcknowledged(unacknowledged);
@@ -346,6 +346,9 @@ final class Outflow {
     reopening.clear();
     isRestingUntilTick = false;
     sendMore();
+    if (inbox.peek() != null || !stopped.isEmpty() || !retained.isEmpty()) {
+      unacknowledged.freeAPlace();
+    }
     if (!hasMoved && !isConfirming) {
       emptyInbox();
     }

@@ -66,6 +66,9 @@ final class Reading {
     /** Its stream is deleted, but it stays for the messages that are unacknowledged. */
     boolean awaitsRestore;
 
+    /** While it awaits a restore, the time after which none can come. */
+    long restorableUntilMillis;
+
     /** The partition's history against which the offsets have been held, or 0. */
     long historyId;
 

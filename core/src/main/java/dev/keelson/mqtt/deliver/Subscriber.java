@@ -403,7 +403,9 @@ public final class Subscriber {
   private void noteFateOf(Reading.Cursor cursor) {
     cursor.awaitsRestore = false;
     if (sources.settled().isGone(cursor.partitionId)) {
-      bookmarks.put(cursor);
+      cursor.restorableUntilMillis =
+          bookmarks.put(cursor, sources.partitions().clock().earliestMillis())
+              + sources.cluster().backup().restorableMillis();
       cursor.awaitsRestore = outflow.unacknowledged.mayAwaitRestoreOf(cursor);
     } else if (bookmarks.has(cursor.partitionId)
         && sources.cluster().metadata().topicOf(cursor.partitionId) != null) {

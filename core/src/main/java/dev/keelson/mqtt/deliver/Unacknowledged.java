@@ -70,6 +70,10 @@ final class Unacknowledged {
   private final Map<Integer, Sent> byPacketId = new LinkedHashMap<>();
   private int lastPacketId;
   private int onThisConnection;
+
+  /** How many of an earlier connection's exchanges at QoS 2 await the restore of their streams. */
+  private int suspended;
+
   private long topicBytes;
 
   /** The history of the session's own partition, in which its packet ids were given out. */
@@ -87,9 +91,28 @@ final class Unacknowledged {
     this.history = history;
   }
 
+  /** A client that got a suspended message counts it against its window until the PUBREL. */
   boolean hasRoom() {
+    return Math.min(onThisConnection + suspended, byPacketId.size()) < window();
+  }
+
+  private int window() {
     int unstated = usesQos2 ? UNSTATED_QOS_2_WINDOW : MAX_WINDOW;
-    return onThisConnection < (clientsWindow == 0 ? unstated : Math.min(clientsWindow, MAX_WINDOW));
+    return clientsWindow == 0 ? unstated : Math.min(clientsWindow, MAX_WINDOW);
+  }
+
+  /** Ends the last suspended exchanges if they fill the window, so that other streams go on. */
+  void freeAPlace() {
+    if (suspended >= window()) {
+      suspendedOnes().skip(window() - 1).toList().forEach(each -> release(each.packetId));
+      suspended = window() - 1;
+    }
+  }
+
+  private Stream<Sent> suspendedOnes() {
+    return byPacketId.values().stream()
+        .filter(each -> each.qos == 2 && !each.isOnThisConnection)
+        .filter(each -> each.cursor != null && each.cursor.awaitsRestore);
   }
 
   /** A recovery or a restore may have set the session back to before it used any packet id. */
@@ -155,12 +178,9 @@ final class Unacknowledged {
     return of(cursor).mapToLong(each -> each.offset).min().orElse(cursor.sentBelow);
   }
 
-  /**
-   * Whether messages of a deleted partition are to be sent again if it is restored. One at QoS 2
-   * cannot wait, since the client may need its PUBREL.
-   */
+  /** Whether messages of a deleted partition are to be sent again if it is restored. */
   boolean mayAwaitRestoreOf(Reading.Cursor cursor) {
-    return byPacketId.size() <= MAX_KEPT / 4 && of(cursor).anyMatch(each -> each.qos == 1);
+    return byPacketId.size() <= MAX_KEPT / 4 && of(cursor).findAny().isPresent();
   }
 
   /** A recovery may have put other messages in the places from this offset on. */
@@ -234,7 +254,7 @@ final class Unacknowledged {
    * Ends the exchanges whose messages are not going to be sent again: the client has them, or they
    * are gone, or are no longer its to read. At QoS 2 the client may be holding the packet id.
    */
-  void endThoseNotToRepeat(Predicate<Sent> isBeingSought) {
+  void endThoseNotToRepeat(Predicate<Sent> isBeingSought, long nowMillis) {
     for (Sent sent : List.copyOf(byPacketId.values())) {
       Reading.Cursor cursor = sent.cursor;
       boolean isAhead =
@@ -242,7 +262,7 @@ final class Unacknowledged {
               ? sent.retained != null && isBeingSought.test(sent)
               : cursor.readOffset <= sent.offset
                   && !cursor.isDropped()
-                  && !(cursor.awaitsRestore && sent.qos == 2);
+                  && !(cursor.awaitsRestore && sent.qos == 2 && nowMillis >= cursor.restorableUntilMillis);
       if (sent.isOnThisConnection || isAhead) {
         continue;
       }
@@ -252,6 +272,7 @@ final class Unacknowledged {
         remove(sent.packetId);
       }
     }
+    suspended = (int) suspendedOnes().count();
   }
 
   /** Those of shared subscriptions are left out, since any member may get them again. */

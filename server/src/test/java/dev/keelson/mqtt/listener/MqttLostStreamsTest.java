@@ -294,7 +294,22 @@ class MqttLostStreamsTest {
   }
 
   @Test
-  @KnownBug(id = "TM3", failsWith = "orders never heard")
+  void aNewWorkerGetsARestoredStreamThatCameAndWentWhileTheOthersWereAway() {
+    SimMqtt mqtt = withBackup();
+    deleteOrders(mqtt.cluster);
+    truck(mqtt, 1).subscribe(1, "$share/g/orders/7").leave();
+    mqtt.publish("orders/7", "unseen");
+    deleteOrders(mqtt.cluster);
+    SimMqttClient visit = truck(mqtt, 2);
+    mqtt.cluster.runFor(seconds(5));
+    visit.leave();
+    restoreOrders(mqtt.cluster, "orders");
+
+    assertThat(mqtt.connect(3).subscribe(1, "$share/g/orders/7").takeAll())
+        .containsExactly("PUBLISH orders/7 unseen");
+  }
+
+  @Test
   void aMessageAtQos2ThatNeverArrivedComesAfterARestore() {
     SimMqtt mqtt = withBackup();
     SimMqttClient deaf = truck(mqtt, 1).subscribe(2, "orders");
@@ -306,5 +321,64 @@ class MqttLostStreamsTest {
     restoreOrders(mqtt.cluster, "orders");
 
     assertThat(truck(mqtt, 3).takeAll()).containsExactly("PUBLISH orders never heard");
+  }
+
+
+  /** A dead link swallows so many messages at QoS 2, and their stream is then deleted. */
+  private static SimMqtt withSwallowed(int count) {
+    SimMqtt mqtt = withBackup();
+    mqtt.cluster.withStream("other");
+    SimMqttClient deaf = truck(mqtt, 1).subscribe(2, "orders", "other");
+    IntStream.range(0, count).forEach(i -> mqtt.cluster.publish("orders", "order " + i));
+    deleteOrders(mqtt.cluster);
+    deaf.hangUp();
+    return mqtt;
+  }
+
+  @Test
+  void exchangesThatAwaitARestoreCountAgainstTheWindowAndAreNotDoubled() {
+    SimMqtt mqtt = withSwallowed(18);
+    IntStream.range(0, 5).forEach(i -> mqtt.publish("other", "m" + i));
+    SimMqttClient truck = truck(mqtt, 2);
+    assertThat(truck.soon()).hasSize(2);
+    truck = truck(mqtt, 3);
+    assertThat(truck.takeAll()).hasSize(5);
+    restoreOrders(mqtt.cluster, "orders");
+
+    var heldIds = new HashSet<>(List.of(1, 2, 3));
+    assertThat(truck.take(Integer.MAX_VALUE, heldIds)).hasSize(15).doesNotHaveDuplicates();
+    assertThat(heldIds).isEmpty();
+  }
+
+  @Test
+  void anExchangeEndsOnceItsStreamCanNoLongerBeRestored() {
+    SimMqtt mqtt = withSwallowed(1);
+    truck(mqtt, 2).leave();
+    mqtt.cluster.runFor(seconds(1_190));
+    SimMqttClient truck = truck(mqtt, 3);
+    assertThat(truck.soon()).isEmpty();
+    mqtt.cluster.runFor(seconds(15));
+
+    assertThat(truck.received()).containsExactly("PUBREL 1");
+  }
+
+  @Test
+  void aWindowThatIsFullOfADeletedStreamsMessagesStopsNoOtherStream() {
+    SimMqtt mqtt = withSwallowed(20);
+    mqtt.publish("other", "m");
+
+    assertThat(truck(mqtt, 2).takeAll()).containsExactly("PUBLISH other m");
+  }
+
+  @Test
+  @KnownBug(id = "TM3", failsWith = "but was: 19")
+  void aWholeWindowAtQos2ComesAfterARestoreThoughAnotherStreamNeededAPlace() {
+    SimMqtt mqtt = withSwallowed(20);
+    mqtt.publish("other", "m");
+    SimMqttClient truck = truck(mqtt, 2);
+    truck.takeAll();
+    restoreOrders(mqtt.cluster, "orders");
+
+    assertThat(truck.takeAll()).hasSize(20);
   }
 }

@@ -119,10 +119,7 @@ class MqttOperationsTest {
       }
       cluster.submit(new Command.DeleteTopics(List.of(stream().id())));
       cluster.runFor(seconds(1));
-      // At QoS 2, a return now would show the open bug TM3.
-      offices.stream()
-          .filter(each -> each.mode != SimTruck.Mode.QOS_2)
-          .forEach(each -> each.setAway(dice.chance(0.5)));
+      offices.forEach(each -> each.setAway(dice.chance(0.5)));
       cluster.runFor(seconds(3));
       assertThat(
               cluster.restore(
