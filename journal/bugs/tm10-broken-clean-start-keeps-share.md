@@ -6,8 +6,9 @@
 
 **Cause.** The old session's shares were left only if the connection was still there at the grant.
 
-**Fix.** They are left at every grant.
+**Fix.** The session's keeper saves the shares that are to be left together with the grant, and any later leader goes on until their keepers have answered.
+Leaving them from the client's node at every grant came first, and failed when that node died or the grant's reply was lost.
 
-**Limits.** If the grant's reply is lost with a node, the shares last until the old session would have expired.
+**Cost.** The CONNACK of a clean start that ends shares waits about 20 ms for that, and at most 500.
 
-**Test.** `MqttAdmissionTest.aCleanStartThatBreaksBeforeItsConnAckLeavesNoShareBehind`.
+**Test.** `MqttAdmissionTest.aCleanStartThatBreaksBeforeItsConnAckLeavesNoShareBehind` and `aCleanStartLeavesNoShareBehindThoughItsNodeDiesBeforeTheGrantArrives`.

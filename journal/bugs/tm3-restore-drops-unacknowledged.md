@@ -6,8 +6,12 @@
 
 **Cause.** A bookmark is one offset, which must either repeat or skip what is under way.
 
-**Fix.** A deleted partition's cursor stays for as long as it has unacknowledged messages at QoS 1.
+**Fix.** A deleted partition's cursor stays for as long as it has unacknowledged messages. An exchange at QoS 2 is suspended until no restore can come: a PUBREL would lose the message if the client never had it,
+and after a PUBREL a repeat would double it if it had. A suspended exchange counts against the window, since a client that has the message may count it too.
 
-**Limits.** That holds for 1,024 such messages. An exchange at QoS 2 ends with its stream, since the client may be waiting for its PUBREL, and would count it against its window for ever. `aMessageAtQos2ThatNeverArrivedComesAfterARestore` is expected to fail.
+**Cost.** A smaller window meanwhile. A client that passes a message on only at its PUBREL does so late.
 
-**Test.** `MqttLostStreamsTest.unacknowledgedMessagesComeAfterARestoreThoughAnotherSubscriptionHasQos2`.
+**What is left.** If suspended exchanges fill the window and other messages wait, the last is ended. The alternatives are to stop the session's other streams for two days, or to overrun the window, which makes a Mosquitto bridge drop messages ([PU9](pu9-bridge-drops-burst.md)).
+`aWholeWindowAtQos2…` is expected to fail. Nothing is suspended in a session with over 1,024 unacknowledged messages.
+
+**Test.** `MqttLostStreamsTest.unacknowledgedMessagesComeAfterARestoreThoughAnotherSubscriptionHasQos2`, `aMessageAtQos2ThatNeverArrivedComesAfterARestore` and the three after it. `MqttOperationsTest` now lets such clients return during a deletion.

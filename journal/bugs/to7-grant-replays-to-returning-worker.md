@@ -4,10 +4,10 @@
 
 **How it showed.** It repeated its SUBSCRIBE, and got 50 old jobs.
 
-**Cause.** Every SUBSCRIBE counted as joining.
+**Cause.** Every SUBSCRIBE counted as joining. And a share did not record when it was last denied a stream, so a worker that joined read a newer stream from its start, and an older one from its end, which skipped what had followed the grant.
 
-**Fix.** Only a new subscription does.
+**Fix.** Only a new subscription joins. A share keeps its members' latest denial (`ShareHorizon`), and takes a start in a partition only from a member that has searched from there.
 
-**What is left.** A new worker still gets them, since a share does not record when it was last denied a stream. To begin at the end would skip what followed the grant.
+**Cost.** One more search and report when a share gains an old partition. A keeper or a member on 0.4.0 goes by the old rule.
 
-**Test.** `MqttRightsTest.aWorkerThatRepeatsItsSubscriptionAfterAGrantGetsNoOldJobs`. `aWorkerThatJoinsAfterAGrantGetsNoOldJobs` is expected to fail.
+**Test.** `MqttRightsTest.aWorkerThatRepeatsItsSubscriptionAfterAGrantGetsNoOldJobs`, `aWorkerThatJoinsAfterAGrantGetsNoOldJobs` and `aWorkerThatJoinsAfterAGrantGetsTheJobsThatFollowedIt`.

@@ -60,7 +60,7 @@ class ArchitectureTest {
   private static final String CORE =
       """
       core
-      mqtt mqtt.deliver mqtt.publish mqtt.state mqtt.will mqtt.feed mqtt.topic
+      mqtt mqtt.deliver mqtt.publish mqtt.state mqtt.will mqtt.position mqtt.feed mqtt.topic
       transaction coordinator
       door quota access
       group group.pending group.assignor group.state group.packed

@@ -16,6 +16,7 @@ import dev.keelson.mqtt.deliver.Subscriber;
 import dev.keelson.mqtt.publish.Inflow;
 import dev.keelson.mqtt.publish.MqttUser;
 import dev.keelson.mqtt.publish.ProducerProperties;
+import dev.keelson.mqtt.publish.SpareProducers;
 import dev.keelson.mqtt.publish.Unreleased;
 import dev.keelson.mqtt.publish.Wills;
 import dev.keelson.mqtt.state.MqttState;
@@ -287,12 +288,6 @@ public final class Conversation {
         terms,
         peer::isConnectLate,
         reply -> {
-          if (reply instanceof StateReply.Granted granted) {
-            Subscriber ended = read(granted.discarded(), new Unreleased(broker.spareProducers));
-            if (ended != null) {
-              ended.leaveShares(0);
-            }
-          }
           if (reply == StateReply.Plain.LOST && phase == Phase.OPEN) {
             giveWay();
           } else if (reply == StateReply.Plain.LOST
@@ -305,7 +300,7 @@ public final class Conversation {
             close(ReasonCode.UNAVAILABLE);
           } else if (phase == Phase.CONNECTING) {
             standing = granted.standing();
-            subscriber = read(granted.contents(), unreleased);
+            subscriber = read(granted.contents());
             if (subscriber != null) {
               subscriber.resume();
             }
@@ -337,14 +332,24 @@ public final class Conversation {
         .written();
   }
 
-  private @Nullable Subscriber read(ByteBuffer contents, Unreleased into) {
+  /** The filters of a saved session's shared subscriptions. */
+  static List<String> sharesIn(ByteBuffer contents) {
+    if (!contents.hasRemaining()) {
+      return List.of();
+    }
+    var in = new Decoder(contents.duplicate());
+    new Unreleased(new SpareProducers()).read(in);
+    return in.tagged(1, () -> Subscriber.sharesIn(in), List.of());
+  }
+
+  private @Nullable Subscriber read(ByteBuffer contents) {
     if (!contents.hasRemaining()) {
       return null;
     }
     var in = new Decoder(contents);
-    into.read(in);
+    unreleased.read(in);
     Subscriber found = in.tagged(1, () -> newSubscriber().read(in));
-    into.setSpreads(in.tagged(2, () -> in.list(in::integer), List.of()));
+    unreleased.setSpreads(in.tagged(2, () -> in.list(in::integer), List.of()));
     in.end();
     return found;
   }

@@ -75,7 +75,8 @@ public final class MqttBroker {
             new PageMaker(topics, parts.workers()),
             stateBytes,
             user -> accounts != null && !accounts.usesSomeTopic(user),
-            user -> accounts != null && accounts.isRevokedByName(user));
+            user -> accounts != null && accounts.isRevokedByName(user),
+            Conversation::sharesIn);
     inflows =
         new Inflow.Shared(
             loops,

@@ -134,7 +134,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     Metadata metadata = cluster.metadata();
     Topic topic = metadata.topicOf(partitionId);
     return new Milestone(
-        metadata.hasValues(AccountKeys.RULES) ? metadata.accountsVersion() : 0,
+        metadata.hasValues(AccountKeys.RULES) ? metadata.rulesVersion() : 0,
         topic == null || topic.earlierCounts().isEmpty() ? 0 : topic.partitions());
   }
 

@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class Metadata implements ValueFamily.Values {
 
   private volatile long contentVersion;
   private volatile long accountsVersion;
+  private volatile long rulesVersion;
   private boolean hasPublished;
   private volatile long settingsVersion;
   private volatile long historiesVersion;
@@ -120,6 +122,11 @@ public final class Metadata implements ValueFamily.Values {
   /** As {@link #contentVersion}, for passwords, access rules, fleets and revocations alone. */
   public long accountsVersion() {
     return accountsVersion;
+  }
+
+  /** As {@link #contentVersion}, for access rules alone. */
+  public long rulesVersion() {
+    return rulesVersion;
   }
 
   /** No stream's settings have changed after this version. It rises before they are seen to. */
@@ -465,8 +472,11 @@ public final class Metadata implements ValueFamily.Values {
   private void publish(List<Change> applied) {
     deletedPartitions = nextPartitionId - placements.size();
     // A snapshot replaces other metadata, and has no change for what was deleted in between.
-    if (!hasPublished || applied.stream().anyMatch(Metadata::isAboutAccounts)) {
+    if (!hasPublished || changesAValue(applied, ValueFamily::isOfAccounts)) {
       accountsVersion = version;
+    }
+    if (!hasPublished || changesAValue(applied, ValueFamily.ACCESS_RULES::owns)) {
+      rulesVersion = version;
     }
     if (!applied.stream().allMatch(Metadata::isAboutGrants)) {
       contentVersion = version;
@@ -475,9 +485,12 @@ public final class Metadata implements ValueFamily.Values {
     appliedVersion = version;
   }
 
-  private static boolean isAboutAccounts(Change change) {
-    return (change instanceof Change.ValuePut put && ValueFamily.isOfAccounts(put.key()))
-        || (change instanceof Change.ValueDeleted(String key) && ValueFamily.isOfAccounts(key));
+  private static boolean changesAValue(List<Change> changes, Predicate<String> byKey) {
+    return changes.stream()
+        .anyMatch(
+            change ->
+                (change instanceof Change.ValuePut put && byKey.test(put.key()))
+                    || (change instanceof Change.ValueDeleted(String key) && byKey.test(key)));
   }
 
   private static boolean isAboutGrants(Change change) {

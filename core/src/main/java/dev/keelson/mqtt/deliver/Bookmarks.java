@@ -48,7 +48,8 @@ final class Bookmarks {
     long serial = old == null ? ++lastSerial : old.serial;
     long goneMillis = old == null ? nowMillis : old.goneMillis;
     byPartition.put(
-        cursor.partitionId, new Bookmark(serial, goneMillis, cursor.sentBelow, new TreeMap<>(cursor.starts)));
+        cursor.partitionId,
+        new Bookmark(serial, goneMillis, cursor.sentBelow, new TreeMap<>(cursor.starts)));
     if (byPartition.size() > MAX_KEPT) {
       byPartition.pollFirstEntry();
     }
@@ -158,7 +159,10 @@ final class Bookmarks {
         each -> {
           Bookmark mark = each.getValue();
           write(
-              out.number(each.getKey().longValue()).number(mark.serial).number(mark.goneMillis).number(mark.offset),
+              out.number(each.getKey().longValue())
+                  .number(mark.serial)
+                  .number(mark.goneMillis)
+                  .number(mark.offset),
               mark.starts);
         });
   }
@@ -173,7 +177,8 @@ final class Bookmarks {
     newer.putAll(readByText(in));
     unseen.addAll(in.list(() -> new Unseen(in.number(), in.number(), in.number())));
     for (int left = in.integer(); left > 0; left--) {
-      byPartition.put(in.number(), new Bookmark(in.number(), in.number(), in.number(), readByText(in)));
+      byPartition.put(
+          in.number(), new Bookmark(in.number(), in.number(), in.number(), readByText(in)));
     }
     return this;
   }

@@ -1,8 +1,6 @@
 package dev.keelson.mqtt.deliver;
 
-import dev.keelson.cluster.History;
-import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.mqtt.position.Denial;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.milestone.Milestones;
@@ -20,29 +18,6 @@ import java.util.function.LongConsumer;
  */
 record GrantSearch(
     Sources sources, long partitionId, Denial denial, Consumer<Optional<Long>> answer) {
-  /**
-   * Up to this time and version of the metadata, no rule let the client read or it had no filter.
-   */
-  record Denial(long untilMillis, long untilVersion) {
-    /** A session that 0.4.0 has saved has this time too, and begins at the end. */
-    static final Denial UNKNOWN = new Denial(Long.MAX_VALUE, Long.MAX_VALUE);
-
-    /**
-     * Where the partition went on, if a restore or a merge may have brought it back since, and else
-     * {@link Reading#UNKNOWN}. After a recovery, a move looks the same.
-     */
-    long offsetOfReturn(Metadata metadata, long partitionId) {
-      Placement placement = metadata.placement(partitionId);
-      if (placement == null || placement.version() <= untilVersion) {
-        return Reading.UNKNOWN;
-      }
-      long offset = placement.recovery().resumeOffset();
-      return offset > placement.recovery().firstOffset() || partitionId < History.idOf(metadata)
-          ? offset
-          : Reading.UNKNOWN;
-    }
-  }
-
   private static final long AHEAD_MILLIS = 60_000;
 
   void start() {
@@ -52,17 +27,17 @@ record GrantSearch(
   private void onEnd(PartitionEnd end) {
     long backAt = denial.offsetOfReturn(sources.cluster().metadata(), partitionId);
     long latest = backAt == Reading.UNKNOWN ? end.offset() : Math.min(backAt, end.offset());
-    if (denial.untilMillis == Long.MAX_VALUE) {
+    if (denial.untilMillis() == Long.MAX_VALUE) {
       finish(latest);
       return;
     }
-    Milestones.NewRules rules = end.milestones().rulesAfter(denial.untilVersion);
+    Milestones.NewRules rules = end.milestones().rulesAfter(denial.untilVersion());
     findByTime(
-        denial.untilMillis,
+        denial.untilMillis(),
         since -> {
           if (rules == null) { // Below level 6, or if the leader knows of no newer rules.
             unlessDatedAhead(since, latest);
-          } else if (rules.firstVersion() > denial.untilVersion) {
+          } else if (rules.firstVersion() > denial.untilVersion()) {
             unlessDatedAhead(since, rules.offset());
           } else {
             // The denial falls among changes whose offsets are forgotten.
@@ -112,7 +87,7 @@ record GrantSearch(
   }
 
   private boolean isSinceDenial(ByteBuffer batch) {
-    return RecordBatches.view(batch).maxTimestamp() >= denial.untilMillis;
+    return RecordBatches.view(batch).maxTimestamp() >= denial.untilMillis();
   }
 
   private void findByTime(long millis, LongConsumer then) {

@@ -338,7 +338,8 @@ final class Outflow {
   void tick() {
     if (unacknowledged.hasLeftovers()) {
       own.catchUp();
-      unacknowledged.endThoseNotToRepeat(retained::mayRepeat, sources.partitions().clock().earliestMillis());
+      unacknowledged.endThoseNotToRepeat(
+          retained::mayRepeat, sources.partitions().clock().earliestMillis());
     }
     retained.tick();
     keyOrder.forgetAcknowledged(unacknowledged);

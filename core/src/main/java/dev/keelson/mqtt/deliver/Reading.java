@@ -3,6 +3,7 @@ package dev.keelson.mqtt.deliver;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.mqtt.feed.Inbox;
 import dev.keelson.mqtt.feed.Tap;
+import dev.keelson.mqtt.position.Denial;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.partition.ReadHistory;
@@ -36,7 +37,7 @@ final class Reading {
   private static final int SAVED_NUMBERS_BYTES = 32;
 
   /** In place of an offset that has yet to be found. */
-  static final long UNKNOWN = -1;
+  static final long UNKNOWN = Denial.NO_OFFSET;
 
   /** The reading of one partition. */
   final class Cursor {

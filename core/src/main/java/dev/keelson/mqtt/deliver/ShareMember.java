@@ -1,14 +1,19 @@
 package dev.keelson.mqtt.deliver;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.position.ShareHorizon;
+import dev.keelson.mqtt.position.SharePosition;
+import dev.keelson.mqtt.position.ShareProgress;
 import dev.keelson.mqtt.state.SessionName;
-import dev.keelson.mqtt.state.SharePosition;
 import dev.keelson.mqtt.state.StateReply;
 import dev.keelson.mqtt.topic.ReasonCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A session's part in a shared subscription: it reads the partitions that it is told to. */
 final class ShareMember {
@@ -23,6 +28,17 @@ final class ShareMember {
   private final Unacknowledged unacknowledged;
   private final SessionName share;
   private final long member;
+
+  /**
+   * Partitions that are not reported until their start has been searched for from the keeper's
+   * horizon.
+   */
+  private final Set<Long> unplaced = new TreeSet<>();
+
+  private final Set<Long> searched = new TreeSet<>();
+  private final LackingOffsets<Long> starts;
+  private @Nullable ShareHorizon keepersHorizon;
+  private @Nullable ShareHorizon horizon;
   private long reportedNanos;
   private boolean isReporting;
   private boolean isJoining;
@@ -37,6 +53,21 @@ final class ShareMember {
     reading = new Reading(sources, outflow.inbox, true);
     share = new SessionName(session.user(), text);
     member = session.hash();
+    starts = new LackingOffsets<>(sources, client, unplaced::stream, this::onStart, () -> {});
+  }
+
+  /** Up to there, it has an offset for each partition that it may read. */
+  void onReached(ShareHorizon reached) {
+    horizon = reached;
+  }
+
+  private void onStart(long partitionId, long offset) {
+    Reading.Cursor cursor = reading.cursors.get(partitionId);
+    if (unplaced.remove(partitionId) && cursor != null && cursor.hasOffset()) {
+      cursor.sentBelow = Math.min(cursor.sentBelow, offset);
+      cursor.moveTo(cursor.sentBelow);
+      searched.add(partitionId);
+    }
   }
 
   /** A new subscription's cursors know nothing of what the share is owed. */
@@ -49,7 +80,16 @@ final class ShareMember {
     return reading.cursors.values().stream().allMatch(each -> each.isReported);
   }
 
+  private void searchForStarts() {
+    ShareHorizon from = keepersHorizon;
+    if (from != null) {
+      unplaced.retainAll(reading.cursors.keySet());
+      starts.goOn((id, answer) -> new GrantSearch(sources, id, from.denial(), answer).start());
+    }
+  }
+
   void tick() {
+    searchForStarts();
     if ((!reading.cursors.isEmpty() && !client.isOverRequestQuota())
         || sources.loops().nanos() - reportedNanos >= SLOW_REPORT_NANOS) {
       report(() -> {});
@@ -63,7 +103,7 @@ final class ShareMember {
       return;
     }
     isReporting = true;
-    List<Reading.Cursor> reported = reading.cursorsWithOffsets();
+    List<Reading.Cursor> reported = placedCursors();
     reportedNanos = sources.loops().nanos();
     client.chargeRequest(POSITION_BYTES * reading.cursors.size());
     sources
@@ -73,17 +113,20 @@ final class ShareMember {
             member,
             true,
             client.expirySeconds(),
-            positions(),
-            isJoining,
+            progress(),
             client,
             reply -> {
               isReporting = false;
               if (hasLeft) {
                 return;
-              } else if (reply instanceof StateReply.Assigned(List<SharePosition> assigned)) {
+              } else if (reply instanceof StateReply.Assigned assigned) {
                 isJoining = false;
-                reported.forEach(each -> each.isReported = true);
-                follow(assigned);
+                noteUnplaced(assigned.unplaced());
+                for (Reading.Cursor each : reported) {
+                  each.isReported = !unplaced.contains(each.partitionId);
+                  searched.remove(each.partitionId);
+                }
+                follow(assigned.positions());
                 then.run();
               } else {
                 client.close(
@@ -97,16 +140,31 @@ final class ShareMember {
    */
   void leave(long expirySeconds) {
     hasLeft = true;
-    sources
-        .state()
-        .report(share, member, false, expirySeconds, positions(), isJoining, client, _ -> {});
+    starts.reset();
+    sources.state().report(share, member, false, expirySeconds, progress(), client, _ -> {});
     reading.close();
   }
 
-  private List<SharePosition> positions() {
+  private void noteUnplaced(StateReply.@Nullable Unplaced more) {
+    if (more != null) {
+      starts.reset();
+      unplaced.addAll(more.partitionIds());
+      keepersHorizon = more.horizon();
+      horizon = null;
+      searchForStarts();
+    }
+  }
+
+  private List<Reading.Cursor> placedCursors() {
+    return reading.cursorsWithOffsets().stream()
+        .filter(each -> !unplaced.contains(each.partitionId))
+        .toList();
+  }
+
+  private ShareProgress progress() {
     reading.catchUp();
     var positions = new ArrayList<SharePosition>();
-    for (Reading.Cursor cursor : reading.cursorsWithOffsets()) {
+    for (Reading.Cursor cursor : placedCursors()) {
       long doneBelow = unacknowledged.doneBelow(cursor);
       positions.add(
           new SharePosition(
@@ -115,7 +173,7 @@ final class ShareMember {
               cursor.wasAssigned,
               cursor.isAssigned || doneBelow < cursor.sentBelow));
     }
-    return positions;
+    return new ShareProgress(positions, isJoining, horizon, List.copyOf(searched));
   }
 
   private void follow(List<SharePosition> assigned) {

@@ -9,6 +9,8 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.position.Denial;
+import dev.keelson.mqtt.position.ShareHorizon;
 import dev.keelson.mqtt.state.MqttState;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.state.SettledMetadata;
@@ -93,7 +95,7 @@ public final class Subscriber {
   /**
    * A stream that is opened later is read from here on. It moves only while no offset is lacking.
    */
-  private GrantSearch.Denial denial = GrantSearch.Denial.UNKNOWN;
+  private Denial denial = Denial.UNKNOWN;
 
   private long reviewedVersion = -1;
   private Weight charged = Weight.NONE;
@@ -236,8 +238,9 @@ public final class Subscriber {
       startOver.run(); // An old stream has been opened or restored since the ends were asked for.
       return;
     }
+    var deniedNow = new Denial(sources.partitions().clock().earliestMillis(), version);
     if (own.interests.isEmpty() && shares.isEmpty()) {
-      denial = new GrantSearch.Denial(sources.partitions().clock().earliestMillis(), version);
+      denial = deniedNow;
       bookmarks.clear();
     }
     ShareMember member = interest.isShared() ? memberFor(interest) : null;
@@ -257,6 +260,9 @@ public final class Subscriber {
     if (member == null) {
       then.accept(code);
     } else {
+      if (isNew) {
+        member.onReached(new ShareHorizon(firstNewId, deniedNow));
+      }
       member.onSubscribed(isNew, () -> then.accept(code));
     }
   }
@@ -442,7 +448,7 @@ public final class Subscriber {
   }
 
   private void searchForOffsets() {
-    GrantSearch.Denial last = denial;
+    Denial last = denial;
     starts.goOn((id, answer) -> new GrantSearch(sources, id, last, answer).start());
     keyEnds.goOn((id, answer) -> PartitionEnd.find(sources, id, answer));
   }
@@ -460,8 +466,9 @@ public final class Subscriber {
         && shares.values().stream().allMatch(ShareMember::hasReportedAll)) {
       long millis = Math.max(denial.untilMillis(), confirmedMillis);
       denial =
-          new GrantSearch.Denial(
+          new Denial(
               Math.min(millis, sources.partitions().clock().earliestMillis()), metadata.version());
+      shares.values().forEach(each -> each.onReached(new ShareHorizon(nextPartitionId, denial)));
     }
   }
 
@@ -606,6 +613,16 @@ public final class Subscriber {
     return outflow.retained.read(in, List.copyOf(own.interests.values()));
   }
 
+  /** Reads only the filters of the shared subscriptions. */
+  public static List<String> sharesIn(Decoder in) {
+    in.number();
+    in.number();
+    return in.list(() -> Interest.read(in)).stream()
+        .filter(Interest::isShared)
+        .map(Interest::text)
+        .toList();
+  }
+
   public Subscriber read(Decoder in) {
     nextPartitionId = in.number();
     metadataVersion = in.number();
@@ -623,7 +640,7 @@ public final class Subscriber {
     var _ = in.tagged(4, () -> outflow.unacknowledged.readHistory(in));
     long deniedUntilMillis = in.tagged(5, in::number, Long.MAX_VALUE);
     var _ = in.tagged(6, () -> bookmarks.read(in));
-    denial = new GrantSearch.Denial(deniedUntilMillis, in.tagged(7, in::number, metadataVersion));
+    denial = new Denial(deniedUntilMillis, in.tagged(7, in::number, metadataVersion));
     return in.end(this);
   }
 
@@ -639,11 +656,6 @@ public final class Subscriber {
     }
   }
 
-  /** See {@link ShareMember#leave}. */
-  public void leaveShares(long expirySeconds) {
-    shares.values().forEach(member -> member.leave(expirySeconds));
-  }
-
   public void close() {
     isClosed = true;
     resetSearches();
@@ -653,7 +665,7 @@ public final class Subscriber {
       memory.charge(bytes);
       sources.loops().current().schedule(MqttState.PATIENCE_NANOS, () -> memory.charge(-bytes));
     }
-    leaveShares(client.expirySeconds());
+    shares.values().forEach(member -> member.leave(client.expirySeconds()));
     own.close();
     outflow.close();
     recount();

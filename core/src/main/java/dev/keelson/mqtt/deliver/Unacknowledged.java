@@ -262,7 +262,9 @@ final class Unacknowledged {
               ? sent.retained != null && isBeingSought.test(sent)
               : cursor.readOffset <= sent.offset
                   && !cursor.isDropped()
-                  && !(cursor.awaitsRestore && sent.qos == 2 && nowMillis >= cursor.restorableUntilMillis);
+                  && !(cursor.awaitsRestore
+                      && sent.qos == 2
+                      && nowMillis >= cursor.restorableUntilMillis);
       if (sent.isOnThisConnection || isAhead) {
         continue;
       }

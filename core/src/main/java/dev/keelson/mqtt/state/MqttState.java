@@ -17,6 +17,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
 import dev.keelson.mqtt.feed.PageMaker;
 import dev.keelson.mqtt.feed.StreamReads;
+import dev.keelson.mqtt.position.ShareProgress;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.StoredMessage;
@@ -68,6 +69,7 @@ public final class MqttState {
   private final long nodeBytes;
   private final Predicate<String> hasNoStream;
   private final Predicate<String> isRevoked;
+  private final Function<ByteBuffer, List<String>> sharesIn;
   private final long run;
   private final SettledMetadata settled;
   private @Nullable WillPublisher wills;
@@ -79,7 +81,8 @@ public final class MqttState {
   /**
    * {@code nodeBytes} is the heap for all the partitions that this node may come to lead. {@code
    * hasNoStream} tells whether a user may neither read nor write any, and {@code isRevoked} whether
-   * it is a device that has been revoked by name.
+   * it is a device that has been revoked by name. {@code sharesIn} finds the shared subscriptions
+   * in a session's contents.
    */
   public MqttState(
       Loop control,
@@ -89,7 +92,9 @@ public final class MqttState {
       PageMaker pages,
       long nodeBytes,
       Predicate<String> hasNoStream,
-      Predicate<String> isRevoked) {
+      Predicate<String> isRevoked,
+      Function<ByteBuffer, List<String>> sharesIn) {
+    this.sharesIn = sharesIn;
     this.isRevoked = isRevoked;
     this.hasNoStream = hasNoStream;
     this.pages = pages;
@@ -221,20 +226,13 @@ public final class MqttState {
       long member,
       boolean isConnected,
       long expirySeconds,
-      List<SharePosition> positions,
-      boolean isJoining,
+      ShareProgress progress,
       Executor home,
       Consumer<StateReply> done) {
     ask(
         share.hash(),
         new StateRequest.Report(
-            share,
-            member,
-            isConnected,
-            expirySeconds,
-            settled.mark().nextPartitionId(),
-            positions,
-            isJoining),
+            share, member, isConnected, expirySeconds, settled.mark().nextPartitionId(), progress),
         home,
         done);
   }
@@ -307,6 +305,7 @@ public final class MqttState {
               new StateClock(clock),
               room,
               requireNonNull(wills),
+              new ShareLeaver(loops.shardOf(partitionId), this, sharesIn),
               () -> cluster.metadata().isOn(Feature.SESSION_FENCES),
               isRevoked,
               new StreamReads(loops.shardOf(partitionId), partitions, pages),

@@ -14,6 +14,7 @@ import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -72,6 +73,9 @@ final class SessionKeeper {
   /** For so long a returning client waits for its will, which is cheaper than to owe it. */
   private static final long WILL_PATIENCE_MILLIS = 2_000;
 
+  /** For so long a clean start waits until the old session has left its shared subscriptions. */
+  private static final long SHARES_PATIENCE_MILLIS = 500;
+
   private static final int MAX_CHANGES_PER_TICK = 1_024;
   private static final int MAX_WITHDRAWN = 1_024;
   private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
@@ -94,6 +98,7 @@ final class SessionKeeper {
   private final StateClock clock;
   private final MajorityClock timeOfDay;
   private final WillPublisher wills;
+  private final ShareLeaver shares;
   private final SessionFences fences;
   private final Consumer<Consumer<Boolean>> confirmLeadership;
   private final WillQueue<LeftWill> dueWills = new WillQueue<>(this::attemptWill);
@@ -119,6 +124,7 @@ final class SessionKeeper {
       ChangeLog log,
       StateRoom room,
       WillPublisher wills,
+      ShareLeaver shares,
       SessionFences fences,
       Consumer<Consumer<Boolean>> confirmLeadership) {
     this.clock = clock;
@@ -126,6 +132,7 @@ final class SessionKeeper {
     this.log = log;
     this.room = room;
     this.wills = wills;
+    this.shares = shares;
     this.fences = fences;
     this.confirmLeadership = confirmLeadership;
   }
@@ -146,9 +153,7 @@ final class SessionKeeper {
     if (withdrawn.contains(claim.connection())) {
       return StateReply.Plain.LOST;
     } else if (old != null && old.connection() == claim.connection()) {
-      return old.isHeld()
-          ? new StateReply.Granted(old.isResumed(), old.contents(), standingOf(name), EMPTY)
-          : StateReply.Plain.LOST;
+      return old.isHeld() ? granted(claim, old) : StateReply.Plain.LOST;
     } else if (claimants.isOvertaken(name, clock.awakeNanos() - claim.ageNanos())
         || (old != null && isNewer(old, claim))) {
       return StateReply.Plain.LOST;
@@ -250,13 +255,49 @@ final class SessionKeeper {
       return StateReply.Plain.NO_ROOM;
     }
     StoredSession ended = resumed == null ? sessions.get(claim.name()) : null;
+    List<String> filters = ended == null ? List.of() : shares.sharesIn().apply(ended.contents());
+    if (!filters.isEmpty()) {
+      var out = new Encoder();
+      put(
+          claim.name().forSharesEndedBy(claim.connection()),
+          new StoredSession(
+              0,
+              claim.connection(),
+              false,
+              new SessionTerms(true, 0, null),
+              nowMillis(),
+              0,
+              out.list(filters, out::text).written(),
+              0));
+    }
     put(claim.name(), session);
     claimants.onGranted(claim.name(), clock.awakeNanos() - claim.ageNanos());
-    return new StateReply.Granted(
-        resumed != null,
-        contents,
-        standingOf(claim.name()),
-        ended == null ? EMPTY : ended.contents());
+    return granted(claim, session);
+  }
+
+  private StateReply granted(StateRequest.Claim claim, StoredSession held) {
+    StoredSession leaving = sessions.get(claim.name().forSharesEndedBy(claim.connection()));
+    return leaving != null && nowMillis() < leaving.changedMillis() + SHARES_PATIENCE_MILLIS
+        ? new StateReply.ClaimAgain(claim.predecessor(), FAREWELL_NANOS)
+        : new StateReply.Granted(held.isResumed(), held.contents(), standingOf(claim.name()));
+  }
+
+  /** A share that the present session has joined since must keep it as a member. */
+  private void leaveShares(Due due, StoredSession ended) {
+    var in = new Decoder(ended.contents().duplicate());
+    var filters = new ArrayList<>(in.list(in::text));
+    StoredSession present = sessions.get(due.name().owner());
+    filters.removeAll(shares.sharesIn().apply(present == null ? EMPTY : present.contents()));
+    shares.leave(
+        due.name().owner(),
+        filters,
+        hasLeft -> {
+          if (hasLeft) {
+            put(due.name(), null);
+          } else if (sessions.containsKey(due.name())) {
+            agenda.add(due);
+          }
+        });
   }
 
   private StateReply.Standing standingOf(SessionName name) {
@@ -381,7 +422,10 @@ final class SessionKeeper {
       Due due = agenda.removeFirst();
       StoredSession left = requireNonNull(sessions.get(due.name()));
       SessionTerms.Will will = left.terms().will();
-      if (will == null) {
+      if (due.name().isForEndedShares()) {
+        log.whenSaved(() -> leaveShares(due, left));
+        continue;
+      } else if (will == null) {
         settle(due.name(), left);
         continue;
       }

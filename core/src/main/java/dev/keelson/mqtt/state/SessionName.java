@@ -18,7 +18,18 @@ public record SessionName(String user, String clientId) implements Comparable<Se
     return new SessionName(user, clientId + SEPARATOR + Long.toHexString(connection));
   }
 
-  /** Undoes {@link #forWillOf}. */
+  /**
+   * Under which the shared subscriptions are kept that a connection's clean start has yet to leave.
+   */
+  SessionName forSharesEndedBy(long connection) {
+    return new SessionName(user, forWillOf(connection).clientId + SEPARATOR);
+  }
+
+  boolean isForEndedShares() {
+    return clientId.endsWith(String.valueOf(SEPARATOR));
+  }
+
+  /** Undoes {@link #forWillOf} and {@link #forSharesEndedBy}. */
   SessionName owner() {
     int end = clientId.indexOf(SEPARATOR);
     return end < 0 ? this : new SessionName(user, clientId.substring(0, end));

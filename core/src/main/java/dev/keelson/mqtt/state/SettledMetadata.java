@@ -4,6 +4,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.PartitionFate;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.mqtt.position.Denial;
 
 /**
  * How far the metadata had got when it was last whole. It changes in place, so a shard could
@@ -40,6 +41,12 @@ public final class SettledMetadata {
   boolean precedesRecovery(long partitionId, long offset) {
     Placement placement = cluster.metadata().placement(partitionId);
     return placement != null && offset < placement.recovery().resumeOffset();
+  }
+
+  /** Whether a restore or a merge may have brought the partition back since the denial. */
+  boolean mayHaveReturned(long partitionId, Denial denial) {
+    return cluster.metadata().placement(partitionId) == null
+        || denial.offsetOfReturn(cluster.metadata(), partitionId) != Denial.NO_OFFSET;
   }
 
   /** Whether what is remembered about the partition may be dropped. */

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
+import dev.keelson.mqtt.position.ShareHorizon;
+import dev.keelson.mqtt.position.SharePosition;
+import dev.keelson.mqtt.position.ShareProgress;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -45,6 +48,9 @@ final class ShareKeeper {
      */
     long nextPartitionId;
 
+    /** Saved along with other changes. Null while only nodes of 0.4.0 have reported. */
+    @Nullable ShareHorizon horizon;
+
     final NavigableMap<Long, Long> heardMillisByMember = new TreeMap<>();
     final Map<Long, Long> readerByPartition = new HashMap<>();
     final NavigableMap<Long, Long> namedMillisByPartition = new TreeMap<>();
@@ -54,10 +60,12 @@ final class ShareKeeper {
   private final StateClock clock;
   private final ChangeLog log;
   private final StateRoom room;
+  private final SettledMetadata metadata;
   private final NavigableMap<SessionName, Share> shares = new TreeMap<>();
   private @Nullable SessionName sweptTo;
 
-  ShareKeeper(StateClock clock, ChangeLog log, StateRoom room) {
+  ShareKeeper(StateClock clock, ChangeLog log, StateRoom room, SettledMetadata metadata) {
+    this.metadata = metadata;
     this.clock = clock;
     this.log = log;
     this.room = room;
@@ -91,6 +99,7 @@ final class ShareKeeper {
             .forEach(each -> saved.put(each.getKey(), each.getValue()));
       }
     }
+    share.horizon = value == null ? null : value.tagged(1, () -> ShareHorizon.read(value));
     recount(name, share);
   }
 
@@ -101,7 +110,9 @@ final class ShareKeeper {
     boolean isNew = !share.endMillisByMember.containsKey(member);
     long moreBytes =
         ENTRY_BYTES
-            * (1L + Math.max(0, report.positions().size() - share.offsetByPartition.size()));
+            * (1L
+                + Math.max(
+                    0, report.progress().positions().size() - share.offsetByPartition.size()));
     if (isNew
         && !(report.isConnected()
             && room.allows(name.user(), moreBytes, shares.containsKey(name)))) {
@@ -110,7 +121,14 @@ final class ShareKeeper {
     if (shares.put(name, share) == null) {
       share.nextPartitionId = report.nextPartitionId();
     }
-    boolean hasChanged = note(share, member, report.positions(), isNew || report.isJoining());
+    int placed = share.offsetByPartition.size();
+    StateReply.Unplaced unplaced =
+        place(share, report.progress(), isNew || report.progress().isJoining());
+    List<SharePosition> positions =
+        report.progress().positions().stream()
+            .filter(each -> share.offsetByPartition.containsKey(each.partitionId()))
+            .toList();
+    boolean hasChanged = note(share, member, positions) || share.offsetByPartition.size() > placed;
     long endMillis = clock.millis() + report.expirySeconds() * 1_000;
     if (!report.isConnected()) {
       share.heardMillisByMember.remove(member);
@@ -127,16 +145,61 @@ final class ShareKeeper {
       save(name, share);
     }
     return new StateReply.Assigned(
-        report.isConnected() ? assign(share, member, report.positions()) : List.of());
+        report.isConnected() ? assign(share, member, positions) : List.of(), unplaced);
   }
 
   /**
-   * Returns whether an offset has moved. A member that does not read a partition only proposes its
-   * start. One that is joining proposes the end, which is too late in a partition that is newer
-   * than the share.
+   * Gives the share a start in the partitions that are new to it. Returns those that need a search,
+   * if any.
    */
-  private static boolean note(
-      Share share, long member, List<SharePosition> positions, boolean isJoining) {
+  private StateReply.@Nullable Unplaced place(
+      Share share, ShareProgress progress, boolean isJoining) {
+    List<Long> searched = progress.searched();
+    ShareHorizon horizon = searched == null ? null : share.horizon;
+    Set<Long> heeded = searched == null ? Set.of() : Set.copyOf(searched);
+    var unplaced = new ArrayList<Long>();
+    for (SharePosition each : progress.positions()) {
+      long id = each.partitionId();
+      if (share.offsetByPartition.containsKey(id)) {
+        continue;
+      }
+      if (!each.isProgress() && isOwedWhole(share, id, horizon, isJoining)) {
+        share.offsetByPartition.put(id, 0L);
+      } else if (each.isProgress()
+          || each.offset() == 0
+          || horizon == null
+          || heeded.contains(id)) {
+        share.offsetByPartition.put(id, each.offset());
+      } else {
+        unplaced.add(id);
+      }
+    }
+    if (!unplaced.isEmpty()) {
+      return new StateReply.Unplaced(requireNonNull(horizon), unplaced);
+    }
+    ShareHorizon reached = progress.horizon();
+    if (reached != null
+        && (horizon == null
+            || horizon.denial().untilVersion() <= reached.denial().untilVersion())) {
+      share.horizon = reached;
+    }
+    return null;
+  }
+
+  /**
+   * A member that is joining cannot tell whether the others ever saw a partition that has been
+   * restored.
+   */
+  private boolean isOwedWhole(
+      Share share, long partitionId, @Nullable ShareHorizon horizon, boolean isJoining) {
+    return (horizon != null && partitionId >= horizon.nextPartitionId())
+        || (isJoining
+            && partitionId >= share.nextPartitionId
+            && (horizon == null || metadata.mayHaveReturned(partitionId, horizon.denial())));
+  }
+
+  /** Returns whether an offset has moved. */
+  private static boolean note(Share share, long member, List<SharePosition> positions) {
     boolean hasMoved = false;
     for (SharePosition each : positions) {
       long partitionId = each.partitionId();
@@ -145,10 +208,9 @@ final class ShareKeeper {
       } else {
         share.readerByPartition.remove(partitionId, member);
       }
-      Long known = share.offsetByPartition.get(partitionId);
-      if (known == null || (each.isProgress() && known < each.offset())) {
-        boolean isNewer = isJoining && !each.isProgress() && partitionId >= share.nextPartitionId;
-        share.offsetByPartition.put(partitionId, isNewer ? 0 : each.offset());
+      if (each.isProgress()
+          && requireNonNull(share.offsetByPartition.get(partitionId)) < each.offset()) {
+        share.offsetByPartition.put(partitionId, each.offset());
         hasMoved = true;
       }
     }
@@ -219,6 +281,7 @@ final class ShareKeeper {
           saved.entrySet(),
           each -> out.number(each.getKey().longValue()).number(each.getValue().longValue()));
     }
+    out.ignorable(1, share.horizon, null, each -> each.write(out));
     log.add(
         name.write(new Encoder().number(RECORD_KIND)).toArray(),
         share.endMillisByMember.isEmpty() ? null : out.end().toArray());

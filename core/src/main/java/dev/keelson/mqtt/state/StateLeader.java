@@ -55,6 +55,7 @@ final class StateLeader {
       StateClock clock,
       StateRoom room,
       WillPublisher wills,
+      ShareLeaver shareLeaver,
       BooleanSupplier areFencesOn,
       Predicate<String> isRevoked,
       StreamReads streams,
@@ -74,12 +75,13 @@ final class StateLeader {
             log,
             room,
             wills,
+            shareLeaver,
             fences,
             done -> leadership.readIndex(leads -> loop.execute(() -> done.accept(leads))));
     retained = new RetainedKeeper(clock, log, room, streams, metadata);
     returned = new ReturnedValues(displaced.cluster(), leadership, streams, retained::takeBack);
     this.isRevoked = isRevoked;
-    shares = new ShareKeeper(clock, log, room);
+    shares = new ShareKeeper(clock, log, room, metadata);
     log.load(
         this::replay,
         () -> {

@@ -1,5 +1,7 @@
 package dev.keelson.mqtt.state;
 
+import dev.keelson.mqtt.position.ShareHorizon;
+import dev.keelson.mqtt.position.SharePosition;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.partition.state.Fence;
 import dev.keelson.schema.Decoder;
@@ -7,6 +9,7 @@ import dev.keelson.schema.Encoder;
 import dev.keelson.schema.TooNewException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The answer of a partition's leader to a request. */
 public sealed interface StateReply {
@@ -22,14 +25,16 @@ public sealed interface StateReply {
               new Granted(
                   in.flag(),
                   in.bytes(),
-                  in.tagged(1, () -> Standing.readFields(in), Standing.NONE),
-                  in.tagged(2, in::bytes, ByteBuffer.allocate(0)));
+                  in.tagged(1, () -> Standing.readFields(in), Standing.NONE));
           case 2 -> new ClaimAgain(in.bits(), in.number());
           case 3 -> new Holders(in.list(in::bits));
           case 4 ->
               new RetainedPage(
                   in.list(() -> StoredMessage.read(in)), in.text(), in.tagged(1, in::integer, 0));
-          case 5 -> new Assigned(SharePosition.read(in));
+          case 5 ->
+              new Assigned(
+                  SharePosition.read(in),
+                  in.tagged(1, () -> new Unplaced(ShareHorizon.read(in), in.list(in::number))));
           case 8 -> Standing.readFields(in);
           default -> throw new TooNewException("MQTT reply " + kind);
         });
@@ -51,19 +56,14 @@ public sealed interface StateReply {
     }
   }
 
-  /**
-   * The connection holds the session, and that is saved. {@code discarded} is the contents of one
-   * that has ended.
-   */
-  record Granted(boolean isResumed, ByteBuffer contents, Standing standing, ByteBuffer discarded)
-      implements StateReply {
+  /** The connection holds the session, and that is saved. */
+  record Granted(boolean isResumed, ByteBuffer contents, Standing standing) implements StateReply {
     @Override
     public Encoder write(Encoder out) {
       return out.number(1)
           .flag(isResumed)
           .bytes(contents)
-          .tagged(1, standing, Standing.NONE, each -> each.writeFields(out))
-          .ignorable(2, discarded, ByteBuffer.allocate(0), out::bytes);
+          .tagged(1, standing, Standing.NONE, each -> each.writeFields(out));
     }
   }
 
@@ -119,10 +119,25 @@ public sealed interface StateReply {
   }
 
   /** The partitions that a member of a shared subscription is to read. */
-  record Assigned(List<SharePosition> positions) implements StateReply {
+  record Assigned(List<SharePosition> positions, @Nullable Unplaced unplaced)
+      implements StateReply {
     @Override
     public Encoder write(Encoder out) {
-      return SharePosition.write(positions, out.number(5));
+      return SharePosition.write(positions, out.number(5))
+          .ignorable(
+              1,
+              unplaced,
+              null,
+              some ->
+                  some.horizon
+                      .write(out)
+                      .list(some.partitionIds, each -> out.number(each.longValue())));
     }
   }
+
+  /**
+   * Partitions in which the share may be owed messages from before the start that the member has
+   * proposed.
+   */
+  record Unplaced(ShareHorizon horizon, List<Long> partitionIds) {}
 }

@@ -1,6 +1,7 @@
 package dev.keelson.mqtt.state;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.position.ShareProgress;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.schema.Decoder;
@@ -57,8 +58,7 @@ sealed interface StateRequest {
                   in.flag(),
                   in.number(),
                   in.number(),
-                  SharePosition.read(in),
-                  in.tagged(1, in::flag, true));
+                  ShareProgress.readFields(in));
           case 10 -> new Check(SessionName.read(in), in.bits(), in.number());
           default -> throw new TooNewException("MQTT request " + kind);
         });
@@ -207,19 +207,16 @@ sealed interface StateRequest {
       boolean isConnected,
       long expirySeconds,
       long nextPartitionId,
-      List<SharePosition> positions,
-      boolean isJoining)
+      ShareProgress progress)
       implements StateRequest {
     @Override
     public Encoder write(Encoder out) {
-      return SharePosition.write(
-              positions,
-              name.write(out.number(7))
-                  .bits(member)
-                  .flag(isConnected)
-                  .number(expirySeconds)
-                  .number(nextPartitionId))
-          .ignorable(1, isJoining, true, out::flag);
+      return progress.writeFields(
+          name.write(out.number(7))
+              .bits(member)
+              .flag(isConnected)
+              .number(expirySeconds)
+              .number(nextPartitionId));
     }
   }
 }

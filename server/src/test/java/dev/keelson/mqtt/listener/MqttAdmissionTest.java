@@ -280,4 +280,26 @@ class MqttAdmissionTest {
       other.leave();
     }
   }
+
+  @Test
+  void aCleanStartLeavesNoShareBehindThoughItsNodeDiesBeforeTheGrantArrives() {
+    for (int i = 0; i < 6; i++) {
+      SimNode node = cluster.node(1 + i % 3);
+      mqtt.resume(1, "truck", 10).subscribe(1, "$share/g/scans/#").leave();
+      MqttConnectMessage clean = Packets.connect(MQTT_5, "truck").build();
+      cluster.nodes().forEach(each -> each.disk().freeze());
+      mqtt.attempt(node.id(), clean);
+      cluster.runFor(Nanos.millis(20));
+      node.crash();
+      cluster.nodes().forEach(each -> each.disk().thaw());
+      node.start();
+      cluster.runFor(Nanos.seconds(15));
+      mqtt.connect(1, clean).leave();
+      mqtt.publish("scans/7", "stale");
+
+      SimMqttClient other = mqtt.connect(3).subscribe(1, "$share/g/scans/#");
+      assertThat(other.soon()).isEmpty();
+      other.leave();
+    }
+  }
 }

@@ -323,7 +323,6 @@ class MqttLostStreamsTest {
     assertThat(truck(mqtt, 3).takeAll()).containsExactly("PUBLISH orders never heard");
   }
 
-
   /** A dead link swallows so many messages at QoS 2, and their stream is then deleted. */
   private static SimMqtt withSwallowed(int count) {
     SimMqtt mqtt = withBackup();

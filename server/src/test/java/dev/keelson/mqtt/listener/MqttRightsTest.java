@@ -31,6 +31,7 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -45,6 +46,7 @@ import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rights are judged when a message is stored or sent, and not only when a client connects. */
 class MqttRightsTest {
@@ -448,16 +450,34 @@ class MqttRightsTest {
 
   @Test
   void aSessionThatWasAwayGetsJustWhatFollowsAGrantWhateverTheDatesAndTheLeader() {
-    assertAGrantIsFoundBehind(6);
+    assertAGrantIsFoundBehind(6, MqttRightsTest::ruleForAnother);
+  }
+
+  @Test
+  void changesOfPasswordsAndRevocationsDoNotBlurWhereAGrantBegan() {
+    assertAGrantIsFoundBehind(
+        20,
+        i ->
+            i % 2 == 0
+                ? StoredAccounts.put("other-" + i, PASSWORD)
+                : new Revocation("trucks:" + i, null, null).put());
   }
 
   @Test
   @KnownBug(id = "TI3", failsWith = "payroll/7 slow")
   void aSlowClocksMessageFollowsAGrantThoughTheRulesHaveChangedManyTimesSince() {
-    assertAGrantIsFoundBehind(20);
+    assertAGrantIsFoundBehind(20, MqttRightsTest::ruleForAnother);
   }
 
-  private void assertAGrantIsFoundBehind(int changes) {
+  private static Command ruleForAnother(int number) {
+    return StoredAccounts.put(
+        new AclBinding(
+            readingPayroll().pattern(),
+            new AccessControlEntry(
+                "User:other-" + number, "*", AclOperation.READ, AclPermissionType.ALLOW)));
+  }
+
+  private void assertAGrantIsFoundBehind(int changes, IntFunction<Command> each) {
     producePayroll("a day ahead", 86_400_000);
     producePayroll("ahead into the absence", 8_000);
     IntStream.range(0, 10).forEach(_ -> producePayroll("old", 0));
@@ -468,7 +488,7 @@ class MqttRightsTest {
     producePayroll("slow", -60_000);
     var expected = new ArrayList<>(List.of("PUBLISH payroll/7 slow"));
     for (int i = 0; i < changes; i++) {
-      change(StoredAccounts.put("other-" + i, PASSWORD));
+      change(each.apply(i));
       producePayroll("new " + i, 0);
       expected.add("PUBLISH payroll/7 new " + i);
     }
@@ -581,7 +601,6 @@ class MqttRightsTest {
   }
 
   @Test
-  @KnownBug(id = "TO7", failsWith = "payroll/7 old")
   void aWorkerThatJoinsAfterAGrantGetsNoOldJobs() {
     openOldJobsToAShare();
 
@@ -590,6 +609,29 @@ class MqttRightsTest {
                 .subscribe(1, "$share/g/+/7")
                 .takeAll())
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWorkerThatJoinsAfterAGrantGetsTheJobsThatFollowedIt(boolean leavesAtOnce) {
+    SimMqttClient first = mqtt.connect(2, as("seven").build()).subscribe(1, "$share/g/+/7");
+    producePayroll("old", 0);
+    cluster.runFor(Nanos.seconds(10));
+    first.leave();
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.runFor(Nanos.seconds(10));
+    change(StoredAccounts.put(readingPayroll()));
+    producePayroll("new", 0);
+    cluster.runFor(Nanos.seconds(10));
+
+    SimMqttClient van =
+        mqtt.connect(3, as("seven").clientId("van").build()).subscribe(1, "$share/g/+/7");
+    if (leavesAtOnce) {
+      van.leave();
+      van = mqtt.connect(1, as("seven").clientId("van").build());
+    }
+
+    assertThat(van.takeAll()).containsExactly("PUBLISH payroll/7 new");
   }
 
   @Test

@@ -1,4 +1,4 @@
-package dev.keelson.mqtt.state;
+package dev.keelson.mqtt.position;
 
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -13,7 +13,7 @@ import java.util.List;
  * @param isInUse whether the member who reports it reads there, or awaits acknowledgments
  */
 public record SharePosition(long partitionId, long offset, boolean isProgress, boolean isInUse) {
-  static Encoder write(List<SharePosition> all, Encoder out) {
+  public static Encoder write(List<SharePosition> all, Encoder out) {
     return out.list(
         all,
         each ->
@@ -23,7 +23,7 @@ public record SharePosition(long partitionId, long offset, boolean isProgress, b
                 .flag(each.isInUse));
   }
 
-  static List<SharePosition> read(Decoder in) {
+  public static List<SharePosition> read(Decoder in) {
     return in.list(() -> new SharePosition(in.number(), in.number(), in.flag(), in.flag()));
   }
 }
