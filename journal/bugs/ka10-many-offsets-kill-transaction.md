@@ -6,6 +6,10 @@
 
 **Cause.** A pending offset is an object of about 400 bytes, while a committed one is a packed row.
 
-**What is left.** All of it. Pending offsets need a packed form, which has not been tried. The guide gives the limit.
+**Fix.** Pending offsets are packed rows too, and from level 6 they are saved as runs. Below that level each is still charged 400 bytes, which is what a coordinator of 0.4.0 would need to load it.
 
-**Test.** `OffsetRoomTest.asManyOffsetsCommitInATransactionAsOutsideOne`, which is expected to fail.
+The new test also covers the walk over a table, which compaction and expiry make. Behind a pending offset it used to go back to the group's committed ones, and so could go round until the transaction ended.
+
+**Cost.** A new format, at level 6.
+
+**Test.** `OffsetRoomTest.asManyOffsetsCommitInATransactionAsOutsideOne` and `PackedOffsetsTest.pendingOffsetsAreLoadedInEitherFormWalkedInOrderAndGiveAllTheirRoomBack`.

@@ -18,6 +18,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.Transaction;
 import dev.keelson.record.ChangeLog;
 import java.util.HashMap;
 import java.util.List;
@@ -202,7 +203,7 @@ final class GroupCoordinator {
       case EndTxnRequestData marker -> {
         offsets.pending.end(
             TransactionRequests.groupOf(marker),
-            TransactionRequests.transactionNamed(marker.transactionalId()),
+            Transaction.named(marker.transactionalId()),
             marker.committed());
         reply.answer(new EndTxnResponseData());
       }
@@ -406,9 +407,7 @@ final class GroupCoordinator {
     if (error == Errors.NONE || error == Errors.REBALANCE_IN_PROGRESS) {
       reply.answer(
           offsets.commitWithin(
-              TransactionRequests.transactionNamed(request.transactionalId()),
-              plain,
-              envelope.connection()));
+              Transaction.named(request.transactionalId()), plain, envelope.connection()));
     } else {
       reply.refuse(
           error == Errors.STALE_MEMBER_EPOCH

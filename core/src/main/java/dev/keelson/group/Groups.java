@@ -298,10 +298,7 @@ public final class Groups {
     runtimes.values().stream()
         .map(CoordinatorRuntime::loadedTable)
         .filter(Objects::nonNull)
-        .flatMap(table -> table.pending().entrySet().stream())
-        .map(each -> Map.entry(each.getKey().group(), each.getValue().transaction()))
-        .distinct()
-        .forEach(each -> visitor.accept(each.getKey(), each.getValue()));
+        .forEach(table -> table.forEachOpenTransaction(visitor));
   }
 
   /** Commits offsets for an operator, if the group has no members. */

@@ -2,6 +2,7 @@ package dev.keelson.partition;
 
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import java.util.HexFormat;
 
 /**
  * Names one transaction, in its batches, its offsets and its markers. A marker ends only the
@@ -12,6 +13,8 @@ import dev.keelson.schema.Encoder;
  *     that epoch had before
  */
 public record Transaction(long producerId, long serial) implements Comparable<Transaction> {
+  public static final int NAME_CHARS = 32;
+
   /** One that has batches in a partition, and no marker behind them. */
   public record Open(
       Transaction transaction, long firstOffset, int firstSequence, int firstChecksum) {}
@@ -38,6 +41,18 @@ public record Transaction(long producerId, long serial) implements Comparable<Tr
     return producerId == other.producerId
         ? Long.compare(serial, other.serial)
         : Long.compare(producerId, other.producerId);
+  }
+
+  /** For the groups' coordinators. */
+  public String name() {
+    return HexFormat.of().toHexDigits(producerId) + HexFormat.of().toHexDigits(serial);
+  }
+
+  /** The transaction with whose {@link #name} the text begins. */
+  public static Transaction named(String text) {
+    return new Transaction(
+        HexFormat.fromHexDigitsToLong(text, 0, NAME_CHARS / 2),
+        HexFormat.fromHexDigitsToLong(text, NAME_CHARS / 2, NAME_CHARS));
   }
 
   /** For the names of objects in the bucket. */

@@ -33,7 +33,8 @@ public enum Feature {
   NAME_ENDS(6, "a stream that is made again begins beyond the offsets that its name has had"),
   MILESTONES(6, "an MQTT session knows where a grant or added partitions took effect in a stream"),
   CLAIMS_BY_SALT(6, "a will is stored with nothing that derives from its sender's password"),
-  SUPERSEDED_BATCHES(6, "compaction does not make an idle producer's retry pass for a new batch");
+  SUPERSEDED_BATCHES(6, "compaction does not make an idle producer's retry pass for a new batch"),
+  PACKED_PENDING_OFFSETS(6, "a transaction has room for as many offsets as a plain commit");
 
   /** The level of the oldest data folders. */
   public static final int FIRST_LEVEL = 1;

@@ -114,7 +114,7 @@ class LateOffsetTest {
                 List.of(new TxnOffsetCommitRequestPartition().setCommittedOffset(offset)));
     return new TxnOffsetCommitRequestData()
         .setGroupId(GROUP)
-        .setTransactionalId(TransactionRequests.nameOf(Transaction.firstOf(producerId, epoch)))
+        .setTransactionalId(Transaction.firstOf(producerId, epoch).name())
         .setTopics(List.of(topic));
   }
 

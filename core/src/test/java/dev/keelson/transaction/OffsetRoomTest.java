@@ -2,7 +2,6 @@ package dev.keelson.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -59,7 +58,6 @@ class OffsetRoomTest {
   }
 
   @Test
-  @KnownBug(id = "KA10", failsWith = "in a transaction")
   void asManyOffsetsCommitInATransactionAsOutsideOne() {
     assertThat(commitPlainly(GROUP, 200)).containsOnly(Errors.NONE);
 
@@ -75,8 +73,7 @@ class OffsetRoomTest {
 
   private Set<Errors> commitInTransaction(long producerId, int partitions) {
     var request =
-        offsets(GROUP, partitions)
-            .setTransactionalId(TransactionRequests.nameOf(Transaction.firstOf(producerId, 0)));
+        offsets(GROUP, partitions).setTransactionalId(Transaction.firstOf(producerId, 0).name());
     return new TxnOffsetCommitResponse(
             (TxnOffsetCommitResponseData) ask(GROUP, request, TransactionRequests.VERSION))
         .errorCounts()

@@ -1,8 +1,6 @@
 package dev.keelson.group.pending;
 
-import dev.keelson.group.state.GroupRecord;
 import dev.keelson.group.state.GroupRecord.Offset;
-import dev.keelson.group.state.GroupRecord.Pending;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
@@ -10,9 +8,6 @@ import dev.keelson.partition.Transaction;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -43,18 +38,16 @@ public final class PendingOffsets {
    * offset back to it.
    */
   public Errors add(Transaction transaction, GroupRecordKey place, Offset offset) {
-    String name = prefixOf(place) + TransactionRequests.nameOf(transaction);
-    var key = new GroupRecordKey(place.group(), GroupRecord.Kind.PENDING, name, place.partition());
-    var pending = new Pending(transaction, offset);
+    GroupRecordKey key = place.pendingIn(transaction);
     if (transaction.serial()
         <= ended.getOrDefault(new Writer(place.group(), transaction.producerId()), -1L)) {
       return Errors.INVALID_PRODUCER_EPOCH;
-    } else if (repeats(table.pending().get(key), offset)) {
+    } else if (repeats(table.offset(key), offset)) {
       return Errors.NONE;
-    } else if (!fits(place, table.growthBytes(key, pending))) {
+    } else if (!fits(place, table.growthBytes(key, offset))) {
       return Errors.INVALID_COMMIT_OFFSET_SIZE;
     }
-    state.put(key, pending);
+    state.put(key, offset);
     return Errors.NONE;
   }
 
@@ -64,33 +57,35 @@ public final class PendingOffsets {
   }
 
   /** A repeat must not make its offset the latest. */
-  private static boolean repeats(@Nullable Pending known, Offset offset) {
+  private static boolean repeats(@Nullable Offset known, Offset offset) {
     return known != null
-        && known.offset().partitionId() == offset.partitionId()
-        && known.offset().offset() == offset.offset()
-        && known.offset().leaderEpoch() == offset.leaderEpoch()
-        && known.offset().metadata().equals(offset.metadata());
+        && known.partitionId() == offset.partitionId()
+        && known.offset() == offset.offset()
+        && known.leaderEpoch() == offset.leaderEpoch()
+        && known.metadata().equals(offset.metadata());
   }
 
   public boolean hasAnyFor(GroupRecordKey place) {
-    return !at(place).isEmpty();
+    return table.hasPending() && at(place).findAny().isPresent();
   }
 
   public Stream<Offset> allFor(GroupRecordKey place) {
-    return at(place).values().stream().map(Pending::offset);
+    return at(place).map(Map.Entry::getValue);
   }
 
   public Stream<Offset> allOf(String group) {
-    return beginningWith(group, "").values().stream().map(Pending::offset);
+    return of(group).map(Map.Entry::getValue);
   }
 
   /** The offset has been committed or deleted outside any transaction. */
   public void dropAllFor(GroupRecordKey place) {
-    drop(at(place), _ -> true);
+    if (table.hasPending()) {
+      at(place).forEach(this::drop);
+    }
   }
 
   public void dropAllOf(String group) {
-    drop(beginningWith(group, ""), _ -> true);
+    of(group).forEach(this::drop);
   }
 
   /** Each offset is stored before its pending record goes, so a successor can finish this. */
@@ -100,52 +95,44 @@ public final class PendingOffsets {
     if (ended.size() > REMEMBERED_ENDS) {
       ended.pollFirstEntry();
     }
-    var own = new TreeMap<>(beginningWith(group, ""));
-    own.values().removeIf(each -> !each.transaction().equals(transaction));
-    own.forEach(
-        (key, pending) -> {
-          if (commits) {
-            var place =
-                GroupRecordKey.offset(
-                    group, key.name().substring(0, key.name().indexOf('/')), key.partition());
-            state.put(place, pending.offset());
-            drop(at(place), other -> isEarlier(other, pending));
-          }
-          state.put(key, null);
-        });
-  }
-
-  private static boolean isEarlier(Pending one, Pending other) {
-    return one.transaction().producerId() == other.transaction().producerId()
-        ? one.transaction().serial() < other.transaction().serial()
-        : one.offset().commitMillis() < other.offset().commitMillis();
-  }
-
-  private void drop(SortedMap<GroupRecordKey, Pending> among, Predicate<Pending> goes) {
-    if (!among.isEmpty()) {
-      among.entrySet().stream()
-          .filter(each -> goes.test(each.getValue()))
-          .map(Map.Entry::getKey)
-          .toList()
-          .forEach(key -> state.put(key, null));
+    if (commits) {
+      of(group, transaction).forEach(own -> state.put(own.getKey().committed(), own.getValue()));
     }
+    // In a pass of their own, the removals are saved as one run.
+    of(group, transaction)
+        .forEach(
+            own -> {
+              if (commits) {
+                at(own.getKey().committed())
+                    .filter(each -> isEarlier(each, own))
+                    .forEach(this::drop);
+              }
+              drop(own);
+            });
   }
 
-  private SortedMap<GroupRecordKey, Pending> at(GroupRecordKey place) {
-    return table.pending().isEmpty()
-        ? table.pending()
-        : beginningWith(place.group(), prefixOf(place));
+  private static boolean isEarlier(
+      Map.Entry<GroupRecordKey, Offset> one, Map.Entry<GroupRecordKey, Offset> other) {
+    Transaction first = one.getKey().transaction();
+    Transaction second = other.getKey().transaction();
+    return first.producerId() == second.producerId()
+        ? first.serial() < second.serial()
+        : one.getValue().commitMillis() < other.getValue().commitMillis();
   }
 
-  private SortedMap<GroupRecordKey, Pending> beginningWith(String group, String prefix) {
-    return table
-        .pending()
-        .subMap(
-            new GroupRecordKey(group, GroupRecord.Kind.PENDING, prefix, 0),
-            new GroupRecordKey(group, GroupRecord.Kind.PENDING, prefix + Character.MAX_VALUE, 0));
+  private void drop(Map.Entry<GroupRecordKey, Offset> pending) {
+    state.put(pending.getKey(), null);
   }
 
-  private static String prefixOf(GroupRecordKey place) {
-    return place.name() + '/' + place.partition() + '/';
+  private Stream<Map.Entry<GroupRecordKey, Offset>> at(GroupRecordKey place) {
+    return table.pendingFrom(place).takeWhile(each -> each.getKey().committed().equals(place));
+  }
+
+  private Stream<Map.Entry<GroupRecordKey, Offset>> of(String group) {
+    return table.pendingFrom(GroupRecordKey.beforeOffsets(group));
+  }
+
+  private Stream<Map.Entry<GroupRecordKey, Offset>> of(String group, Transaction transaction) {
+    return of(group).filter(each -> each.getKey().transaction().equals(transaction));
   }
 }

@@ -1,7 +1,6 @@
 package dev.keelson.group.pending;
 
 import dev.keelson.partition.Transaction;
-import java.util.HexFormat;
 import java.util.function.BiFunction;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -21,29 +20,16 @@ import org.apache.kafka.common.protocol.Errors;
 public final class TransactionRequests {
   public static final short VERSION = 3;
 
-  private static final int DIGITS = 16;
-
   private TransactionRequests() {}
-
-  public static String nameOf(Transaction transaction) {
-    return HexFormat.of().toHexDigits(transaction.producerId())
-        + HexFormat.of().toHexDigits(transaction.serial());
-  }
-
-  public static Transaction transactionNamed(String name) {
-    return new Transaction(
-        HexFormat.fromHexDigitsToLong(name, 0, DIGITS),
-        HexFormat.fromHexDigitsToLong(name, DIGITS, 2 * DIGITS));
-  }
 
   public static EndTxnRequestData marker(String group, Transaction transaction, boolean commits) {
     return new EndTxnRequestData()
-        .setTransactionalId(nameOf(transaction) + group)
+        .setTransactionalId(transaction.name() + group)
         .setCommitted(commits);
   }
 
   public static String groupOf(EndTxnRequestData marker) {
-    return marker.transactionalId().substring(2 * DIGITS);
+    return marker.transactionalId().substring(Transaction.NAME_CHARS);
   }
 
   /** The same offsets from the same member, as they are checked outside a transaction. */

@@ -106,7 +106,8 @@ public record GroupExpiry(
 
   private boolean isObsolete(GroupRecordKey key, GroupRecord record, Walk walk) {
     return switch (record) {
-      case Membership _, GroupRecord.Pending _ -> false;
+      case Membership _ -> false;
+      case Offset _ when key.kind() == GroupRecord.Kind.PENDING -> false;
       case Summary _ -> {
         var next = state.table().after(key);
         boolean alone = next == null || !next.getKey().group().equals(key.group());

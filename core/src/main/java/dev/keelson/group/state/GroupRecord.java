@@ -1,6 +1,5 @@
 package dev.keelson.group.state;
 
-import dev.keelson.partition.Transaction;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,16 +20,8 @@ public sealed interface GroupRecord {
     SUMMARY,
     MEMBERSHIP,
     OFFSET,
-    /** It needs feature level 5. */
+    /** An offset that counts only if its transaction commits. It needs feature level 5. */
     PENDING
-  }
-
-  /** An offset that counts only if its transaction commits. */
-  record Pending(Transaction transaction, Offset offset) implements GroupRecord {
-    @Override
-    public int weightBytes() {
-      return 2 * OVERHEAD_BYTES + offset.weightBytes();
-    }
   }
 
   /** The protocol by which a group rebalances. The ordinal is stored. */

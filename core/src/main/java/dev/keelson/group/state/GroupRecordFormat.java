@@ -30,16 +30,32 @@ final class GroupRecordFormat {
 
   static byte[] encode(GroupRecordKey key, @Nullable GroupRecord record, String owner) {
     var out = new Encoder().number(FORMAT);
-    out.text(key.group()).constant(key.kind()).text(key.name()).number(key.partition());
+    out.text(key.group()).constant(key.kind()).text(storedName(key)).number(key.partition());
     out.flag(record != null);
     switch (record) {
       case null -> {}
       case Summary summary -> write(out, summary, owner);
       case Membership membership -> write(out, membership);
-      case Offset offset -> write(out, offset);
-      case GroupRecord.Pending pending -> write(pending.transaction().write(out), pending.offset());
+      case Offset offset ->
+          write(key.kind() == Kind.PENDING ? key.transaction().write(out) : out, offset);
     }
     return out.end().toArray();
+  }
+
+  /** A pending offset is named TOPIC/PARTITION/TRANSACTION. */
+  private static String storedName(GroupRecordKey key) {
+    return key.kind() == Kind.PENDING
+        ? key.name() + '/' + key.partition() + '/' + key.transaction().name()
+        : key.name();
+  }
+
+  private static GroupRecordKey readKey(Decoder in) {
+    var key = new GroupRecordKey(in.text(), in.constant(KINDS), in.text(), in.integer());
+    String name = key.name();
+    return key.kind() == Kind.PENDING
+        ? GroupRecordKey.offset(key.group(), name.substring(0, name.indexOf('/')), key.partition())
+            .pendingIn(Transaction.named(name.substring(name.lastIndexOf('/') + 1)))
+        : key;
   }
 
   static void decode(ByteBuffer value, GroupRecordTable into) {
@@ -48,7 +64,7 @@ final class GroupRecordFormat {
       return;
     }
     var in = new Decoder(value).format(FORMAT);
-    var key = new GroupRecordKey(in.text(), in.constant(KINDS), in.text(), in.integer());
+    GroupRecordKey key = readKey(in);
     GroupRecord record = in.flag() ? read(in, key.kind()) : null;
     String owner = record instanceof Summary ? in.tagged(1, in::text, "") : "";
     in.end();
@@ -61,7 +77,10 @@ final class GroupRecordFormat {
       case SUMMARY -> readSummary(in);
       case MEMBERSHIP -> readMembership(in);
       case OFFSET -> readOffset(in);
-      case PENDING -> new GroupRecord.Pending(Transaction.read(in), readOffset(in));
+      case PENDING -> {
+        Transaction _ = Transaction.read(in); // The key has it too.
+        yield readOffset(in);
+      }
     };
   }
 

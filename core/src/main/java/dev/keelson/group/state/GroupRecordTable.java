@@ -5,13 +5,16 @@ import dev.keelson.group.state.GroupRecord.Kind;
 import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Summary;
+import dev.keelson.partition.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupRecordTable {
   private static final int HELD_PER_FREE = 4;
+
+  /** What a pending offset would take on a successor that makes an object of each. */
+  private static final int UNPACKED_PENDING_BYTES = 400;
+
+  private record Open(String group, Transaction transaction) {}
 
   /** What one group takes. */
   private static final class Usage {
@@ -57,7 +65,9 @@ public final class GroupRecordTable {
 
   private final OffsetPages offsets = new OffsetPages(this::chargeUnsaved);
   private final NavigableMap<String, Summary> summaries = new TreeMap<>();
-  private final NavigableMap<GroupRecordKey, GroupRecord.Pending> pending = new TreeMap<>();
+  private final OffsetPages pending =
+      new OffsetPages((group, bytes) -> chargePending(group, bytes, 0));
+  private final Map<Open, Integer> pendingCounts = new LinkedHashMap<>();
   private final Map<String, Usage> usageByGroup = new HashMap<>();
   private final Map<String, Holding> holdingsByUser = new HashMap<>();
   private final Map<String, Holding> holdingsByGroup = new HashMap<>();
@@ -75,7 +85,15 @@ public final class GroupRecordTable {
 
   /** What it holds already stays, even if that is more. */
   public void resize(GroupRoom newRoom) {
+    long growthBytes = (long) surchargeBytes(newRoom) - surchargeBytes(room);
     room = newRoom;
+    if (growthBytes != 0) {
+      pendingCounts.forEach((open, count) -> chargePending(open.group, count * growthBytes, 0));
+    }
+  }
+
+  private static int surchargeBytes(GroupRoom room) {
+    return room.packsPending() ? 0 : UNPACKED_PENDING_BYTES;
   }
 
   GroupRoom room() {
@@ -87,11 +105,11 @@ public final class GroupRecordTable {
     if (key.kind() == Kind.OFFSET) {
       applyOffset(key, (Offset) record);
       return;
+    } else if (key.kind() == Kind.PENDING) {
+      applyPending(key, (Offset) record);
+      return;
     }
     int bytes = growthBytes(key, record);
-    if (key.kind() == Kind.PENDING) {
-      notePending(key.group(), bytes);
-    }
     charge(key.group(), bytes, bytes, 0);
     if (record == null) {
       records.remove(key);
@@ -103,11 +121,6 @@ public final class GroupRecordTable {
       summaries.put(key.group(), summary);
     } else if (key.kind() == Kind.SUMMARY) {
       summaries.remove(key.group());
-    } else if (record instanceof GroupRecord.Pending offset) {
-      pending.put(key, offset);
-      latestMillis = Math.max(latestMillis, offset.offset().commitMillis());
-    } else if (key.kind() == Kind.PENDING) {
-      pending.remove(key);
     }
   }
 
@@ -115,10 +128,37 @@ public final class GroupRecordTable {
     Offset before = offsets.get(key);
     offsetCount += (offset == null ? 0 : 1) - (before == null ? 0 : 1);
     chargeMetadata(key.group(), metadataBytes(offset) - metadataBytes(before));
+    store(key, offset);
+  }
+
+  private void applyPending(GroupRecordKey key, @Nullable Offset offset) {
+    Offset before = pending.get(key);
+    int added = (offset == null ? 0 : 1) - (before == null ? 0 : 1);
+    long wereOpen = pendingCounts.size();
+    if (added != 0) {
+      pendingCounts.merge(
+          new Open(key.group(), key.transaction()),
+          added,
+          (count, more) -> count + more == 0 ? null : count + more);
+    }
+    int ofMetadata = metadataBytes(offset) - metadataBytes(before);
+    long ofCount =
+        (pendingCounts.size() - wereOpen)
+            * (GroupRecord.OVERHEAD_BYTES + 2L * key.group().length());
+    chargePending(
+        key.group(), ofMetadata + ofCount + (long) added * surchargeBytes(room), ofMetadata);
+    store(key, offset);
+  }
+
+  private OffsetPages pagesOf(GroupRecordKey key) {
+    return key.kind() == Kind.PENDING ? pending : offsets;
+  }
+
+  private void store(GroupRecordKey key, @Nullable Offset offset) {
     if (offset == null) {
-      offsets.remove(key);
+      pagesOf(key).remove(key);
     } else {
-      offsets.put(key, offset);
+      pagesOf(key).put(key, offset);
       latestMillis = Math.max(latestMillis, offset.commitMillis());
     }
   }
@@ -134,12 +174,13 @@ public final class GroupRecordTable {
     charge(group, bytes, 0, 0);
   }
 
-  private void notePending(String group, long bytes) {
+  private void chargePending(String group, long bytes, long ofRecords) {
     usageByGroup.computeIfAbsent(group, _ -> new Usage()).pendingBytes += bytes;
     Holding holding = holdingsByGroup.get(group);
     if (holding != null) {
       holding.pendingBytes += bytes;
     }
+    charge(group, bytes, ofRecords, 0);
   }
 
   private void chargeMetadata(String group, long bytes) {
@@ -203,7 +244,7 @@ public final class GroupRecordTable {
     if (!(record instanceof Offset offset)) {
       return weightBytes(key, record) - weightBytes(key, records.get(key));
     }
-    Offset before = offsets.get(key);
+    Offset before = offset(key);
     int bytes = metadataBytes(offset) - metadataBytes(before);
     boolean widens = before == null || (offset.isOutsize() && !before.isOutsize());
     return widens ? Math.max(0, bytes) + OffsetPage.LEAST_ROW_BYTES : bytes;
@@ -299,13 +340,23 @@ public final class GroupRecordTable {
     return summaries;
   }
 
-  /** The offsets of all open transactions. */
-  public NavigableMap<GroupRecordKey, GroupRecord.Pending> pending() {
-    return pending;
+  /** Visits each transaction that has pending offsets, once for each of its groups. */
+  public void forEachOpenTransaction(BiConsumer<String, Transaction> visitor) {
+    pendingCounts.keySet().forEach(open -> visitor.accept(open.group, open.transaction));
   }
 
+  public boolean hasPending() {
+    return !pendingCounts.isEmpty();
+  }
+
+  /** The group's pending offsets for this place and later ones, each found as it is needed. */
+  public Stream<Map.Entry<GroupRecordKey, Offset>> pendingFrom(GroupRecordKey place) {
+    return pending.allAfter(place.pendingIn(GroupRecordKey.NO_TRANSACTION));
+  }
+
+  /** Committed or pending, as the key says. */
   public @Nullable Offset offset(GroupRecordKey key) {
-    return offsets.get(key);
+    return pagesOf(key).get(key);
   }
 
   public List<Membership> memberships(String group) {
@@ -324,10 +375,7 @@ public final class GroupRecordTable {
 
   /** The later offsets of the key's group, each found as it is needed. */
   public Stream<Map.Entry<GroupRecordKey, Offset>> offsetsAfter(GroupRecordKey key) {
-    return Stream.iterate(
-        offsets.after(key),
-        next -> next != null && next.getKey().group().equals(key.group()),
-        last -> offsets.after(last.getKey()));
+    return offsets.allAfter(key);
   }
 
   public int offsetCount(String group) {
@@ -342,7 +390,12 @@ public final class GroupRecordTable {
   /** The next record, or with null the first: a way to walk the table while it changes. */
   public Map.@Nullable Entry<GroupRecordKey, GroupRecord> after(@Nullable GroupRecordKey key) {
     var record = key == null ? records.firstEntry() : records.higherEntry(key);
-    var offset = offsets.after(key);
+    return earlier(earlier(record, offsets.after(key)), pending.after(key));
+  }
+
+  private static Map.@Nullable Entry<GroupRecordKey, GroupRecord> earlier(
+      Map.@Nullable Entry<GroupRecordKey, GroupRecord> record,
+      Map.@Nullable Entry<GroupRecordKey, Offset> offset) {
     return offset == null || (record != null && record.getKey().compareTo(offset.getKey()) < 0)
         ? record
         : Map.entry(offset.getKey(), offset.getValue());

@@ -15,8 +15,10 @@ import java.util.stream.Stream;
  *
  * @param recordBytes for one group's members and its offsets' metadata, which one answer must hold
  * @param isPacked false while a coordinator of release 0.3.0 may have to load the partition
+ * @param packsPending false while one of release 0.4.0 may have to
  */
-public record GroupRoom(long partitionBytes, long recordBytes, boolean isPacked) {
+public record GroupRoom(
+    long partitionBytes, long recordBytes, boolean isPacked, boolean packsPending) {
   /** The internal topic has one partition for each node that is there at its creation, or this. */
   public static final int FEWEST_PARTITIONS = 8;
 
@@ -28,13 +30,13 @@ public record GroupRoom(long partitionBytes, long recordBytes, boolean isPacked)
   }
 
   static GroupRoom of(long partitionBytes) {
-    return new GroupRoom(partitionBytes, GroupLimits.groupBytes(partitionBytes), true);
+    return new GroupRoom(partitionBytes, GroupLimits.groupBytes(partitionBytes), true, true);
   }
 
   /** The room on a node that holds all of {@link #FEWEST_PARTITIONS}, and in release 0.3.0. */
   public static GroupRoom basic(long nodeBytes) {
     long bytes = Math.min(GroupLimits.MAX_PARTITION_BYTES, nodeBytes / FEWEST_PARTITIONS);
-    return new GroupRoom(bytes, GroupLimits.groupBytes(bytes), false);
+    return new GroupRoom(bytes, GroupLimits.groupBytes(bytes), false, false);
   }
 
   /**
@@ -57,7 +59,11 @@ public record GroupRoom(long partitionBytes, long recordBytes, boolean isPacked)
           .forEach(node -> replicasByNode.computeIfPresent(node, (_, n) -> n + 1));
     }
     int sharers = replicasByNode.values().stream().reduce(2, Math::max);
-    return new GroupRoom(nodeBytes / sharers, basic.recordBytes(), true);
+    return new GroupRoom(
+        nodeBytes / sharers,
+        basic.recordBytes(),
+        true,
+        metadata.isOn(Feature.PACKED_PENDING_OFFSETS));
   }
 
   private static Stream<Integer> nodesOf(long partitionId, Metadata metadata) {

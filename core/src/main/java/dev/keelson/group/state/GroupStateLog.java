@@ -1,5 +1,6 @@
 package dev.keelson.group.state;
 
+import dev.keelson.group.state.GroupRecord.Kind;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
@@ -68,8 +69,10 @@ public final class GroupStateLog {
 
   /** Saves what the table holds already. */
   void save(GroupRecordKey key, @Nullable GroupRecord record) {
-    if (record instanceof GroupRecord.Offset offset && table.room().isPacked()) {
-      (run != null && run.takes(key) ? run : beginRun(key.group(), false)).add(key, offset);
+    if ((key.kind() == Kind.OFFSET && record != null && table.room().isPacked())
+        || (key.kind() == Kind.PENDING && table.room().packsPending())) {
+      (run != null && run.takes(key) ? run : beginRun(key.group(), key.kind(), false))
+          .add(key, (GroupRecord.Offset) record);
     } else {
       endRun();
       add(GroupRecordFormat.encode(key, record, table.ownerOf(key.group())));
@@ -79,16 +82,16 @@ public final class GroupStateLog {
   public void removeOffsets(String group) {
     if (table.room().isPacked()) {
       table.removeOffsets(group);
-      beginRun(group, true);
+      beginRun(group, Kind.OFFSET, true);
     } else {
       table.offsetKeys(group).forEach(key -> put(key, null));
     }
   }
 
-  private OffsetRun beginRun(String group, boolean replacesAll) {
+  private OffsetRun beginRun(String group, Kind kind, boolean replacesAll) {
     endRun();
     loop.atCycleEnd(this::endRun);
-    run = new OffsetRun(group, replacesAll);
+    run = new OffsetRun(group, kind, replacesAll);
     return run;
   }
 

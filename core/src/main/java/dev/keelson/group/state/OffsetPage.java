@@ -1,14 +1,16 @@
 package dev.keelson.group.state;
 
 import dev.keelson.group.packed.PackedRows;
+import dev.keelson.group.state.GroupRecord.Kind;
 import dev.keelson.group.state.GroupRecord.Offset;
+import dev.keelson.partition.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Up to {@link #MAX_ROWS} of one group's offsets, in order of topic and partition. */
+/** Up to {@link #MAX_ROWS} of one group's offsets, in the order of their keys. */
 final class OffsetPage {
   static final int MAX_ROWS = 256;
 
@@ -34,7 +36,12 @@ final class OffsetPage {
   private static final int CONNECTION = 6;
   private static final int RETENTION = 7;
 
-  private final PackedRows rows = new PackedRows(RETENTION + 1);
+  // Only pending offsets have these.
+  private static final int PRODUCER = 8;
+  private static final int SERIAL = 9;
+
+  private final Kind kind;
+  private final PackedRows rows;
 
   /** Interned, so a topic's name is in memory once, however many groups read the topic. */
   private String[] names = {};
@@ -44,6 +51,11 @@ final class OffsetPage {
 
   /** The row that was last found. Most requests go through their offsets in order. */
   private int recent;
+
+  OffsetPage(Kind kind) {
+    this.kind = kind;
+    rows = new PackedRows((kind == Kind.PENDING ? SERIAL : RETENTION) + 1);
+  }
 
   int size() {
     return rows.size();
@@ -67,6 +79,16 @@ final class OffsetPage {
 
   long partitionId(int row) {
     return rows.get(row, ID_LESS_PARTITION) + partition(row);
+  }
+
+  GroupRecordKey key(String group, int row) {
+    return new GroupRecordKey(group, kind, name(row), partition(row), transaction(row));
+  }
+
+  private Transaction transaction(int row) {
+    return kind == Kind.PENDING
+        ? new Transaction(rows.get(row, PRODUCER), rows.get(row, SERIAL))
+        : GroupRecordKey.NO_TRANSACTION;
   }
 
   Offset offset(int row) {
@@ -101,17 +123,19 @@ final class OffsetPage {
   }
 
   private int compare(int row, GroupRecordKey key) {
-    int order = name(row).compareTo(key.name());
-    return order != 0 ? order : Integer.compare(partition(row), key.partition());
+    int order = kind.compareTo(key.kind());
+    order = order != 0 ? order : name(row).compareTo(key.name());
+    order = order != 0 ? order : Integer.compare(partition(row), key.partition());
+    return order != 0 ? order : transaction(row).compareTo(key.transaction());
   }
 
-  void set(int row, Offset offset) {
-    rows.set(row, cells(rows.get(row, NAME), partition(row), offset));
+  void set(int row, GroupRecordKey key, Offset offset) {
+    rows.set(row, cells(rows.get(row, NAME), key, offset));
     setMetadata(row, offset.metadata());
   }
 
-  void insert(int row, String name, int partition, Offset offset) {
-    rows.insert(row, cells(indexOf(name, row), partition, offset));
+  void insert(int row, GroupRecordKey key, Offset offset) {
+    rows.insert(row, cells(indexOf(key.name(), row), key, offset));
     if (metadata != null) {
       metadata.add(row, "");
     }
@@ -131,9 +155,9 @@ final class OffsetPage {
   }
 
   OffsetPage copy(int fromRow, int toRow) {
-    var copy = new OffsetPage();
+    var copy = new OffsetPage(kind);
     for (int row = fromRow; row < toRow; row++) {
-      copy.insert(row - fromRow, name(row), partition(row), offset(row));
+      copy.insert(row - fromRow, key("", row), offset(row));
     }
     return copy;
   }
@@ -159,16 +183,18 @@ final class OffsetPage {
     }
   }
 
-  private static long[] cells(long name, int partition, Offset offset) {
+  private static long[] cells(long name, GroupRecordKey key, Offset offset) {
     return new long[] {
       name,
-      partition,
-      offset.partitionId() - partition,
+      key.partition(),
+      offset.partitionId() - key.partition(),
       offset.offset(),
       offset.leaderEpoch(),
       offset.commitMillis(),
       offset.connection(),
-      offset.retentionMillis()
+      offset.retentionMillis(),
+      key.transaction().producerId(),
+      key.transaction().serial()
     };
   }
 }

@@ -9,9 +9,13 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A sorted map of all the offsets in a {@link GroupRecordTable}, at about 12 bytes for each. */
+/**
+ * A sorted map of the offsets of one kind in a {@link GroupRecordTable}, at about 12 bytes for
+ * each.
+ */
 final class OffsetPages {
   /** Each page under the lowest key that it may hold. No page is empty. */
   private final NavigableMap<GroupRecordKey, OffsetPage> pages = new TreeMap<>();
@@ -47,16 +51,16 @@ final class OffsetPages {
     int row = page.find(key);
     int beforeBytes = page.weightBytes();
     if (row >= 0) {
-      page.set(row, offset);
+      page.set(row, key, offset);
     } else if (page.size() < OffsetPage.MAX_ROWS) {
-      page.insert(-1 - row, key.name(), key.partition(), offset);
+      page.insert(-1 - row, key, offset);
     } else if (-1 - row == page.size()
         && (recentEnd == null || !recentEnd.group().equals(key.group()))) {
       // Offsets that come in order leave full pages behind them.
       addAlone(key, key, offset);
     } else {
       int half = page.size() / 2;
-      replace(keyAt(key.group(), page, half), page.copy(half, page.size()));
+      replace(page.key(key.group(), half), page.copy(half, page.size()));
       replace(found.getKey(), page.copy(0, half));
       put(key, offset);
     }
@@ -98,7 +102,15 @@ final class OffsetPages {
     return found == null
         ? null
         : Map.entry(
-            keyAt(found.getKey().group(), found.getValue(), row), found.getValue().offset(row));
+            found.getValue().key(found.getKey().group(), row), found.getValue().offset(row));
+  }
+
+  /** The later offsets of the key's group, each found as it is needed. */
+  Stream<Map.Entry<GroupRecordKey, Offset>> allAfter(GroupRecordKey key) {
+    return Stream.iterate(
+        after(key),
+        next -> next != null && next.getKey().group().equals(key.group()),
+        last -> after(last.getKey()));
   }
 
   /** A group's offsets that are not under their partition's present name, if it has one. */
@@ -110,7 +122,7 @@ final class OffsetPages {
               for (int row = 0; row < page.size(); row++) {
                 Topic topic = metadata.topicOf(page.partitionId(row));
                 if (topic != null && !topic.name().equals(page.name(row))) {
-                  found.put(keyAt(from.group(), page, row), page.offset(row));
+                  found.put(page.key(from.group(), row), page.offset(row));
                 }
               }
             });
@@ -132,8 +144,8 @@ final class OffsetPages {
   }
 
   private void addAlone(GroupRecordKey from, GroupRecordKey key, Offset offset) {
-    var page = new OffsetPage();
-    page.insert(0, key.name(), key.partition(), offset);
+    var page = new OffsetPage(key.kind());
+    page.insert(0, key, offset);
     replace(from, page);
   }
 
@@ -145,9 +157,5 @@ final class OffsetPages {
 
   private static int weightBytes(GroupRecordKey from, @Nullable OffsetPage page) {
     return page == null ? 0 : from.weightBytes() + page.weightBytes();
-  }
-
-  private static GroupRecordKey keyAt(String group, OffsetPage page, int row) {
-    return GroupRecordKey.offset(group, page.name(row), page.partition(row));
   }
 }

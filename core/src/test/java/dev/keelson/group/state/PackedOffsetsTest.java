@@ -2,8 +2,11 @@ package dev.keelson.group.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.group.state.GroupRecord.Kind;
 import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Summary;
+import dev.keelson.partition.Transaction;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PackedOffsetsTest {
   private static final long WEEK = GroupLimits.OFFSET_RETENTION_MILLIS;
@@ -46,7 +50,7 @@ class PackedOffsetsTest {
   @Test
   void runIsReadAsItWasWritten() {
     table.apply(anyKey("g", 1, 1), anyOffset());
-    var run = new OffsetRun("g", true);
+    var run = new OffsetRun("g", Kind.OFFSET, true);
     for (int i = 0; i < 1000; i++) {
       var key = anyKey("g", 3, 100_000);
       Offset offset = anyOffset();
@@ -57,6 +61,48 @@ class PackedOffsetsTest {
     GroupRecordFormat.decode(ByteBuffer.wrap(run.finish()), table);
 
     assertThat(contentOf(table)).isEqualTo(model);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pendingOffsetsAreLoadedInEitherFormWalkedInOrderAndGiveAllTheirRoomBack(boolean asRun) {
+    var run = new OffsetRun("g", Kind.PENDING, false);
+    table.resize(GroupRoom.basic(64 << 20));
+    for (int i = 0; i < 20_000; i++) {
+      apply(anyKey("g", 5, 200), anyOffset());
+      var key =
+          anyKey("g", 5, 200)
+              .pendingIn(
+                  Transaction.firstOf(Long.MAX_VALUE / random.nextInt(1, 4), random.nextInt(2)));
+      Offset offset = random.nextBoolean() ? null : anyOffset();
+      model.compute(key, (_, _) -> offset);
+      if (asRun) {
+        run.add(key, offset);
+      } else {
+        GroupRecordFormat.decode(ByteBuffer.wrap(GroupRecordFormat.encode(key, offset, "")), table);
+      }
+    }
+    GroupRecordFormat.decode(ByteBuffer.wrap(run.finish()), table);
+    table.resize(GroupRoom.of(8 << 20));
+
+    model.keySet().forEach(key -> assertThat(table.after(key)).isEqualTo(model.higherEntry(key)));
+    assertThat(contentOf(table)).isEqualTo(model);
+    List.copyOf(model.keySet()).forEach(key -> apply(key, null));
+    assertThat(table.weightBytes()).isZero();
+    assertThat(table.hasPending()).isFalse();
+  }
+
+  @Test
+  void aSinglePendingOffsetIsStoredAsLevelFiveHasIt() {
+    var transaction = new Transaction(0xAB, 2);
+    var out = new Encoder().number(2).text("g").number(3);
+    out.text("t/7/00000000000000ab0000000000000002").number(7).flag(true);
+    transaction.write(out).number(9).number(5).number(1).text("m").number(4).number(6).end();
+
+    var key = GroupRecordKey.offset("g", "t", 7).pendingIn(transaction);
+
+    assertThat(GroupRecordFormat.encode(key, new Offset(9, 5, 1, "m", 4, 6, WEEK), ""))
+        .isEqualTo(out.toArray());
   }
 
   @Test

@@ -182,7 +182,7 @@ public final class TransactionNodes {
               done.accept(cleared);
               return;
             }
-            commit.setTransactionalId(TransactionRequests.nameOf(cleared.current()));
+            commit.setTransactionalId(cleared.current().name());
             // Only the older protocol depends on a node's seeing that its client has gone.
             this.<TxnOffsetCommitResponseData>callGroup(
                 holder.id(),

@@ -102,9 +102,7 @@ record TxnOffsetCommitApi(
                     topic -> call.may(AclOperation.READ, ResourceType.TOPIC, topic.name())));
     TxnOffsetCommitResponseData denied =
         failed(request.setTopics(byRight.get(false)), Errors.TOPIC_AUTHORIZATION_FAILED);
-    request
-        .setTopics(byRight.get(true))
-        .setTransactionalId(TransactionRequests.nameOf(transaction));
+    request.setTopics(byRight.get(true)).setTransactionalId(transaction.name());
     Consumer<TxnOffsetCommitResponseData> answer =
         response -> {
           response.topics().addAll(denied.topics());
