@@ -22,7 +22,7 @@ The testers were models. This is what became of what they suspected without show
 | | the two statements | settled |
 |---|---|---|
 | 1 | After an unnoticed rollback a message is kept, or can be lost. | It can be lost (L2). The guarantees now say when it is kept. |
-| 2 | Set-aside files are never deleted, or version 0 goes. | Version 0 comes from a snapshot, and promise 8 is about damage and recoveries. The recovery guide now says so. |
+| 2 | Set-aside files are never deleted, or version 0 goes. | None is deleted. What a snapshot replaces is a `discarded` file, and the guides now say so. |
 | 3 | No promise depends on a clock, yet a retry is found only if clocks agree. | The promise stands, and the other is the bug J21. |
 | 4 | Upgrades roll, yet 0.3.0 below level 4 cannot. | The promise is about the previous release. That is now 0.4.0, which always rolls. |
 | 5 | A restore uses no offset again, yet a new stream does. | Mended at level 6 (J17). A stream with uploads off still has no backup, as its owner asked. |

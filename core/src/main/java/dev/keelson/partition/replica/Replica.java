@@ -378,6 +378,11 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         || givenUp.areSetAside(controllers, RecoveryPoint.NOTHING, retry);
   }
 
+  /** If not, this begins to set the log aside, under no recovery's version. */
+  boolean isSetAsideWhole(Runnable retry) {
+    return givenUp.areSetAside(RecoveryPoint.NONE, RecoveryPoint.NOTHING, retry);
+  }
+
   /**
    * Whether there are too few voters so far for a message to be called saved: after a recovery, or
    * while a stream that asks for more disks is being given them.

@@ -187,6 +187,10 @@ public final class Tiering {
         () -> !(isMoved || isStreamDeleted.getAsBoolean()) || links.health().report().isFull();
     Assignment assignment = replica.assignment();
     boolean needsPoint = !isMoved && (assignment == null || assignment.policy().isBackedUp());
+    if (needsPoint && replica.isFenced()) {
+      // It may have what a recovery gave up, which returns if the deletion is undone.
+      return replica.isSetAsideWhole(retry);
+    }
     FinalPoint.Source source = asSource(slot);
     if (source == null
         || !(needsPoint || (reupload != null && reupload.isMending()))

@@ -264,7 +264,7 @@ public final class LogCutter {
             "{} has given up this node's messages of partition {} from offset {} on. They"
                 + " are set aside as {}/stream{}-*.set-aside-{}-*, and may be the only copy. Those"
                 + " that its stream lacks will appear in STREAM.returned.",
-            recoveryVersion > 0 ? "A recovery" : "The migration",
+            recoveryVersion > 0 ? "A recovery" : "A migration, or a recovery of a deleted stream,",
             unflushed.log(),
             at.offset(),
             disk,

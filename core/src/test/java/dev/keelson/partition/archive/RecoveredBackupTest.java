@@ -1,5 +1,9 @@
 package dev.keelson.partition.archive;
 
+import java.nio.ByteBuffer;
+import dev.keelson.archive.ArchiveSettings;
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.metadata.TopicSettings;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.put;
 import static dev.keelson.partition.archive.RestoreTest.restored;
@@ -289,5 +293,46 @@ class RecoveredBackupTest {
             });
 
     assertThat(operator.readWithReturned(NAME)).isEqualTo(stream.texts);
+  }
+
+
+  @ParameterizedTest(name = "they hear of the recovery: {0}")
+  @ValueSource(booleans = {true, false})
+  void lostMessagesReturnThoughTheirStreamWasDeletedWhenTheirDisksCameBack(boolean hear) {
+    var placed = new Command.NewTopic(NAME, 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 3)));
+    Simulation cluster =
+        Simulation.setup(5)
+            .archive(
+                bucket -> {
+                  bucket.intervalNanos = ArchiveSettings.INTERVAL_NANOS;
+                  bucket.graceNanos = seconds(3_600);
+                })
+            .start()
+            .withTopics(List.of(placed));
+    cluster.publish(cluster.node(1), NAME, "kept");
+    cluster.runFor(seconds(2));
+    cluster.node(3).crash();
+    cluster.runFor(seconds(3));
+    cluster.publish(cluster.node(1), NAME, "lost");
+    cluster.runFor(seconds(1));
+    List<SimNode> givenUp = List.of(cluster.node(4), cluster.node(5));
+    givenUp.forEach(SimNode::crash);
+    cluster.node(3).start();
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recover(cluster.node(3));
+    cluster.submit(
+        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic(NAME)).id())));
+    for (int i = 0; !hear && i < 200; i++) { // Then they catch up from a snapshot.
+      cluster.submit(
+          new Command.PutValue("key", ByteBuffer.allocate(Command.MAX_VALUE_BYTES).putInt(0, i), false));
+    }
+    givenUp.forEach(SimNode::start);
+    cluster.runFor(seconds(30));
+
+    cluster.restore((restores, reply) -> restores.restoreDeleted(Actor.KEELSON, NAME, NAME, reply));
+    cluster.runFor(seconds(60));
+
+    assertThat(operator.readWithReturned(NAME)).containsExactly("kept", "lost");
   }
 }
