@@ -150,3 +150,12 @@ Seed 100656 fails `PROGRESS` at 3041405b on a wait that [the restart rule](witne
 The partition's other two replicas need the controller, which is down, and their status names its node. The check excused that only while the node that was out was healthy, or was the one named.
 After the fix of N76, seed 102705 did the same. So did 101780, with one rebooted replica, and a frozen disk on the node that was out.
 `HealthyMajority.awaitsRecordOfStart` now states that wait. `WitnessTest.replicasThatLostPowerWhileANodeWasOutNeedTheControllerThoughItReturns` shows the wait and its end.
+
+## Suspicions about losses, from the tests of 0.4.0 and its fixes
+
+| suspicion | outcome |
+|---|---|
+| A stream that is deleted before given-up nodes return lacks their messages once it is restored. | Real, and fixed: [TQ4](bugs/tq4-deletion-drops-given-up.md). |
+| Beside nodes of 0.4.0, a device is not told of holes. | Real, and in those nodes: [TQ5](bugs/tq5-old-nodes-after-a-loss.md). |
+| A shared subscription's offset never goes back after a recovery. | **Refuted.** The saved offset only rises, but a worker that is given one from before a recovery goes back by itself. `MqttSubscriptionTest.aSubscriberThatWasAheadOfARecovery…` has a shared case, and a tester saw the same on real processes. |
+| `from=TIME` gives an `endOffset` beyond an open transaction. | So it does, and **nothing is skipped**: the page begins beyond the transaction only if that is older than the time, and `endOffset` is never below `next` (`ReadRoutesTest.aTimeThatLiesBeyondAnOpenTransaction…`). |

@@ -509,3 +509,5 @@ Models found these, as testers.
 - [J38: With the controller down, a restarted node lets no user in](j38-restarted-node-lets-nobody-in.md)
 - [BU22: A recovery just after `stream restore` loses the last messages](bu22-recovery-after-stream-restore.md)
 - [BU23: A replica that leaves takes the only copy of a lost object](bu23-replica-leaves-with-the-only-copy.md)
+- [TQ4: A restored stream lacks what its given-up replicas had](tq4-deletion-drops-given-up.md)
+- [TQ5: Beside nodes of 0.4.0, a device is not told of its loss](tq5-old-nodes-after-a-loss.md)

@@ -6,6 +6,11 @@
 
 **Cause.** There is nothing left to compare the retry with.
 
-**Fix.** None is possible in bounded room. The message is a retry, or another one under the same number, and only something of the original tells which. A partition keeps a checksum of each device's last single message. One for every message would never expire. To answer 200 unchecked would drop a different message.
+**Fix.** In part. The checksum that a replica kept of a device's last single message now covers its last batch, which is what a device retries when an answer is lost.
 
-**Test.** `KeyedPublishTest.aRetryIsADuplicateThoughItsOriginalHasExpired` is expected to fail.
+**Cost.** Every replica takes a CRC-32C of each uncompressed record of a device. That has not been timed.
+
+**What is left.** An earlier batch has no fix in bounded room. The message is a retry, or another one under the same number, and only something of the original tells which. To answer 200 unchecked would drop a different message.
+The last batch is not covered if it is compressed or cut differently. Nor does a snapshot have the checksum, since a full partition's has no room for it.
+
+**Test.** `KeyedPublishTest.aRetryIsADuplicateThoughItsOriginalHasExpired`. The one after it is expected to fail.

@@ -6,10 +6,12 @@
 
 **Cause.** [CO10's fix](co10-earlier-batch-taken-for-the-last.md) hides a producer's earlier batches from the search, since an unknown producer must begin at 0. Where numbers are spread over partitions, it may begin anywhere.
 
-**Fix.** For such a device the search takes the last batch that is left, as it did in 0.4.0.
+**Fix.** For such a device the search takes the last batch that is left, as it did in 0.4.0. A partition also tells the front door when it may have forgotten later numbers.
+If another partition vouches for a later one, the retry gets `sequence-used`. Before that, [J14's fix](j14-number-reused-with-another-key.md) called such a true retry reused, and its device then stored it again under a new number.
 
-**Cost.** A superseded batch takes two keys in the filter of devices. A lone retry of the very next number follows on, and is stored as in 0.4.0. While the device was unknown there, the front door asked the other partitions, and could refuse it.
+**Cost.** A superseded batch takes two keys in the filter of devices. The next message of a device whose last batch was compacted away needs every partition.
+Where a partition has dropped devices and messages, a number that really is reused under another key gets `sequence-used` too.
 
-**What is left.** A retry beyond that batch is still stored again, whether compaction or a deletion removed its original. Only the front door could tell, by asking the other partitions first. That has not been tried.
+**What is left.** After a recovery or a restore, a number that a partition lacks is either forgotten or lost, and the log is the same. A lost one must be stored. A device whose very last message is gone is forgotten, as the guarantees say.
 
-**Test.** `KeyedPublishTest.aRetainedMessageIsNotStoredAgainThoughCompactionHasRemovedALaterOne`. The one after it shows what is left.
+**Test.** `KeyedPublishTest.aRetainedMessageIsNotStoredAgainThoughCompactionHasRemovedALaterOne` and the two after it. The fourth shows what is left.

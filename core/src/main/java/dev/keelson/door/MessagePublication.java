@@ -286,16 +286,18 @@ public abstract class MessagePublication extends Publication {
         .ask(survey().allHomes(), survey()::followsOn, ifAnswered(STALE, () -> ifGap(makeSure)));
   }
 
-  /** Whether this node knows of a later number than the piece's first, and of no loss. */
+  /** Whether there is a sign of a later number than the piece's first, and none of a loss. */
   private boolean mayReuse(Piece piece) {
-    return survey().highestKnown() > numbering.sequence() + piece.firstIndex()
+    return (survey().highestKnown() > numbering.sequence() + piece.firstIndex()
+            || survey().hasForgottenAny())
         && survey().isSpread()
         && !(hasLookedForReuse || stored > 0 || mayRenumber() || mayHaveHoles());
   }
 
   /**
-   * The piece is the rest of a half-stored batch, or another key's message has its first number. It
-   * is refused only if that number is vouched for as saved, and its home lacks it even after that.
+   * The piece is the rest of a half-stored batch, or another key's message has its first number, or
+   * its home has forgotten it. It is refused only if that number is vouched for as saved, and its
+   * home lacks it even after that.
    */
   private void lookForReuse(Piece piece) {
     awaitSurvey();
@@ -304,14 +306,20 @@ public abstract class MessagePublication extends Publication {
     Runnable judge =
         () -> {
           if (number < survey().expected() && !survey().isUsed(piece.home(), number)) {
-            endWithNextOfStream(new Outcome.Reused(number, survey().highestNext()));
+            int next = survey().highestNext();
+            endWithNextOfStream(
+                survey().mayHaveForgottenAny()
+                    ? new Outcome.Used(next)
+                    : new Outcome.Reused(number, next));
           } else {
             plan();
           }
         };
     Runnable askAgain = () -> survey().ask(List.of(piece.home()), () -> false, orPlan(judge));
     Runnable makeSure = () -> survey().askIfNoneIsMissing(orPlan(askAgain));
-    survey().ask(survey().allHomes(), () -> survey().highestNext() > number, orPlan(makeSure));
+    Consumer<@Nullable Outcome> then =
+        survey().hasForgottenAny() ? ifAnswered(STALE, makeSure) : orPlan(makeSure);
+    survey().ask(survey().allHomes(), () -> survey().highestNext() > number, then);
   }
 
   private Consumer<@Nullable Outcome> orPlan(Runnable ifAnswered) {

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * each home that has passed it is searched, and a lost message goes to the latest that has not.
  */
 final class Survey {
-  private static final ByteBuffer WHERE_IS_IT = question(SpreadNumbers.SIDE_BY_SIDE);
+  private static final ByteBuffer WHERE_IS_IT = question(SpreadNumbers.WHERE);
   private static final ByteBuffer WHERE_IS_IT_IF_NONE_IS_MISSING = question((short) 0);
   private static final ByteBuffer HOW_MANY = question(SpreadNumbers.HOW_MANY);
   private static final Outcome FENCED = new Outcome.Refused(Outcome.Reason.FENCED);
@@ -66,6 +66,7 @@ final class Survey {
   private final Map<Home, Integer> nextByHome = new HashMap<>();
   private final Set<Home> unasked = new LinkedHashSet<>();
   private final Set<Home> doubtedHomes = new HashSet<>();
+  private final Set<Home> forgetfulHomes = new HashSet<>();
   private int savedBelow;
   private int highestNext;
   private Home highest;
@@ -264,7 +265,26 @@ final class Survey {
   void ask(Collection<Home> homes, BooleanSupplier isEnough, Consumer<@Nullable Outcome> done) {
     // Where numbers are not spread, a higher epoch would stand for a producer that begins again.
     ByteBuffer question = isSpread() ? WHERE_IS_IT : WHERE_IS_IT_IF_NONE_IS_MISSING;
-    new Round(List.copyOf(homes), question, numbersTo(this::note), isEnough, done).askMore();
+    new Round(List.copyOf(homes), question, this::takePosition, isEnough, done).askMore();
+  }
+
+  private boolean takePosition(Home home, Outcome answer) {
+    if (answer instanceof Outcome.Used(int next) && isSpread()) {
+      forgetfulHomes.add(home);
+      note(home, next);
+      return true;
+    }
+    return numbersTo(this::note).test(home, answer);
+  }
+
+  /** Whether a home that has answered may have forgotten some of the producer's numbers. */
+  boolean mayHaveForgottenAny() {
+    return !forgetfulHomes.isEmpty();
+  }
+
+  /** Whether one of them knows the producer, and knows that its last numbers are forgotten. */
+  boolean hasForgottenAny() {
+    return mayHaveForgottenAny() && forgetfulHomes.stream().anyMatch(home -> isUsed(home, 0));
   }
 
   /** Asks how many of the producer's messages each home has at most. */

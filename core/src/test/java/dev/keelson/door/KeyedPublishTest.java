@@ -90,10 +90,23 @@ class KeyedPublishTest {
   }
 
   @Test
-  @KnownBug(id = "J13", failsWith = "the answer to a true retry")
   void aRetryIsADuplicateThoughItsOriginalHasExpired() {
+    String[] batch = {"parcel-7=left", "parcel-8=left", "parcel-7=arrived"};
+    stream.connect(1).publish(0, batch);
+    stream.cluster.trimBefore(stream.topic().partitionId(5), 2);
+    stream.cluster.runFor(seconds(60));
+
+    assertThat(stream.connect(2).publish(0, batch)).isInstanceOf(Duplicate.class);
+    assertThat(stream.connect(2).publish(0, "parcel-7=other", batch[1], batch[2]))
+        .isEqualTo(new Outcome.Used(3));
+  }
+
+  @Test
+  @KnownBug(id = "J13", failsWith = "the answer to a true retry")
+  void aRetryOfAnEarlierBatchIsADuplicateThoughItsOriginalHasExpired() {
     String[] batch = {"parcel-7=left", "parcel-7=arrived"};
     stream.connect(1).publish(0, batch);
+    stream.connect(1).publish(2, "parcel-7=signed");
     stream.cluster.trimBefore(stream.topic().partitionId(5), 2);
     stream.cluster.runFor(seconds(60));
 
@@ -337,9 +350,36 @@ class KeyedPublishTest {
   }
 
   @Test
-  @KnownBug(id = "TL1", failsWith = "the partition after the retry")
   void aMessageThatWasCompactedAwayIsNotStoredAgainOnceItsDeviceHasLeftMemory() {
     compactAwayTheSecondOfAPartitionAndDropItsDevice();
+
+    Object answer = stream.connect(2).publish(2, keyIn(1, 1) + "=old");
+
+    assertThat(stream.read(1)).doesNotContain(keyIn(1, 1) + "=old");
+    assertThat(answer).isEqualTo(new Outcome.Used(4));
+  }
+
+  @Test
+  void aRetryIsNotCalledReusedThoughOneOfItsPartitionsHasForgottenItsDevice() {
+    compactAwayTheSecondOfAPartitionAndDropItsDevice();
+    stream.cluster.trimBefore(stream.topic().partitionId(1), 2);
+    stream.cluster.runFor(seconds(2));
+
+    assertThat(stream.connect(2).publish(2, keyIn(1, 1) + "=old", keyIn(2, 1) + "=b"))
+        .isEqualTo(new Outcome.Used(4));
+  }
+
+  @Test
+  @KnownBug(id = "TL1", failsWith = "the partition after the retry")
+  void aMessageThatWasCompactedAwayIsNotStoredAgainInAStreamThatWasRecovered() {
+    compactAwayTheSecondOfAPartitionAndDropItsDevice();
+    Simulation cluster = stream.cluster;
+    List.of(cluster.node(1), cluster.node(2)).forEach(SimNode::wipe);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recover(cluster.node(3));
+    operator.awaitWhole();
 
     stream.connect(2).publish(2, keyIn(1, 1) + "=old");
 

@@ -314,6 +314,10 @@ public final class LeaderAppender {
       case SequenceCheck.Early(int expected) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
       case SequenceCheck.Overlap(int expected)
+          when SpreadNumbers.asksWhere(publish.payload())
+              && finding.mayLackLaterBatches(replica, publish.payload()) ->
+          await(last, publish, new Outcome.Used(expected));
+      case SequenceCheck.Overlap(int expected)
           when expected <= Payload.firstNumber(publish.payload()) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
       case SequenceCheck.Overlap(int expected) when finding.lastBatch() != null ->

@@ -3,6 +3,7 @@ package dev.keelson.partition.produce;
 import dev.keelson.partition.ProducerLimits;
 import dev.keelson.partition.archive.TieredLog;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Read;
@@ -36,6 +37,16 @@ final class ProducerRecall implements LogScans.Scan {
    */
   record Finding(@Nullable ByteBuffer lastBatch) {
     static final Finding NOTHING = new Finding(null);
+
+    /** Whether a self-named producer's last batch may have left both memory and the log. */
+    boolean mayLackLaterBatches(Replica replica, ByteBuffer payload) {
+      PartitionState state = replica.state();
+      return lastBatch != null
+          ? Payload.isSuperseded(lastBatch)
+          : state.producersForgottenBelow().of(true) > 0
+              && state.isOfNewProducer(payload)
+              && (state.startOffset() > 0 || state.cleanup().compactBelow() > 0);
+    }
   }
 
   private record Question(long key, long timeMillis, boolean looksBack, boolean isSpread) {}

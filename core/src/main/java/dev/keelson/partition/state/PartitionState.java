@@ -794,7 +794,7 @@ public final class PartitionState {
       all.record(
           key,
           batches.isSelfNamed(batch),
-          batches.checksumOfOnlyRecord(batch),
+          batches.checksumOfContent(batch),
           batches.epoch(batch),
           batches.sequence(batch),
           batches.records(batch),

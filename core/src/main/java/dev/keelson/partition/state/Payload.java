@@ -98,21 +98,33 @@ public final class Payload {
   }
 
   /**
-   * A checksum of the key, value and headers of a batch's only record. It is 0 if there are several
-   * records, or they are compressed, which would be too much work for every replica.
+   * A checksum of the keys, values and headers of a batch's records, which a retry has unchanged.
+   * It is 0 if they are compressed, which would be too much work for every replica.
    */
-  public static int checksumOfOnlyRecord(ByteBuffer payload) {
-    if (records(payload) != 1 || (payload.getShort(payload.position() + ATTRIBUTES) & CODEC) != 0) {
+  public static int checksumOfContent(ByteBuffer payload) {
+    if ((payload.getShort(payload.position() + ATTRIBUTES) & CODEC) != 0) {
       return 0;
     }
-    // Four varints come first: the length, the attributes, and the deltas of time and offset.
-    int at = payload.position() + HEADER_BYTES;
-    for (int passed = 0; passed < 4 && at < payload.limit(); at++) {
+    var checksum = new CRC32C();
+    for (int at = payload.position() + HEADER_BYTES; at < payload.limit(); ) {
+      int body = afterVarints(1, payload, at);
+      long zigzag = 0;
+      for (int i = body - 1; i >= at; i--) {
+        zigzag = zigzag << 7 | (payload.get(i) & 0x7f);
+      }
+      int content = afterVarints(3, payload, body); // The attributes, and two deltas.
+      at = Math.clamp(body + (zigzag >>> 1), content, payload.limit());
+      checksum.update(payload.slice(content, at - content));
+    }
+    return (int) checksum.getValue();
+  }
+
+  private static int afterVarints(int count, ByteBuffer payload, int from) {
+    int at = from;
+    for (int passed = 0; passed < count && at < payload.limit(); at++) {
       passed += payload.get(at) >= 0 ? 1 : 0;
     }
-    var checksum = new CRC32C();
-    checksum.update(payload.slice(at, payload.limit() - at));
-    return (int) checksum.getValue();
+    return at;
   }
 
   /** A copy of the payload without its records. */

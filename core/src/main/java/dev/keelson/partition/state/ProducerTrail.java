@@ -9,8 +9,7 @@ import java.util.List;
  * @param next the producer's next sequence number
  * @param firstOffset that of its number 0, or -1 if that is not known
  * @param latest its last few batches, the newest first
- * @param lastChecksum its last batch's {@link Payload#checksumOfOnlyRecord}, or 0. No snapshot has
- *     it.
+ * @param lastChecksum its last batch's {@link Payload#checksumOfContent}, or 0. No snapshot has it.
  */
 public record ProducerTrail(int next, long firstOffset, List<Batch> latest, int lastChecksum) {
   public record Batch(int records, long offset) {}
@@ -21,11 +20,11 @@ public record ProducerTrail(int next, long firstOffset, List<Batch> latest, int 
     return new ProducerTrail(Payload.sequence(payload) + last.records, -1, List.of(last), 0);
   }
 
-  /** Whether the batch is known to be the producer's last message, with no look at the log. */
+  /** Whether the batch is known to be the producer's last, with no look at the log. */
   public boolean endsWith(ByteBuffer payload) {
     return lastChecksum != 0
-        && Payload.sequence(payload) == next - 1
-        && Payload.checksumOfOnlyRecord(payload) == lastChecksum;
+        && Payload.sequence(payload) == next - Payload.records(payload)
+        && Payload.checksumOfContent(payload) == lastChecksum;
   }
 
   /** The message's offset, or -1 if it is not in one of the latest batches. */

@@ -46,9 +46,7 @@ final class RecentBatches {
     rows[at + KEY] = Payload.producerKey(payload);
     rows[at + RECORDS_AND_BYTES] = pair(entry.records(), payload.remaining());
     rows[at + CHECKSUMS] =
-        pair(
-            Payload.batchChecksum(payload),
-            isSelfNamed ? Payload.checksumOfOnlyRecord(payload) : 0);
+        pair(Payload.batchChecksum(payload), isSelfNamed ? Payload.checksumOfContent(payload) : 0);
     rows[at + NUMBERING] =
         pair(
                 Payload.sequence(payload) & ProducerStates.SEQUENCE_MASK,
@@ -107,7 +105,7 @@ final class RecentBatches {
     return LogDigest.of(index(batch), (int) (rows[at(batch) + CHECKSUMS] >> 32));
   }
 
-  int checksumOfOnlyRecord(long batch) {
+  int checksumOfContent(long batch) {
     return (int) rows[at(batch) + CHECKSUMS];
   }
 

@@ -29,6 +29,12 @@ public final class SpreadNumbers {
    */
   public static final short HOW_MANY_FROM = 3;
 
+  /**
+   * The epoch of a question for the producer's next number. The answer is a gap, or {@code Used} if
+   * the partition may have forgotten later numbers. Release 0.4.0 always gives a gap.
+   */
+  public static final short WHERE = 4;
+
   private SpreadNumbers() {}
 
   /**
@@ -58,5 +64,9 @@ public final class SpreadNumbers {
 
   public static boolean asksHowManyFrom(ByteBuffer payload) {
     return Payload.spread(payload) > 1 && Payload.producerEpoch(payload) == HOW_MANY_FROM;
+  }
+
+  public static boolean asksWhere(ByteBuffer payload) {
+    return Payload.spread(payload) > 1 && Payload.producerEpoch(payload) == WHERE;
   }
 }

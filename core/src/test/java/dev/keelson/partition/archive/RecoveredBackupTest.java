@@ -1,9 +1,5 @@
 package dev.keelson.partition.archive;
 
-import java.nio.ByteBuffer;
-import dev.keelson.archive.ArchiveSettings;
-import dev.keelson.cluster.Actor;
-import dev.keelson.cluster.metadata.TopicSettings;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.put;
 import static dev.keelson.partition.archive.RestoreTest.restored;
@@ -12,14 +8,18 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.archive.ArchiveSettings;
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -295,7 +295,6 @@ class RecoveredBackupTest {
     assertThat(operator.readWithReturned(NAME)).isEqualTo(stream.texts);
   }
 
-
   @ParameterizedTest(name = "they hear of the recovery: {0}")
   @ValueSource(booleans = {true, false})
   void lostMessagesReturnThoughTheirStreamWasDeletedWhenTheirDisksCameBack(boolean hear) {
@@ -325,7 +324,8 @@ class RecoveredBackupTest {
         new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic(NAME)).id())));
     for (int i = 0; !hear && i < 200; i++) { // Then they catch up from a snapshot.
       cluster.submit(
-          new Command.PutValue("key", ByteBuffer.allocate(Command.MAX_VALUE_BYTES).putInt(0, i), false));
+          new Command.PutValue(
+              "key", ByteBuffer.allocate(Command.MAX_VALUE_BYTES).putInt(0, i), false));
     }
     givenUp.forEach(SimNode::start);
     cluster.runFor(seconds(30));

@@ -101,6 +101,22 @@ class ReadRoutesTest {
     assertThat(reader.get(MESSAGES + "?from=1970-01-01T00:00:04Z").values()).isEmpty();
   }
 
+  @Test
+  void aTimeThatLiesBeyondAnOpenTransactionSkipsNoneOfIt() {
+    saveAt(1000);
+    store(SimBatches.transactional(16, (short) 0, 0, 1000, "open"));
+    saveAt(2000);
+    saveAt(3000, 4000);
+
+    ReceivedResponse page = reader.get(MESSAGES + "?wait=0&from=1970-01-01T00:00:03Z");
+
+    assertThat(page.values()).isEmpty();
+    assertThat(page.text("/endOffset")).isEqualTo(page.text("/next"));
+    store(TransactionalBatches.marker(new Transaction(16, 0), true, 5000));
+    assertThat(reader.get(MESSAGES + "?from=" + page.text("/position")).values())
+        .containsExactly("3000", "4000");
+  }
+
   private void store(ByteBuffer batch) {
     long scans = cluster.partitionOf("scans");
     follower.loop().execute(() -> follower.core().partitions().publish(scans, 0, batch, _ -> {}));

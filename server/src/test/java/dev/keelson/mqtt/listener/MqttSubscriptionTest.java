@@ -35,6 +35,8 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a subscriber is sent, and from where. */
 @Tag("long")
@@ -247,12 +249,13 @@ class MqttSubscriptionTest {
         .isEqualTo(2);
   }
 
-  @Test
-  void aSubscriberThatWasAheadOfARecoveryGetsTheSurvivorsMessagesOnce() {
+  @ParameterizedTest
+  @ValueSource(strings = {"orders", "$share/workers/orders"})
+  void aSubscriberThatWasAheadOfARecoveryGetsTheSurvivorsMessagesOnce(String filter) {
     var placed =
         new Command.NewTopic("orders", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 6)));
     Simulation six = Simulation.ofNodes(6).withTopics(List.of(placed));
-    SimMqttClient client = new SimMqtt(six).connect(1).subscribe(0, "orders");
+    SimMqttClient client = new SimMqtt(six).connect(1).subscribe(0, filter);
     SimNode survivor = six.leaderOf("orders");
     List<SimNode> others = six.followersOf("orders");
     client.soon();
