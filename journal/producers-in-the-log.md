@@ -34,7 +34,7 @@ Positions are not stored, since losing one costs only a failed batch. Any other 
 **Left.**
 
 - No count tells a withdrawn batch from one that keeps going to another node. A race that repeats 33 times fails a batch, and can cause [N49](bugs/n49-librdkafka-renumbers.md)'s second copy.
-- The search has been run only in the simulator, since on real nodes it takes a day to reach. A device that returns after it was dropped is told to try again until a pass has ended. So is a new device of such a partition, once after each election.
+- The search has been run only in the simulator, since on real nodes it takes a day to reach. A device that returns after it was dropped is told to try again until a pass has ended. So is a new device for which [the partition's filter](bugs/j44-new-device-waits-for-a-search.md) errs, once after each election.
   A pass has one read of 256 KiB under way. That was not measured: at an assumed 2 ms a read it takes 8 s for each GB, or 13 minutes for 100 GB.
 - The search for a Kafka producer needs nodes' clocks to agree within half a day, and with `LogAppendTime` the client's too.
 
@@ -45,7 +45,7 @@ Producers that have been idle for a day may leave memory, and the leader then fi
 | producer | leaves memory | when it returns |
 |---|---|---|
 | a Kafka client | if a node, or the partition, is over half full | Its retry is found by its timestamp, if the nodes' clocks agree within half a day. Its next batch may be [told of a gap](../docs/compatibility.md#what-a-producers-errors-mean) if a million messages have passed. |
-| an HTTP device | likewise once its last message is gone. Before that, only if a node refuses new producers or the partition has 125,000. | It gets 503 while the leader reads the older part of the log. So do new devices, once for each leader. |
+| an HTTP device | likewise once its last message is gone. Before that, only if a node refuses new producers or the partition has 125,000. | It gets 503 while the leader reads the older part of the log. So do a few new devices, once for each leader. |
 
 A node has memory for one producer for each 1,000 bytes of `--memory`, over all its replicas: 671,000 by default. A producer counts once for
 each partition that it writes to, and a partition has room for 200,000. When there is no room, **new producers are refused**, with an error

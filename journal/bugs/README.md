@@ -511,3 +511,4 @@ Models found these, as testers.
 - [BU23: A replica that leaves takes the only copy of a lost object](bu23-replica-leaves-with-the-only-copy.md)
 - [TQ4: A restored stream lacks what its given-up replicas had](tq4-deletion-drops-given-up.md)
 - [TQ5: Beside nodes of 0.4.0, a device is not told of its loss](tq5-old-nodes-after-a-loss.md)
+- [J44: A new device waits for a search of the log after each election](j44-new-device-waits-for-a-search.md)

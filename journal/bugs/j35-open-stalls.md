@@ -10,7 +10,7 @@
 | J37 | A final refusal needs the controller's word that no limit was raised. To ask the partition instead has not been tried. | `MissedSettingTest` |
 | J38, expiry | A dead controller looks the same as one that has lifted the retention out of reach. | `StallsTest` |
 | J40 | librdkafka before 2.1 leaves a dead follower only after [five minutes](../follower-reads.md). | none |
-| J44 | Each leader [reads the log](../producers-in-the-log.md) to learn which devices have left memory. | `ForgottenProducerTest` |
+| J44 | A device that has left memory is [looked for in the log](j44-new-device-waits-for-a-search.md). | `ForgottenProducerTest` |
 | J45 | A starved consumer [connects again](w4-stuck-thread-says-nothing-new.md) to a node whose control loop is stuck. | none |
 | J46 | A node that has left its mark with a peer keeps no copy, or a clone could use one and the original the other. | `StallsTest` |
 | J48 | Every replica compares logs and holds an election, which takes CPU. | `StallsTest` |

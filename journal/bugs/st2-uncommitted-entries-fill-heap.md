@@ -6,7 +6,7 @@
 
 **Cause.** An entry that cannot commit moves to the heap. Each partition was bounded, but not their sum. A checkpoint saved them all, and a start loaded them all.
 
-**Fix.** Once what waits in the store, on the heap or for a disk that has been frozen for 5 s, passes an eighth of its memory, a leader appends only if a majority have working disks and are caught up. Counting what is not durable lets a frozen leader spare its sound follower too. A first version counted it for any slow disk, and `OverloadTest` showed that producers then timed out when all disks took 1.5 s. A start keeps uncommitted entries of 2 KiB or more in direct memory, so a folder that 0.4.0 left overfull opens.
+**Fix.** Once what waits in the store, on the heap or for a disk that has been frozen for 5 s, passes an eighth of its memory, a leader appends only if a majority have working disks and are caught up. Counting what is not durable lets a frozen leader spare its sound follower too. A first version counted it for any slow disk, and `OverloadTest` showed that producers then timed out when all disks took 1.5 s. A start keeps uncommitted entries of 2 KiB or more in direct memory, so a folder that 0.4.0 left overfull opens. That memory is taken from what clients' direct buffers may borrow, until the entries have gone.
 
 **Cost.** Each append reads two more positions. Partitions with two stalled disks have less in flight.
 

@@ -956,9 +956,31 @@ class TransactionsTest {
     assertThat(read()).as("the committed message").containsExactly("credit");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600})
+  void aCommitSurvivesThoughTheLastCutPrecedesItsMarkerInTheRestoredStream(int millis) {
+    end(writeAndDeleteTheStream(), true);
+    cluster.runFor(seconds(5) + millis(millis));
+    cluster.restore(
+        (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, "orders", "orders", reply));
+    var written = new ArrayList<String>();
+    cluster.bucket().beforePut = written::add;
+    cluster.await("a cut", () -> written.stream().anyMatch(key -> key.contains("/cut-")));
+    cluster.runFor(millis(1));
+    cluster.bucket().loses = key -> key.contains("/cut-");
+    cluster.runFor(seconds(1));
+    loseTheSite();
+
+    assertThat(read()).containsExactly("credit");
+  }
+
   private void restoreTheStreamAndLoseTheSite() {
     cluster.bucket().loses = key -> key.contains("/cut-");
     restoreTheStream();
+    loseTheSite();
+  }
+
+  private void loseTheSite() {
     cluster = Simulation.setup(3).startInPlaceOf(cluster);
     cluster.bucket().loses = _ -> false;
     cluster.isolation = Isolation.STORED;

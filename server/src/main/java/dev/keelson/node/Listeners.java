@@ -188,7 +188,7 @@ final class Listeners {
                   + core.cluster().metadata().sizeBytes() * Room.HEAP_PER_BYTE
                   + (core.archive() == null ? 0 : memory.archiveStateBytes(core.replicaCount()))
                   + (signIn == null ? 0 : signIn.heapBytes()));
-          division.updateDirect(linkBuffers.usedDirectMemory());
+          division.updateDirect(linkBuffers.usedDirectMemory() + store.offHeapBytes());
         });
     GroupApis.register(
         kafka,

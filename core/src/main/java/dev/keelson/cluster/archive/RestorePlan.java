@@ -173,10 +173,10 @@ final class RestorePlan {
         Math.max(Math.max(usedTerm, before.term()), found.map(RestorePoint.Stored::term).orElse(0L))
             + RecoveryPoint.termJump(random);
     if (found.isPresent()) {
-      // A stream that was restored after the cut lacks the markers from while it was deleted.
+      // A restored stream may still lack the markers from while it was deleted.
       boolean awaitsMarkers =
           origin != null
-              && found.get().term() == before.seedTerm()
+              && before.mayHaveHadSeed()
               && StoredBackup.copyCommits(
                   state.openTransactions(),
                   transactions == null ? Long.MAX_VALUE : transactions.version(),

@@ -84,7 +84,8 @@ final class ProducerRecall implements LogScans.Scan {
   /** Null until the log has been read. {@code onFound} then runs, and the caller asks again. */
   @Nullable Finding find(ByteBuffer payload) {
     Question question = questionOf(payload);
-    if (filteredBelow >= end() && !filter.mayHave(replica.partitionId(), question.key)) {
+    if ((isForSelfNamed && !replica.state().mayHaveDroppedDevice(question.key))
+        || (filteredBelow >= end() && !filter.mayHave(replica.partitionId(), question.key))) {
       return Finding.NOTHING;
     }
     Finding finding = answeredBelow >= end() ? answered.get(question) : null;

@@ -55,6 +55,7 @@ public final class PartitionState {
 
   private static final int DIGEST = 10;
   private static final int APPEND_MARK = 15;
+  private static final int DROPPED_DEVICES = 16;
   private static final int FENCES = 20;
   private static final int EARLIER_SPREADS = 21;
   private static final int MILESTONES = 25;
@@ -168,6 +169,7 @@ public final class PartitionState {
 
   /** The producers as of the applied index. Only this method may use the field. */
   private ProducerStates producers() {
+    producers.setStart(startOffset());
     if (batches.first() < firstUncommitted) {
       setProducersTime(committedAtMillis);
       for (long batch = batches.first(); batch < firstUncommitted; batch++) {
@@ -377,6 +379,11 @@ public final class PartitionState {
   /** Whether the log must say whose even the next producer of nobody is. */
   public boolean mustDeclareProducers() {
     return producers().isOfNamedUsers() || producerCount() >= ProducerStates.REMEMBERED;
+  }
+
+  /** See {@link ProducerStates#mayHaveDropped}. */
+  public boolean mayHaveDroppedDevice(long key) {
+    return producers().mayHaveDropped(key);
   }
 
   public ForgottenBelow producersForgottenBelow() {
@@ -1024,6 +1031,7 @@ public final class PartitionState {
       var digest = new LogDigest(digestSinceIndex, digestSum);
       sections.tagged(DIGEST, digest, null, each -> each.write(sections));
       sections.tagged(APPEND_MARK, appendMark, AppendMark.NONE, mark -> mark.write(sections));
+      sections.ignorable(DROPPED_DEVICES, producers().dropped(), null, all -> all.write(sections));
       sections.tagged(FENCES, fences, Fences.NONE, all -> all.write(sections));
       List<Integer> earlier = spreads.subList(0, Math.max(1, spreads.size() - 1));
       sections.ignorable(
@@ -1072,6 +1080,7 @@ public final class PartitionState {
       state.setDigest(sections.tagged(DIGEST, () -> LogDigest.read(sections), state.logDigest()));
       state.appendMark =
           sections.tagged(APPEND_MARK, () -> AppendMark.read(sections), AppendMark.NONE);
+      state.producers().setDropped(sections.tagged(DROPPED_DEVICES, () -> DroppedDevices.read(sections)));
       state.fences = sections.tagged(FENCES, () -> Fences.read(sections), Fences.NONE);
       List<Integer> earlier =
           sections.tagged(EARLIER_SPREADS, () -> sections.list(sections::integer), UNSPREAD);

@@ -152,6 +152,8 @@ final class ProducerStates {
   private @Nullable Int2IntHashMap countByUser;
 
   private ForgottenBelow forgottenBelow = ForgottenBelow.NOBODY;
+  private @Nullable DroppedDevices dropped;
+  private long startOffset;
   private boolean encodesAges;
   private int nowSeconds;
 
@@ -166,6 +168,27 @@ final class ProducerStates {
 
   ForgottenBelow forgottenBelow() {
     return forgottenBelow;
+  }
+
+  /** False only if no self-named producer with this key and a retained message has left memory. */
+  boolean mayHaveDropped(long key) {
+    return dropped == null ? forgottenBelow.selfNamed() > startOffset : dropped.mayHave(key, startOffset);
+  }
+
+  @Nullable DroppedDevices dropped() {
+    return dropped;
+  }
+
+  void setDropped(@Nullable DroppedDevices decoded) {
+    dropped = decoded;
+  }
+
+  /** Says where the partition starts. */
+  void setStart(long offset) {
+    startOffset = offset;
+    if (dropped != null && dropped.endOffset() <= offset) {
+      dropped = null;
+    }
   }
 
   void setTime(long serviceMillis) {
@@ -367,10 +390,10 @@ final class ProducerStates {
   }
 
   void forgetBelow(ForgottenBelow below) {
-    forgottenBelow = forgottenBelow.max(below);
     if (countKeptBy(below) < count) {
       retain(row -> isKeptBy(below, row));
     }
+    forgottenBelow = forgottenBelow.max(below);
   }
 
   private boolean isKeptBy(ForgottenBelow below, int row) {
@@ -511,6 +534,8 @@ final class ProducerStates {
       if (moved[row] >= 0) {
         System.arraycopy(rows, row * ROW_INTS, rows, moved[row] * ROW_INTS, ROW_INTS);
         setEarlier(moved[row], batches);
+      } else if (cell(row, SPAN) != SPAN_OF_ISSUED) {
+        noteDropped(row);
       }
     }
     int place = 0;
@@ -522,6 +547,21 @@ final class ProducerStates {
     count = kept;
     countByUser = null;
     resize(kept);
+    if (dropped != null) {
+      dropped.sizeFor(count);
+    }
+  }
+
+  private void noteDropped(int row) {
+    if (endOffset(row) > startOffset) {
+      if (dropped == null) {
+        dropped = new DroppedDevices(Math.max(startOffset, forgottenBelow.selfNamed()));
+      }
+      dropped.sizeFor(count);
+      dropped.add(keyAt(row), endOffset(row));
+    } else if (dropped != null) {
+      dropped.leaveOutBelow(endOffset(row));
+    }
   }
 
   private int[] earlierOf(int row) {

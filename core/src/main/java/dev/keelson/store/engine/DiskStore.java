@@ -136,6 +136,7 @@ public final class DiskStore implements Store {
   private void start(List<LogState> recovered) {
     recovered.forEach(state -> shardOf(state.id()).add(state));
     clockNotedAtPosition = wal.end();
+    flusher.setOffHeapBytes(recovered.stream().mapToLong(log -> log.tail().offHeapBytes()).sum());
     flusher.start(!recovered.isEmpty());
     shards.forEach(shard -> shard.scrubber.checkLengths());
     takeTurns(Scrubber.INTERVALS_BETWEEN_ROUNDS, (shard, done) -> shard.scrubber.scrub(done));
@@ -344,6 +345,11 @@ public final class DiskStore implements Store {
   public long heapBytes() {
     return flusher.heapBytes()
         + shards.stream().mapToLong(shard -> shard.contents.changes().historyHeapBytes()).sum();
+  }
+
+  /** No less than the direct memory of the uncommitted entries that the start found. */
+  public long offHeapBytes() {
+    return flusher.offHeapBytes();
   }
 
   /** How many logs have a batch that keeps them from being compacted. */

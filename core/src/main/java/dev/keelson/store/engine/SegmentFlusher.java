@@ -57,6 +57,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
 
   private volatile long flushedPosition;
   private volatile long heapBytes;
+  private volatile long offHeapBytes;
 
   SegmentFlusher(
       Loop loop,
@@ -138,6 +139,14 @@ final class SegmentFlusher implements ShardFlusher.Pace {
 
   long bytesForState() {
     return Math.max(0, space.bytesForState() - checkpointer.bytesToReplay());
+  }
+
+  long offHeapBytes() {
+    return offHeapBytes;
+  }
+
+  void setOffHeapBytes(long bytes) {
+    offHeapBytes = bytes;
   }
 
   long heapBytes() {
@@ -302,7 +311,8 @@ final class SegmentFlusher implements ShardFlusher.Pace {
                     .afterPresentTasks(
                         () -> {
                           heapBytes = onHeap.stream().mapToLong(Long::longValue).sum();
-                          wal.memory().release(position);
+                          setOffHeapBytes(Math.min(offHeapBytes, heapBytes));
+wal.memory().release(position);
                           then.run();
                         }));
   }

@@ -178,6 +178,10 @@ public final class Tail {
     }
   }
 
+  public long offHeapBytes() {
+    return copies == null ? 0 : copies.stream().filter(ByteBuffer::isDirect).mapToLong(ByteBuffer::limit).sum();
+  }
+
   void dropAfter(long index) {
     count = Math.clamp(index - firstIndex + 1, 0, count);
     if (copies != null && copies.size() > count) {

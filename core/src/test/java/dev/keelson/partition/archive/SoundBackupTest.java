@@ -430,4 +430,21 @@ class SoundBackupTest {
 
     assertThat(stream.read(0)).isNotInstanceOf(ReadResult.Batches.class);
   }
+
+
+  @Test
+  void aNewControllerKnowsHowOldTheLastCutIs() {
+    Simulation cluster = forTransactions().withStream("lone", 1);
+    var workload = new TransactionWorkload(cluster, TransactionWorkload.Plant.NONE);
+    cluster.runFor(seconds(3));
+    workload.finish();
+    cluster.leaderOf("lone").crash();
+    cluster.runFor(seconds(60));
+    List<SimNode> others = cluster.nodes().stream().filter(SimNode::isRunning).toList();
+
+    others.forEach(SimNode::restart);
+    cluster.runFor(seconds(10));
+
+    assertThat(others).anyMatch(node -> TieredStream.healthOf(node).behindMillis() > 60_000);
+  }
 }

@@ -29,5 +29,11 @@ class LargeStateTest {
       ByteBuffer payload = requireNonNull(rig.log(1).cached(index)).payload();
       assertThat(payload).isEqualTo(ByteBuffer.allocate(4_000)).matches(ByteBuffer::isDirect);
     }
+    assertThat(rig.store.offHeapBytes()).isBetween(32_000L, 33_000L);
+
+    rig.owned(rig.log(1)).commit(8);
+    rig.runMillis(60_000);
+
+    assertThat(rig.store.offHeapBytes()).isZero();
   }
 }

@@ -45,8 +45,9 @@ public final class MemoryDivision implements ProducerLimits {
         memory.lendableBytes(keptBytes + producers * Memory.PRODUCER_BYTES + heap.floorsBytes()));
   }
 
-  public void updateDirect(long linkBytes) {
-    long leftBytes = memory.clientsDirectBytes(linkBytes) - direct.floorsBytes();
+  /** {@code ownBytes} is for the links, and for the uncommitted entries that a start found. */
+  public void updateDirect(long ownBytes) {
+    long leftBytes = memory.clientsDirectBytes(ownBytes) - direct.floorsBytes();
     direct.setLendableBytes(Math.max(Memory.MIN_LENDABLE_BYTES, leftBytes));
   }
 }
