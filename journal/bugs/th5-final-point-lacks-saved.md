@@ -9,10 +9,11 @@
 **Fix.** A replica saves its whole log if it [would win an election](tp1-unsaved-tail-takes-offsets.md). The restore takes the final point with the highest last term, and then the highest index.
 
 A node that restarted meanwhile used to drop its log, since its metadata no longer described the stream. It now notes the little that a final point needs, before its checkpoint (`DeletedReplicas`).
+The restore also did without nodes that were down. It is now refused while a partition's old replicas have no majority up, unless the others are dead or removed.
 
-**What is left.** A replica gives up if its disk is full or the bucket has failed for 90 s, and the restore does not wait for nodes that are down. The first two are by design: a failing bucket fills the disks, and a deletion is how an operator frees them.
-A restore that waited for absent nodes would need a way to be told that they are lost, which was not built. `itHasItsLastMessagesThoughTheBucketFailedForMinutes` is expected to fail.
+**What is left.** A replica gives up if its disk is full or the bucket has failed for 90 s. That is by design, and no change was tried: a failing bucket fills the disks, and a deletion is how an operator frees them.
+`itHasItsLastMessagesThoughTheBucketFailedForMinutes` is expected to fail.
 
 **Cost.** Messages whose outcome was unknown at the deletion can come back too, as after an election.
 
-**Test.** `DeletedStreamTest.itsFollowersSaveEvenTheMessageWhoseCommitTheyHadNotHeardOf` and `itsReplicasSaveItThoughAllRestartBeforeTheirUploads`.
+**Test.** `DeletedStreamTest.itsFollowersSaveEvenTheMessageWhoseCommitTheyHadNotHeardOf`, `itIsNotRestoredWithoutTheNodesThatHaveItsLastMessagesUnlessTheyAreDead` and `itsReplicasSaveItThoughAllRestartBeforeTheirUploads`.

@@ -10,8 +10,10 @@ import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataUpdate.Snapshot;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.peer.node.Peers;
@@ -19,8 +21,10 @@ import dev.keelson.schema.Feature;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,8 +119,33 @@ public final class Restores {
                           lastJumpOfTerms(),
                           cluster.metadata().isOn(Feature.RESTORED_TRANSACTIONS),
                           whenPlanned);
-                  expired.awaitFinalPoints(run, topic, plan::start);
+                  expired.awaitFinalPoints(
+                      run, topic, () -> startUnlessReplicasAreDown(run, topic, old, plan));
                 }));
+  }
+
+  /** Once the stream is back, its old replicas drop whatever they have yet to upload. */
+  private void startUnlessReplicasAreDown(
+      RestoreOrder run, Topic topic, Metadata old, RestorePlan plan) {
+    var awaited = new TreeSet<Integer>();
+    for (long id : topic.partitionIds()) {
+      List<ReplicaSlot> slots = requireNonNull(old.placement(id)).slots();
+      List<Integer> down =
+          slots.stream().map(ReplicaSlot::node).filter(node -> !cluster.isUp(node)).toList();
+      if (2 * down.size() >= slots.size()) {
+        awaited.addAll(down);
+      }
+    }
+    Metadata present = cluster.metadata();
+    awaited.removeIf(
+        node -> present.node(node) == null || ValueFamily.DEAD_NODES.has(present, node));
+    if (awaited.isEmpty() || !topic.settings().cleanupPolicy().isBackedUp()) {
+      plan.start();
+    } else {
+      run.refuse(
+          "Nothing was restored, because nodes that are down may have the stream's last messages: %s. Start them, or give them up with `keelson node dead`, and ask again."
+              .formatted(awaited.stream().map(String::valueOf).collect(Collectors.joining(", "))));
+    }
   }
 
   private void findDeleted(RestoreOrder run, String name, Consumer<Metadata> ifFound) {

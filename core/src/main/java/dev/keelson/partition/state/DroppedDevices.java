@@ -2,9 +2,9 @@ package dev.keelson.partition.state;
 
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import java.util.stream.LongStream;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A Bloom filter of the self-named producers that a partition has dropped from memory. It is in the
@@ -51,7 +51,9 @@ final class DroppedDevices {
 
   /** The sizes are powers of two, so to fold the bits, or to repeat them, keeps every key. */
   void sizeFor(int producers) {
-    int size = Math.clamp(Integer.highestOneBit(producers * BITS_PER_PRODUCER / Long.SIZE), MIN_WORDS, MAX_WORDS);
+    int size =
+        Math.clamp(
+            Integer.highestOneBit(producers * BITS_PER_PRODUCER / Long.SIZE), MIN_WORDS, MAX_WORDS);
     if (size != words.length) {
       long[] resized = new long[size];
       for (int i = 0; i < Math.max(size, words.length); i++) {
@@ -63,7 +65,10 @@ final class DroppedDevices {
 
   private IntStream bitsOf(long key) {
     int mask = words.length * Long.SIZE - 1;
-    return LongStream.iterate(key, bits -> (bits ^ (bits >>> 32)) * 0x9e3779b97f4a7c15L + 1).skip(2).limit(HASHES).mapToInt(bits -> (int) (bits >>> 32) & mask);
+    return LongStream.iterate(key, bits -> (bits ^ (bits >>> 32)) * 0x9e3779b97f4a7c15L + 1)
+        .skip(2)
+        .limit(HASHES)
+        .mapToInt(bits -> (int) (bits >>> 32) & mask);
   }
 
   void write(Encoder out) {
@@ -77,7 +82,8 @@ final class DroppedDevices {
     filter.endOffset = in.number();
     ByteBuffer bytes = in.bytes();
     filter.words = new long[bytes.remaining() / Long.BYTES];
-    Decoder.require(Integer.bitCount(filter.words.length) == 1, "a filter's size is no power of two");
+    Decoder.require(
+        Integer.bitCount(filter.words.length) == 1, "a filter's size is no power of two");
     bytes.asLongBuffer().get(filter.words);
     return in.end(filter);
   }

@@ -1080,7 +1080,9 @@ public final class PartitionState {
       state.setDigest(sections.tagged(DIGEST, () -> LogDigest.read(sections), state.logDigest()));
       state.appendMark =
           sections.tagged(APPEND_MARK, () -> AppendMark.read(sections), AppendMark.NONE);
-      state.producers().setDropped(sections.tagged(DROPPED_DEVICES, () -> DroppedDevices.read(sections)));
+      state
+          .producers()
+          .setDropped(sections.tagged(DROPPED_DEVICES, () -> DroppedDevices.read(sections)));
       state.fences = sections.tagged(FENCES, () -> Fences.read(sections), Fences.NONE);
       List<Integer> earlier =
           sections.tagged(EARLIER_SPREADS, () -> sections.list(sections::integer), UNSPREAD);

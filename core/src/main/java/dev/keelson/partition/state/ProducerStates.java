@@ -172,7 +172,9 @@ final class ProducerStates {
 
   /** False only if no self-named producer with this key and a retained message has left memory. */
   boolean mayHaveDropped(long key) {
-    return dropped == null ? forgottenBelow.selfNamed() > startOffset : dropped.mayHave(key, startOffset);
+    return dropped == null
+        ? forgottenBelow.selfNamed() > startOffset
+        : dropped.mayHave(key, startOffset);
   }
 
   @Nullable DroppedDevices dropped() {

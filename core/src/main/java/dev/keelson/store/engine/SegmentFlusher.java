@@ -312,7 +312,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
                         () -> {
                           heapBytes = onHeap.stream().mapToLong(Long::longValue).sum();
                           setOffHeapBytes(Math.min(offHeapBytes, heapBytes));
-wal.memory().release(position);
+                          wal.memory().release(position);
                           then.run();
                         }));
   }

@@ -179,7 +179,9 @@ public final class Tail {
   }
 
   public long offHeapBytes() {
-    return copies == null ? 0 : copies.stream().filter(ByteBuffer::isDirect).mapToLong(ByteBuffer::limit).sum();
+    return copies == null
+        ? 0
+        : copies.stream().filter(ByteBuffer::isDirect).mapToLong(ByteBuffer::limit).sum();
   }
 
   void dropAfter(long index) {

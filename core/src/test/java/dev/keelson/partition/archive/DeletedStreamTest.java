@@ -12,9 +12,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
@@ -269,5 +271,50 @@ class DeletedStreamTest {
     undelete(stream, NAME);
 
     assertThat(stream.cluster.readAll(NAME)).as("all that was saved").isEqualTo(stream.texts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void itIsNotRestoredWithoutTheNodesThatHaveItsLastMessagesUnlessTheyAreDead(boolean theyReturn) {
+    var stream =
+        new TieredStream(
+            Simulation.setup(7)
+                .archive(
+                    bucket -> {
+                      bucket.intervalNanos = ArchiveSettings.INTERVAL_NANOS;
+                      bucket.graceNanos = seconds(3_600);
+                    }));
+    Simulation cluster = stream.cluster;
+    cluster.submit(
+        new Command.Reassign(
+            List.of(new Command.Reassignment(stream.partitionId, List.of(5, 6, 7)))));
+    cluster.runFor(seconds(30));
+    stream.bucket.failures = 1;
+    stream.publish(1);
+    delete(stream);
+    cluster.runFor(seconds(2));
+    List<SimNode> absent = List.of(cluster.node(5), cluster.node(6));
+    absent.forEach(SimNode::crash);
+    stream.bucket.heal();
+    cluster.runFor(seconds(20));
+
+    assertThat(undelete(stream, NAME))
+        .isInstanceOfSatisfying(
+            RestoreResult.Refused.class, refused -> assertThat(refused.reason()).contains("5, 6"));
+
+    for (SimNode node : absent) {
+      if (theyReturn) {
+        node.start();
+      } else {
+        cluster.submit(
+            new Command.PutValue(
+                ValueFamily.DEAD_NODES.key(node.id()), ValueFamily.DEAD_NODES.encode(true), false));
+      }
+    }
+    cluster.runFor(seconds(10));
+    assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Done.class);
+    if (theyReturn) {
+      stream.assertWhole();
+    }
   }
 }

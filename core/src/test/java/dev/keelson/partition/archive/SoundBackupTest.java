@@ -431,7 +431,6 @@ class SoundBackupTest {
     assertThat(stream.read(0)).isNotInstanceOf(ReadResult.Batches.class);
   }
 
-
   @Test
   void aNewControllerKnowsHowOldTheLastCutIs() {
     Simulation cluster = forTransactions().withStream("lone", 1);

@@ -40,7 +40,11 @@ class DroppedDevicesTest {
 
       long start = startOffset;
       assertThat(lastOffsets.entrySet())
-          .noneMatch(last -> last.getValue() >= start && producers.get(last.getKey()) == null && !producers.mayHaveDropped(last.getKey()));
+          .noneMatch(
+              last ->
+                  last.getValue() >= start
+                      && producers.get(last.getKey()) == null
+                      && !producers.mayHaveDropped(last.getKey()));
     }
   }
 
@@ -59,6 +63,7 @@ class DroppedDevicesTest {
 
     producers.forgetBelow(ForgottenBelow.both(10_000));
 
-    assertThat(LongStream.range(30_000, 40_000).filter(producers::mayHaveDropped).count()).isLessThan(50);
+    assertThat(LongStream.range(30_000, 40_000).filter(producers::mayHaveDropped).count())
+        .isLessThan(50);
   }
 }
