@@ -512,3 +512,4 @@ Models found these, as testers.
 - [TQ4: A restored stream lacks what its given-up replicas had](tq4-deletion-drops-given-up.md)
 - [TQ5: Beside nodes of 0.4.0, a device is not told of its loss](tq5-old-nodes-after-a-loss.md)
 - [J44: A new device waits for a search of the log after each election](j44-new-device-waits-for-a-search.md)
+- [TS1: A majority waited for each partition's copy in turn](ts1-copies-made-in-turn.md)

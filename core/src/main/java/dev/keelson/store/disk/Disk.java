@@ -88,7 +88,14 @@ public interface Disk {
   /** Syncs several files at once, so that their waits overlap. Missing ones are skipped. */
   void syncTogether(List<String> names) throws IOException;
 
-  /** The same for open files, whose own descriptors are sure to hear of a failed write. */
+  /** Syncs any number of files, as many at once as it may. */
+  default void syncAll(List<String> names) throws IOException {
+    for (int i = 0; i < names.size(); i += MAX_SYNCS_TOGETHER) {
+      syncTogether(names.subList(i, Math.min(names.size(), i + MAX_SYNCS_TOGETHER)));
+    }
+  }
+
+  /** As {@link #syncTogether} for open files, whose own descriptors are sure to hear of a failed write. */
   void syncOpenFiles(List<File> files) throws IOException;
 
   /**

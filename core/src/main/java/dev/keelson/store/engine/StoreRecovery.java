@@ -461,10 +461,7 @@ final class StoreRecovery {
   private Result startAnew() throws IOException {
     WalFiles.fill(disk, nextWalFile, 0, settings.walFileBytes(), settings.chunkBytes());
     unsynced.add(WalFiles.name(nextWalFile));
-    List<String> names = List.copyOf(unsynced);
-    for (int i = 0; i < names.size(); i += Disk.MAX_SYNCS_TOGETHER) {
-      disk.syncTogether(names.subList(i, Math.min(names.size(), i + Disk.MAX_SYNCS_TOGETHER)));
-    }
+    disk.syncAll(List.copyOf(unsynced));
 
     Checkpoint checkpoint =
         new Checkpoint(

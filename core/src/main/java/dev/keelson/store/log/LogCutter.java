@@ -49,6 +49,9 @@ public final class LogCutter {
   private final Consumer<Runnable> checkpoint;
   private boolean lackedRoom;
 
+  /** Files that have been set aside and are not yet durable. Only the worker uses this. */
+  private final List<String> unsynced = new ArrayList<>();
+
   /**
    * @param worker the thread that deletes segments
    * @param checkpoint runs its argument once a checkpoint of the store as it is now is durable
@@ -127,8 +130,8 @@ public final class LogCutter {
     }
     lackedRoom = !hasRoom;
     if (hasRoom) {
-      worker.call(
-          cut::setAside,
+      writeDurably(
+          cut,
           _ -> {
             folder.noteDiscarded();
             done.accept(true);
@@ -145,8 +148,8 @@ public final class LogCutter {
   }
 
   private void setAside(DiskLog log, Cut cut, Consumer<StoredLog.Cut> done) {
-    worker.call(
-        cut::setAside,
+    writeDurably(
+        cut,
         point -> {
           cut.point = point;
           folder.noteAdded();
@@ -154,6 +157,19 @@ public final class LogCutter {
             done.accept(cut);
           }
         });
+  }
+
+  /** The sync queues behind the other cuts' writes, so that the cuts of many logs share it. */
+  private void writeDurably(Cut cut, Consumer<Point> done) {
+    worker.call(cut::setAside, point -> worker.run(this::sync, () -> done.accept(point)));
+  }
+
+  private void sync() throws IOException {
+    if (!unsynced.isEmpty()) {
+      disk.syncAll(unsynced);
+      disk.syncFolder();
+      unsynced.clear();
+    }
   }
 
   /** See {@link dev.keelson.store.Store#readSetAside}. */
@@ -253,12 +269,7 @@ public final class LogCutter {
         disk.rename(unflushed.fileName(), names.getLast());
         disk.delete(unflushed.indexName());
       }
-      for (String name : names) {
-        disk.syncTogether(List.of(name));
-      }
-      if (!names.isEmpty()) {
-        disk.syncFolder();
-      }
+      unsynced.addAll(names);
       if (!names.isEmpty() && recoveryVersion != SetAsideFile.DISCARDED) {
         LOG.warn(
             "{} has given up this node's messages of partition {} from offset {} on. They"
