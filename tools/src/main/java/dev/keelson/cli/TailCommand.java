@@ -1,5 +1,7 @@
 package dev.keelson.cli;
 
+import java.util.function.LongConsumer;
+import java.util.LongSummaryStatistics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -298,7 +300,7 @@ final class TailCommand implements Callable<Integer> {
      * later than the time at which the command did.
      */
     private JsonNode nextPage(int waitSeconds) throws IOException {
-      boolean isLate = hasAsked && follow && (position.equals("end") || position.startsWith("-"));
+      boolean isLate = hasAsked && follow && isCountedFromTheEnd();
       hasAsked = true;
       JsonNode page = pageAtPosition(isLate ? 0 : waitSeconds);
       if (isLate) {
@@ -309,6 +311,10 @@ final class TailCommand implements Callable<Integer> {
       return page;
     }
 
+    private boolean isCountedFromTheEnd() {
+      return position.equals("end") || position.startsWith("-");
+    }
+
     private static long firstOffsetOf(JsonNode page) {
       return page.path("messages").path(0).path("offset").asLong(page.path("next").asLong());
     }
@@ -317,25 +323,26 @@ final class TailCommand implements Callable<Integer> {
       JsonNode page = get(position, waitSeconds);
       long start = page.path("startOffset").asLong();
       long end = page.path("endOffset").asLong();
-      boolean mayLackSome = page.path("messages").size() < last && end - last > start;
-      if (from != null || !position.startsWith("-") || !mayLackSome) {
+      boolean mayHaveGaps =
+          page.has("recovered") || (page.path("messages").size() < last && end - last > start);
+      if (from != null || !position.startsWith("-") || !mayHaveGaps) {
         return page;
       }
       return pageWithFirstOfLast(start, end);
     }
 
-    /** Compaction leaves gaps among the offsets, so this counts messages, ever further back. */
+    /** Compaction and recoveries leave gaps, so this counts messages, ever further back. */
     private JsonNode pageWithFirstOfLast(long start, long end) throws IOException {
-      long found = 0;
+      var found = new LongSummaryStatistics();
       long offset = end;
       try {
-        while (found < last && offset > start) {
+        while (found.getCount() < last && offset > start) {
           long earlier = Math.max(start, offset - Math.max(last, end - offset));
-          found += countMessages(earlier, offset);
+          forEachOffset(earlier, offset, found);
           offset = earlier;
         }
-        JsonNode page = get(Long.toString(offset), 0);
-        surplus = Math.max(0, found - last);
+        JsonNode page = get(Long.toString(Math.min(found.getMin(), end)), 0);
+        surplus = Math.max(0, found.getCount() - last);
         return page;
       } catch (ApiException e) {
         if (!e.isOutOfRange()) {
@@ -345,19 +352,16 @@ final class TailCommand implements Callable<Integer> {
       }
     }
 
-    private long countMessages(long first, long end) throws IOException {
-      long count = 0;
+    private void forEachOffset(long first, long end, LongConsumer action) throws IOException {
       for (long offset = first; offset < end; ) {
         JsonNode page = get(Long.toString(offset), 0);
-        count +=
-            page.path("messages")
-                .valueStream()
-                .map(m -> m.path("offset").asLong())
-                .filter(each -> first <= each && each < end)
-                .count();
+        page.path("messages")
+            .valueStream()
+            .mapToLong(m -> m.path("offset").asLong())
+            .filter(each -> first <= each && each < end)
+            .forEach(action);
         offset = page.path("next").asLong();
       }
-      return count;
     }
 
     private JsonNode get(String where, int waitSeconds) throws IOException {
@@ -380,8 +384,9 @@ final class TailCommand implements Callable<Integer> {
         }
       }
       nextOffset = page.path("next").asLong();
+      boolean mayHaveRead = !isCountedFromTheEnd();
       position = page.path("position").asText(Long.toString(nextOffset));
-      if (page.has("recovered")) {
+      if (page.has("recovered") && mayHaveRead) {
         api.err()
             .printf(
                 "keelson: partition %d was recovered. What was read of it before, from offset %d"

@@ -66,6 +66,9 @@ class RecoverIT {
     restored.stop();
     assertThat(piped("tail scans --from start", "").output())
         .isEqualTo("parcel 1\nparcel 2\nparcel 3\nparcel 4\n");
+    assertThat(piped("tail scans -n 3", ""))
+        .returns("parcel 2\nparcel 3\nparcel 4\n", Ran::output)
+        .returns("", Ran::err);
     try (Admin admin = admin()) {
       var offsets = admin.listConsumerGroupOffsets("depot").partitionsToOffsetAndMetadata().get();
       assertThat(offsets.values()).extracting(OffsetAndMetadata::offset).containsExactly(1L);
