@@ -31,3 +31,16 @@ The same loads, with 4b82e3d0. The cores waited under 5 s in each run.
 | commit p99, ms | 10.3; 10.5; 10.7 | 18.1; 18.4; 19.3 |
 
 The later fixes show no further cost. Both loads use Kafka's protocol, so they do not time the changes to HTTP's pages, keyed devices or MQTT.
+
+## Failover
+
+The referee's `failover` had once missed its limit of 300 ms with 0.4.0, on a machine that was shared. Here it ran alone, on 32 cores: a process dies, a node loses power, and one is cut off, at 17,500 messages a second.
+
+| | 0.4.0 | 580293cf |
+|---|---|---|
+| longest wait, ms | 194; 207; **332** | 221; 209; 217 |
+| p99 of the streams with a faulted replica, ms | 7.8; 7.9; 8.2 | 9.3; 7.8; 8.4 |
+| p99 of the worst second, ms | 116; 154; 145 | 181; 148; 160 |
+| messages a CPU-second | 3,577; 3,635; 3,544 | 3,418; 3,585; 3,432 |
+
+0.4.0 missed the limit again in one run of three, so other work is not the only cause. That wait followed the power cut, whose p99.9 was 76 ms, so it met under 75 messages. It was not traced: the nodes' logs were not kept.

@@ -513,3 +513,5 @@ Models found these, as testers.
 - [TQ5: Beside nodes of 0.4.0, a device is not told of its loss](tq5-old-nodes-after-a-loss.md)
 - [J44: A new device waits for a search of the log after each election](j44-new-device-waits-for-a-search.md)
 - [TS1: A majority waited for each partition's copy in turn](ts1-copies-made-in-turn.md)
+- [TU1: `node dead` lapsed, or was ignored by a deletion (and TU2)](tu1-dead-word-lapses.md)
+- [TN8: `keelson tail -n` warned of a loss though it had read nothing](tn8-tail-across-a-jump.md)

@@ -129,6 +129,35 @@ class DeletionTest {
   }
 
   @Test
+  void wordThatANodeIsDeadOutlastsARestartOfTheOthers() {
+    cluster.node(9).cutPower();
+    cluster.runFor(seconds(5));
+    submit(new Command.DeclareDead(9));
+
+    cluster.nodes().subList(0, 8).forEach(SimNode::leave);
+    cluster.await("the stops", () -> cluster.nodes().stream().noneMatch(SimNode::isRunning));
+    cluster.nodes().subList(0, 8).forEach(SimNode::start);
+    cluster.runFor(seconds(30));
+    revoke();
+
+    assertThat(awaitedForAccounts()).isEmpty();
+  }
+
+  @Test
+  void onlyReplicaThatWasSaidToBeDeadDoesNotHoldTheName() {
+    cluster.withTopics(
+        List.of(new Command.NewTopic("alone", 1, 1, TopicSettings.DEFAULT, List.of(List.of(9)))));
+    cluster.node(9).cutPower();
+    cluster.runFor(seconds(5));
+    submit(new Command.DeclareDead(9));
+
+    submit(
+        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("alone")).id())));
+
+    assertThat(submit(createTopic("alone"))).isEqualTo(DONE);
+  }
+
+  @Test
   void nodeThatHoldsOnlyGroupsHoldsTheName() {
     int coordinator =
         cluster.nodes().stream()

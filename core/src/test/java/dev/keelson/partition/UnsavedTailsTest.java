@@ -1,11 +1,11 @@
 package dev.keelson.partition;
 
-import dev.keelson.cluster.Operator;
 import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Operator;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;

@@ -275,7 +275,7 @@ public final class Controller {
     var audit = new AuditRecorder(delta, loop.wallMillis());
     var logic =
         new ControllerLogic(delta, placer, health::isUp, announcedEpoch, loop.random(), audit);
-    logic.begin();
+    logic.begin(health::isKnownToBeUp);
     boolean mayCreate = partitionIds.begin(delta);
     long firstNewId = delta.nextPartitionId();
     archiver.contribute(

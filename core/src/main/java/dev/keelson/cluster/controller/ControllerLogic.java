@@ -96,9 +96,9 @@ final class ControllerLogic {
   }
 
   /** Adds what is due without a request. Call this before anything is decided. */
-  void begin() {
+  void begin(IntPredicate isKnownToBeUp) {
     featureLevels.advance();
-    deletions.begin();
+    deletions.begin(isKnownToBeUp);
   }
 
   ControllerReply decide(ControllerRequest request) {

@@ -41,10 +41,10 @@ final class DeletionRules {
   }
 
   /** The word that a node is dead lapses if the node is seen again. */
-  void begin() {
+  void begin(IntPredicate isKnownToBeUp) {
     for (String name : DEAD_NODES.names(delta.committed())) {
       int node = Integer.parseInt(name);
-      if (isUp.test(node)) {
+      if (isKnownToBeUp.test(node)) {
         forgetDeath(node);
       }
     }
@@ -54,12 +54,15 @@ final class DeletionRules {
   void delete(Topic topic) {
     var nodes = formerProcesses();
     addHolders(topic, nodes);
-    new NameEnds(delta).onLeaving(topic, nodes.stream().anyMatch(this::isDeclaredDead));
+    List<Integer> dead = nodes.stream().filter(this::isDeclaredDead).toList();
+    new NameEnds(delta).onLeaving(topic, !dead.isEmpty());
     Topic groups = delta.topic(Topic.GROUPS);
     if (groups != null) {
       addHolders(groups, nodes);
     }
     delta.add(new Change.TopicDeleted(topic.id()));
+    // That change makes its own record of the holders, dead or not.
+    dead.forEach(node -> delta.add(new Change.Checkpointed(node, delta.version())));
 
     await(Hash.of(topic.name()), nodes);
   }

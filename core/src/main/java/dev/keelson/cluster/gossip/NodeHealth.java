@@ -128,6 +128,15 @@ public final class NodeHealth {
         && !isSuspectedFor(id, BELIEVE_AFTER_NANOS);
   }
 
+  /** Unlike {@link #isUp}, this is false of a node that there has been no time to suspect. */
+  public boolean isKnownToBeUp(int id) {
+    boolean wouldBeSuspected =
+        statuses.containsKey(id) || awakeNanos() > AFTER_START_NANOS + SUSPECT_AGAIN_NANOS;
+    return id == peers.self()
+        || peers.isUp(id)
+        || (wouldBeSuspected && isUp(id) && !isSuspectedFor(id, 0));
+  }
+
   /** The nodes that are believed down and have been suspected this long, in ascending order. */
   public List<Integer> downFor(long nanos) {
     return suspectedSinceNanos.keySet().stream()

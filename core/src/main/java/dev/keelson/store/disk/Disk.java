@@ -95,7 +95,10 @@ public interface Disk {
     }
   }
 
-  /** As {@link #syncTogether} for open files, whose own descriptors are sure to hear of a failed write. */
+  /**
+   * As {@link #syncTogether} for open files, whose own descriptors are sure to hear of a failed
+   * write.
+   */
   void syncOpenFiles(List<File> files) throws IOException;
 
   /**

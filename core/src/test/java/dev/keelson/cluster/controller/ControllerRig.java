@@ -66,7 +66,7 @@ public final class ControllerRig {
     var delta = new MetadataDelta(metadata(), cache.version() + 1);
     var decider =
         new ControllerLogic(delta, placer, _ -> true, _ -> 1, random, new AuditRecorder(delta, 0));
-    decider.begin();
+    decider.begin(_ -> true);
     List<ControllerReply> replies =
         Stream.of(requests)
             .map(
