@@ -17,6 +17,27 @@ The testers were models. This is what became of what they suspected without show
 | J62 | A node can rejoin once 4,096 others have been removed. | Real by reading. It joins as a new node, with no replicas. |
 | J64 | Devices' certificates need the launcher's `--add-opens`. | **No bug today.** `bin/keelson` is the only documented way to start a node, and `DeviceIT` fails on a JDK that renames the field. |
 
+## Suspicions about MQTT and rights
+
+| suspicion | verdict |
+|---|---|
+| 240 connections with no rights and 256 shared subscriptions each delay others by a minute. | Mended by [GU4](bugs/gu4-mqtt-escapes-quotas.md) and [MQ3](bugs/mq3-user-without-rights-fills-room.md). In one run on three real nodes and four busy cores, another user's 952 publishes took 7 ms at the median and 2.3 s at most. |
+| A user with no rights, or a revoked device, fills the sessions' room. | Real, and fixed: [MQ3](bugs/mq3-user-without-rights-fills-room.md). |
+| A message that differs only in a property `keelson-x` passes for a repeat. | Real, and fixed: [LE19](bugs/le19-other-message-taken-for-repeat.md). |
+| A message at QoS 2 is in no budget while its session is saved. | Real, and fixed: [LE13](bugs/le13-qos2-crowd-fills-heap.md). |
+| A restart while an issuer is away drops wills, and so does a token's expiry. | Real, and fixed: [LE4](bugs/le4-new-key-drops-wills.md). |
+| A denial of `STREAM.returned` is ignored, and displaced streams escape denials. | Real, and fixed: [GU2](bugs/gu2-internal-streams-give-away.md). |
+| A subscriber at QoS 2 that reads nothing is closed with no reason, on large messages. | **Not reproduced.** On real nodes of 256m, one got messages of 1 to 7 MB after 8 s of silence. Messages that await a save are now charged to `mqtt_inboxes`. |
+| A session that is owed a wildcard's retained messages gets no backlog. | Real, and fixed: [LE17](bugs/le17-wildcard-holds-back-backlog.md). |
+| After UNSUBSCRIBE, a message at QoS 2 gets only its PUBREL. | Real, and fixed: [LE21](bugs/le21-unsubscribe-drops-begun-delivery.md). |
+| Wills for a dead stream hold up others, and a full room drops a retained will. | Real, and fixed: [GU8](bugs/gu8-wills-hold-up-wills.md) and [LE5](bugs/le5-full-room-drops-wills.md). |
+| A CONNECT in a paused node wipes a later session. | Real, and fixed: [LE8](bugs/le8-late-connect-wipes-session.md). |
+| A publish at QoS 2 waits for a stranger's dead partition. | Real, and fixed: [LE14](bugs/le14-qos2-waits-for-other-partition.md). |
+| `mosquitto_sub` in MQTT 5 exits at a stopping node. | Real, and fixed: [MQ8](bugs/mq8-disconnect-strands-clients.md). |
+| A key in PKCS #1 or with a password gets a misleading message. | Real, and fixed: [PU8](bugs/pu8-long-certificate.md). |
+| A renewed authority in a second fleet frees devices of their revocations. | Real, and fixed: [PU4](bugs/pu4-renewed-authority.md). |
+| `--name-from uri` takes no SPIFFE name. | **A stated limit.** [A name](../docs/devices.md) has no slash, which would separate a rule's stream from its key, and a topic's levels. |
+
 ## Where the guides disagreed
 
 | | the two statements | settled |

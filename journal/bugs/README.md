@@ -515,3 +515,6 @@ Models found these, as testers.
 - [TS1: A majority waited for each partition's copy in turn](ts1-copies-made-in-turn.md)
 - [TU1: `node dead` lapsed, or was ignored by a deletion (and TU2)](tu1-dead-word-lapses.md)
 - [TN8: `keelson tail -n` warned of a loss though it had read nothing](tn8-tail-across-a-jump.md)
+- [MQ7: A quick refusal's CONNACK is lost](mq7-quick-refusal-is-lost.md)
+- [MQ8: A DISCONNECT for a passing fault strands Mosquitto's clients](mq8-disconnect-strands-clients.md)
+- [TT1: A backlog in a failing bucket holds up recent ones](tt1-bucket-holds-up-recent-backlog.md)

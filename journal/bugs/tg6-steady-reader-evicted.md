@@ -6,8 +6,10 @@
 
 **Cause.** Progress was reckoned from the unsent bytes, which each new message raised again.
 
-**Fix.** It is reckoned from all the bytes that the kernel has taken.
+**Fix.** It is reckoned from the bytes that the client's TCP has acknowledged, over HTTP too. The bytes that the node's kernel has taken were tried first, but it takes them in bursts: 8 of 16 readers at 10 KB/s were closed, and 5 with `TCP_NOTSENT_LOWAT` at 16 KiB. Now none is.
 
-**Cost.** None. The kernel takes them in bursts, so a very slow reader can still look stalled. `TCP_NOTSENT_LOWAT` at 16 KiB was tried: it closed 5 of 16 readers at 10 KB/s, in place of 8.
+**Cost.** Four system calls a second for each large answer that is unsent.
 
-**Test.** `MqttAnswersTest.aSteadyReaderOfLargeMessagesKeepsItsRoomWhileOthersWait`.
+**What is left.** A slow program with a large receive buffer reopens its window only every few seconds. Until then it sends just what a stalled client sends, so to spare it is to spare those for as long. `aSlowReaderStays…` is expected to fail.
+
+**Test.** `MqttAnswersTest.aSteadyReaderOfLargeMessagesKeepsItsRoomWhileOthersWait` and `LoopSocketTest.onlyWhatTheOtherEndHasAcknowledgedCountsAsDelivered`.

@@ -32,6 +32,7 @@ public final class ReservationPool {
   /** A transfer may pause for as long as it has lasted, up to this, beyond the grace. */
   private static final long MAX_CREDIT_NANOS = Nanos.seconds(8);
 
+  private static final long SAMPLE_NANOS = Nanos.millis(250);
   private static final int GRANTS_PER_CYCLE = 32;
 
   /** Nobody tells a pool when other memory of its accounts comes back. */
@@ -204,6 +205,21 @@ public final class ReservationPool {
       if (pace == null) {
         pace = new Pace(movedBytes, control.nanos());
         watch(pace, evict);
+      }
+    }
+
+    /** As {@link #markTransferring}, for progress of which nothing tells the holder. */
+    public void markSending(LongSupplier movedBytes, Runnable evict) {
+      if (pace == null) {
+        markTransferring(movedBytes, evict);
+        keepSampling();
+      }
+    }
+
+    private void keepSampling() {
+      if (pace != null) {
+        noteProgress();
+        control.loops().current().schedule(SAMPLE_NANOS, this::keepSampling);
       }
     }
 

@@ -71,7 +71,7 @@ public final class Conversation {
       ReasonCode.REFUSED.because(
           "A property has a control character, such as a tab or a line break.");
 
-  public static final ReasonCode SESSION_AWAITED =
+  private static final ReasonCode SESSION_AWAITED =
       ReasonCode.UNAVAILABLE.because(
           "Its session may return with the lost nodes. If they are gone, run `keelson recover --resume-cleanup`.");
 

@@ -162,7 +162,7 @@ final class Listeners {
             memory.mqttStateBytes());
     mqtt =
         new MqttListener(
-            broker, signIn, division.direct().share(memory.mqttListenerBytes()), loop.pollers());
+            broker, signIn, division.direct(), memory.mqttListenerBytes(), loop.pollers());
     mqtt.measure(metrics);
     limits.add("MQTT's sessions and retained messages", broker.state()::fullness);
     var subscriptions = broker.sources().memory();

@@ -274,6 +274,16 @@ public final class LoopSocket {
     return unsentBytes;
   }
 
+  /**
+   * Grows by what the other end acknowledges. Where that is not known, it grows by what the
+   * operating system takes of the caller's {@code queuedBytes}, which on a slow link happens only
+   * every few seconds.
+   */
+  public long deliveredBytes(long queuedBytes) {
+    long acknowledgedBytes = TcpInfo.acknowledgedBytes(channel);
+    return acknowledgedBytes > 0 ? acknowledgedBytes : queuedBytes - unsentBytes;
+  }
+
   /** Since when the socket has had no room, or {@link #NOT_BLOCKED}. Any loop may ask. */
   public long blockedSinceNanos() {
     return blockedSinceNanos;
@@ -281,7 +291,15 @@ public final class LoopSocket {
 
   /** Closes the connection. What has been flushed leaves if there is room. Any loop may call. */
   public void close() {
-    onControl(channel::close);
+    onControl(
+        () -> {
+          if (leavingNetty && direct == null && channel.isOpen()) {
+            control.execute(
+                this::close); // Nothing can be flushed until the socket has been taken over.
+          } else {
+            channel.close();
+          }
+        });
   }
 
   /** As {@link #close}, but without waiting for the client to read TLS's close_notify. */

@@ -7,6 +7,7 @@ import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * read serves every cohort that it passes, which then become one.
  *
  * <p>The foremost cohort always has a read of its own, so a backlog never delays those who keep up.
- * All others share a second. That serves the hindmost and the nearest in turn: the one gathers up
- * the devices that return after an outage, and the other is soon done.
+ * So has the hindmost, which gathers up the devices that return after an outage, and may wait for
+ * the bucket. A third read serves the nearest, which is soon done.
  */
 final class Feed {
   private static final int READ_BYTES = 64 << 10;
@@ -84,8 +85,8 @@ final class Feed {
   private final Runnable onUnused;
   private final NavigableMap<Long, Cohort> cohorts = new TreeMap<>();
   private final Lane front = new Lane();
+  private final Lane near = new Lane();
   private final Lane rear = new Lane();
-  private boolean isHindmostsTurn;
 
   /** The history that every tap is known to be of, or -1. */
   private long sharedHistoryId = -1;
@@ -126,12 +127,19 @@ final class Feed {
     if (front.offset < 0 && !cohorts.isEmpty()) {
       read(front, cohorts.lastKey(), POLL_NANOS);
     }
-    Long nearest = cohorts.lowerKey(front.offset);
-    if (rear.offset < 0 && nearest != null) {
-      isHindmostsTurn = !isHindmostsTurn;
-      read(rear, isHindmostsTurn ? cohorts.firstKey() : nearest, 0);
-    } else if (front.offset < 0 && rear.offset < 0) {
+    readFirstUnread(rear, cohorts.navigableKeySet());
+    readFirstUnread(near, cohorts.descendingKeySet());
+    if (front.offset < 0 && near.offset < 0 && rear.offset < 0) {
       onUnused.run();
+    }
+  }
+
+  private void readFirstUnread(Lane lane, Iterable<Long> offsets) {
+    for (Iterator<Long> each = offsets.iterator(); lane.offset < 0 && each.hasNext(); ) {
+      long offset = each.next();
+      if (offset != front.offset && offset != near.offset && offset != rear.offset) {
+        read(lane, offset, 0);
+      }
     }
   }
 

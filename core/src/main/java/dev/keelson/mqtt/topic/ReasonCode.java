@@ -44,4 +44,9 @@ public record ReasonCode(int code, String text) {
   public boolean isFailure() {
     return code >= 0x80;
   }
+
+  /** Whether the client need only connect again. */
+  public boolean isPassing() {
+    return code == UNAVAILABLE.code || code == BUSY.code || code == SHUTTING_DOWN.code;
+  }
 }

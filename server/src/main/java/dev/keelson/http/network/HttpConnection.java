@@ -640,7 +640,7 @@ public final class HttpConnection implements LoopSocket.Handler {
     if (isClosing() || socket.unsentBytes() == 0) {
       sent();
     } else if (room != null) {
-      room.markTransferring(() -> -socket.unsentBytes(), evict);
+      room.markSending(() -> socket.deliveredBytes(bytes), evict);
     } else {
       unreservedAnswerBytes = bytes;
       reportHeldBytes();

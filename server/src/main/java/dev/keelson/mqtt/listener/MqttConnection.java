@@ -377,7 +377,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
     if (messageBytes > SMALL_BYTES
         && (outgoingRoom == null || outgoingRoom.bytes() < messageBytes)) {
       releaseOutgoingRoom();
-      outgoingRoom = listener.largePackets.tryReserve(messageBytes);
+      outgoingRoom = listener.largeDeliveries.tryReserve(messageBytes);
       if (outgoingRoom == null) {
         return false;
       }
@@ -453,7 +453,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
     if (socket.unsentBytes() == 0) {
       releaseOutgoingRoom();
     } else if (outgoingRoom != null) {
-      outgoingRoom.markTransferring(() -> queuedBytes - socket.unsentBytes(), this::evict);
+      outgoingRoom.markSending(() -> socket.deliveredBytes(queuedBytes), this::evict);
     }
     reportHeldBytes();
     resume();
@@ -517,12 +517,10 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
       if (!reason.equals(ReasonCode.SHUTTING_DOWN)) {
         LOG.info("Closing the MQTT connection from {}: {}", channel.remoteAddress(), reason.text());
       }
-      if (state == State.OPEN) {
+      // Common clients give up at any DISCONNECT or refusal, but come back after a bare close.
+      if (!reason.isPassing() && state == State.OPEN) {
         writer.disconnect(reason);
-      } else if (state == State.CONNECTING
-          && !reason.equals(ReasonCode.UNAVAILABLE)
-          && !reason.equals(Conversation.SESSION_AWAITED)) {
-        // Common clients give up after any CONNACK that refuses, but come back after a bare close.
+      } else if (!reason.isPassing() && state == State.CONNECTING) {
         writer.refuse(reason);
       }
     }

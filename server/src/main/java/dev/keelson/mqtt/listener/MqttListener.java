@@ -73,6 +73,7 @@ public final class MqttListener {
   final ServiceClock clock;
   final ShardSeats seats;
   final ReservationPool largePackets;
+  final ReservationPool largeDeliveries;
   final LongAdder badPackets = new LongAdder();
   volatile boolean isStopping;
 
@@ -83,7 +84,7 @@ public final class MqttListener {
   private final PerLoop<PacketCodec> version3Codecs;
   private final PerLoop<PacketCodec> version5Codecs;
   private final PerLoop<Connections> connections;
-  private final MemoryAccount.Share packetMemory;
+  private final long packetBytes;
   private final LongAdder open = new LongAdder();
   private long inTouchNanos;
 
@@ -96,28 +97,25 @@ public final class MqttListener {
    * Starts with no connection.
    *
    * @param signIn null on a node that asks nobody to sign in
-   * @param packetMemory the direct memory for large packets that are being read
+   * @param packetBytes the {@code direct} memory for large packets, in each direction
    */
   public MqttListener(
       MqttBroker broker,
       @Nullable SignIn signIn,
-      MemoryAccount.Share packetMemory,
+      MemoryAccount direct,
+      long packetBytes,
       List<Poller> pollers) {
     this.broker = broker;
     this.signIn = signIn;
     this.pollers = pollers;
-    this.packetMemory = packetMemory;
+    this.packetBytes = packetBytes;
     control = broker.parts().control();
     lines = broker.parts().door().lines();
     clock = new ServiceClock(control, 0);
     Loops loops = control.loops();
     seats = new ShardSeats(loops);
-    largePackets =
-        new ReservationPool(
-            control,
-            List.of(packetMemory),
-            packetMemory::leavesRoomAfter,
-            ReservationPool.Order.SMALLEST);
+    largePackets = poolOf(control, direct.share(packetBytes));
+    largeDeliveries = poolOf(control, direct.share(packetBytes));
     version3Codecs = loops.each(_ -> new PacketCodec(MqttVersion.MQTT_3_1_1));
     version5Codecs = loops.each(_ -> new PacketCodec(MqttVersion.MQTT_5));
     connections = loops.each(_ -> new Connections());
@@ -189,7 +187,8 @@ public final class MqttListener {
         "mqtt_subscriptions",
         broker.sources().memory()::usedBytes,
         broker.sources().memory().ceilingBytes());
-    metrics.buffer("mqtt_packets", packetMemory::usedBytes, packetMemory.ceilingBytes());
+    metrics.buffer("mqtt_packets", largePackets::usedBytes, packetBytes);
+    metrics.buffer("mqtt_deliveries", largeDeliveries::usedBytes, packetBytes);
     metrics.buffer(
         "mqtt_publishes", broker.publishMemory()::usedBytes, broker.publishMemory().ceilingBytes());
   }
@@ -299,5 +298,10 @@ public final class MqttListener {
     for (int i = 0; open.sum() > 0 && i < control.loops().count(); i++) {
       control.loops().get(i).execute(task);
     }
+  }
+
+  private static ReservationPool poolOf(Loop control, MemoryAccount.Share memory) {
+    return new ReservationPool(
+        control, List.of(memory), memory::leavesRoomAfter, ReservationPool.Order.SMALLEST);
   }
 }

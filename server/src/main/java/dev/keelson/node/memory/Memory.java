@@ -140,7 +140,7 @@ public record Memory(long totalBytes) {
 
   /**
    * Heap: once for messages on their way in, once for those on their way out, and twice for
-   * subscriptions. Direct: once for large packets.
+   * subscriptions. Direct: once for large packets in each direction.
    */
   public long mqttListenerBytes() {
     return totalBytes / 40;

@@ -4,6 +4,7 @@ import dev.keelson.loop.ShardLoop;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.health.Packets;
 import dev.keelson.socket.LoopSocket;
+import dev.keelson.socket.TcpInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.door.ReservationPool;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.deliver.Interest;
 import dev.keelson.mqtt.topic.TopicFilter;
@@ -183,6 +184,16 @@ class MqttAnswersTest {
   }
 
   @Test
+  void slowUploadsHoldUpNoDeliveryOfTheirSize() {
+    SimMqttClient office = mqtt.connect(2).subscribe(0, "scans/depot");
+    byte[] photo = office.encode(Packets.publish("scans/7", "x".repeat(900_000), 1, 1));
+    IntStream.range(0, 8).forEach(_ -> mqtt.connect(2).sendBytes(Arrays.copyOf(photo, 20_000)));
+    mqtt.publish("scans/depot", "x".repeat(900_000));
+
+    assertThat(office.soon()).hasSize(1);
+  }
+
+  @Test
   void numberedMessagesThatQueuedBehindAPlainOneGoSideBySide() {
     SimMqttClient truck = mqtt.connect(1).send(Packets.publish("scans/7", "plain", 1, 1));
     IntStream.range(0, 100).forEach(i -> truck.send(Packets.numbered("scans/7", "" + i, 2 + i, i)));
@@ -200,8 +211,7 @@ class MqttAnswersTest {
     SimMqttClient office = mqtt.connect(1).subscribe(0, "scans/depot");
     office.readSlowly();
     IntStream.range(0, 60).forEach(_ -> mqtt.publish("scans/depot", "x".repeat(20_000)));
-    byte[] photo = office.encode(Packets.publish("scans/7", "x".repeat(900_000), 1, 1));
-    IntStream.range(0, 60).forEach(_ -> mqtt.connect(1).sendBytes(Arrays.copyOf(photo, 100)));
+    keepOthersWaitingForRoom();
 
     for (int read = 0; read < 50; read++) {
       cluster.runFor(Nanos.millis(500));
@@ -229,8 +239,7 @@ class MqttAnswersTest {
     SimMqttClient office = mqtt.connect(1).subscribe(0, "scans/depot");
     office.readSlowly();
     IntStream.range(0, 60).forEach(_ -> mqtt.publish("scans/depot", "x".repeat(40_000)));
-    byte[] photo = office.encode(Packets.publish("scans/7", "x".repeat(900_000), 1, 1));
-    IntStream.range(0, 60).forEach(_ -> mqtt.connect(1).sendBytes(Arrays.copyOf(photo, 100)));
+    keepOthersWaitingForRoom();
 
     for (int read = 0; read < 5; read++) {
       cluster.runFor(Nanos.seconds(4));
@@ -238,5 +247,11 @@ class MqttAnswersTest {
     }
 
     assertThat(office.isOpen()).as("the steady reader").isTrue();
+  }
+
+  private void keepOthersWaitingForRoom() {
+    ReservationPool pool = mqtt.listenerOf(cluster.node(1)).largeDeliveries;
+    IntStream.range(0, 60)
+        .forEach(_ -> cluster.node(1).loop().execute(() -> pool.await("rival", 900_000, _ -> {})));
   }
 }

@@ -85,6 +85,7 @@ public class MqttFuzzTest extends PortFuzzing {
                 && listener.broker.sources().memory().usedBytes() == 0
                 && listener.broker.sources().feeds().memory().usedBytes() == 0
                 && listener.largePackets.usedBytes() == 0
+                && listener.largeDeliveries.usedBytes() == 0
                 && listener.broker.publishMemory().usedBytes() == 0);
     return allocatedBytes() - allocatedBefore;
   }

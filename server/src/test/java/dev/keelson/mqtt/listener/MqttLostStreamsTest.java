@@ -2,6 +2,7 @@ package dev.keelson.mqtt.listener;
 
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.mqtt.listener.Packets.reply;
+import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,12 +12,16 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.archive.RestoreResult;
+import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -379,5 +384,30 @@ class MqttLostStreamsTest {
     restoreOrders(mqtt.cluster, "orders");
 
     assertThat(truck.takeAll()).hasSize(20);
+  }
+
+  @Test
+  void aBacklogInAFailingBucketHoldsUpNoRecentOne() {
+    SimMqtt mqtt = withBackup();
+    Simulation cluster = mqtt.cluster;
+    var id = requireNonNull(cluster.metadata().topic("orders")).id();
+    mqtt.resume(1, "old", 20).subscribe(1, "orders/old").leave();
+    mqtt.publish("orders/old", "archived");
+    String page = new BigInteger(400_000, new Random(1)).toString(32); // It does not compress.
+    for (long localMillis : List.of(1_000L, 3_600_000L)) {
+      cluster.submit(
+          new Command.AlterSettings(
+              id, List.of(SettingEdit.set(TopicSetting.LOCAL_RETENTION_MS, localMillis))));
+      mqtt.connect(1, Packets.connect(MQTT_5, "truck").build()).leave();
+      truck(mqtt, 1).subscribe(1, "orders/7").leave();
+      IntStream.range(0, 60).forEach(_ -> mqtt.publish("orders/8", page));
+      cluster.runFor(seconds(90));
+    }
+    mqtt.publish("orders/7", "recent");
+    cluster.bucket().stall();
+    mqtt.connect(1).subscribe(1, "orders/live");
+
+    assertThat(mqtt.resume(1, "old", 20).soon()).isEmpty();
+    assertThat(truck(mqtt, 1).soon()).containsExactly("PUBLISH orders/7 recent");
   }
 }

@@ -94,8 +94,7 @@ class MqttPublishTest {
     SimMqttClient client = mqtt.connect(follower());
     cluster.followersOf("scans").forEach(node -> node.disk().freeze());
 
-    assertThat(client.send(publish("scans/7", "a", 1, 1)).untilClosed())
-        .containsExactly("DISCONNECT 0x89");
+    assertThat(client.send(publish("scans/7", "a", 1, 1)).untilClosed()).isEmpty();
     assertThat(cluster.nodes())
         .allMatch(node -> mqtt.listenerOf(node).broker.publishMemory().usedBytes() == 0);
   }

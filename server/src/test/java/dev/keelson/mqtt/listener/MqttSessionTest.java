@@ -237,6 +237,15 @@ class MqttSessionTest {
 
     cluster.cutOff(List.of(cluster.node(1)));
 
-    assertThat(client.untilClosed()).containsExactly("DISCONNECT 0x89");
+    assertThat(client.untilClosed()).isEmpty();
+  }
+
+  @Test
+  void aStoppingNodeSendsNoDisconnectSoThatItsClientsComeBack() {
+    SimMqttClient client = mqtt.connect(1);
+
+    cluster.node(1).loop().execute(mqtt.listenerOf(cluster.node(1))::dismissClients);
+
+    assertThat(client.untilClosed()).isEmpty();
   }
 }

@@ -29,9 +29,7 @@ class RemovedNodeTest {
                     .build());
     removeNode4();
 
-    assertThat(truck.send(Packets.publish("scans/7", "m", 1, 1)).next())
-        .startsWith("DISCONNECT 0x8")
-        .doesNotContain("0x87");
+    assertThat(truck.send(Packets.publish("scans/7", "m", 1, 1)).untilClosed()).isEmpty();
   }
 
   @Test

@@ -74,7 +74,7 @@ final class SimMqtt {
                   node.loop());
           var broker = new MqttBroker(parts, settings, memory, BUFFER_BYTES, stateBytes);
           listeners.put(
-              node.id(), new MqttListener(broker, signIn, memory.share(BUFFER_BYTES), List.of()));
+              node.id(), new MqttListener(broker, signIn, memory, BUFFER_BYTES, List.of()));
         });
   }
 

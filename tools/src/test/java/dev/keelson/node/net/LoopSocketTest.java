@@ -114,6 +114,46 @@ class LoopSocketTest {
   }
 
   @Test
+  void onlyWhatTheOtherEndHasAcknowledgedCountsAsDelivered() throws IOException {
+    connect();
+    far.socket.setReading(false);
+    far.move();
+    near.move();
+    real.runUntil(() -> !near.channel.isRegistered() && !far.channel.isRegistered());
+    int bytes = 500_000;
+    int records = 8;
+    for (int i = 0; i < records; i++) {
+      near.socket.send(record(0, i, bytes));
+    }
+    near.socket.flush();
+    real.runUntil(() -> near.socket.blockedSinceNanos() != LoopSocket.NOT_BLOCKED);
+
+    long queuedBytes = (long) bytes * records;
+    real.runUntil(
+        () -> near.socket.deliveredBytes(queuedBytes) < queuedBytes - near.socket.unsentBytes());
+    far.socket.post(() -> far.socket.setReading(true));
+    real.runUntil(
+        () ->
+            far.records.get() == records && near.socket.deliveredBytes(queuedBytes) >= queuedBytes);
+  }
+
+  @Test
+  void lastWordsLeaveThoughTheSocketIsClosedAsItLeavesNetty() throws IOException {
+    connect();
+    near.move();
+
+    real.control.execute(
+        () -> {
+          near.socket.send(record(0, 0, HEADER_BYTES));
+          near.socket.flush();
+          near.socket.close();
+        });
+
+    real.runUntil(() -> far.closed);
+    assertThat(far.recordsWhenClosed).isEqualTo(1);
+  }
+
+  @Test
   void fullSocketKeepsTheOrderAndSaysWhenAllHasGone() throws IOException {
     connect();
     far.socket.setReading(false);

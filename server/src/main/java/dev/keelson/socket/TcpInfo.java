@@ -1,4 +1,4 @@
-package dev.keelson.node.net;
+package dev.keelson.socket;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -11,9 +11,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Function;
 
 /** What Linux knows of a connection: see tcp(7). Netty reads only the older fields. */
-final class TcpInfo {
+public final class TcpInfo {
   private static final Libc GETSOCKOPT =
       new Libc("getsockopt", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
   private static final Libc POLL = new Libc("poll", ADDRESS, JAVA_LONG, JAVA_INT);
@@ -23,6 +24,7 @@ final class TcpInfo {
 
   // Offsets in struct tcp_info.
   private static final int TOTAL_RETRANS = 100;
+  private static final int BYTES_ACKED = 120;
   private static final int DATA_SEGS_OUT = 156;
   private static final int DSACK_DUPS = 216;
   private static final int BYTES = DSACK_DUPS + Integer.BYTES;
@@ -30,20 +32,33 @@ final class TcpInfo {
   private TcpInfo() {}
 
   /** A packet that was only late is sent again too, but the receiver then reports a duplicate. */
-  static Packets packetsOf(Channel channel) {
+  public static Packets packetsOf(Channel channel) {
+    return read(
+        channel,
+        info ->
+            new Packets(
+                count(info, DATA_SEGS_OUT), count(info, TOTAL_RETRANS) - count(info, DSACK_DUPS)),
+        Packets.NONE);
+  }
+
+  /** How much the other end has acknowledged, or 0 if that is not known. */
+  static long acknowledgedBytes(Channel channel) {
+    return read(channel, info -> info.get(JAVA_LONG, BYTES_ACKED), 0L);
+  }
+
+  private static <T> T read(Channel channel, Function<MemorySegment, T> fields, T unknown) {
     if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {
-      return Packets.NONE;
+      return unknown;
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment info = arena.allocate(BYTES, Long.BYTES);
       GETSOCKOPT.call(
           socket.fd().intValue(), IPPROTO_TCP, TCP_INFO, info, arena.allocateFrom(JAVA_INT, BYTES));
-      return new Packets(
-          count(info, DATA_SEGS_OUT), count(info, TOTAL_RETRANS) - count(info, DSACK_DUPS));
+      return fields.apply(info);
     }
   }
 
-  static boolean isReadable(Channel channel) {
+  public static boolean isReadable(Channel channel) {
     if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {
       return false;
     }
