@@ -518,3 +518,6 @@ Models found these, as testers.
 - [MQ7: A quick refusal's CONNACK is lost](mq7-quick-refusal-is-lost.md)
 - [MQ8: A DISCONNECT for a passing fault strands Mosquitto's clients](mq8-disconnect-strands-clients.md)
 - [TT1: A backlog in a failing bucket holds up recent ones](tt1-bucket-holds-up-recent-backlog.md)
+- [TS2: librdkafka's abort hangs after an earlier abort](ts2-second-abort-hangs.md)
+- [TT2: kafka-python hangs in the first transaction after an abort](tt2-kafka-python-hangs-after-abort.md)
+- [TT4: Spring commits a record twice after a long outage](tt4-spring-doubles-after-outage.md)

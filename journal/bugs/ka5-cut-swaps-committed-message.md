@@ -8,7 +8,7 @@
 
 **Fix.** In an epoch that several transactions share, every duplicate is compared with the log, and a difference makes the producer abort. Besides, `LateWrites` refuses the batches and offsets of each connection after an abort, until it repeats one.
 
-**Cost.** With the older protocol, one retry on each such connection, also after a change of coordinator. A duplicate takes a read of the log. The reply of a coordinator has a new ignorable field.
+**Cost.** With the older protocol, one retry on each such connection. A duplicate takes a read of the log. The reply of a coordinator has a new ignorable field.
 
 **What is left.** [TX4](tx4-late-batch-joins-the-next.md): a late write can still be added to the next transaction, if it comes twice on one connection, or while the coordinator runs 0.4.0.
 

@@ -6,9 +6,6 @@
 
 **Cause.** A commit is acknowledged once its markers are saved. kafkajs never repeats one, so the node holds its request for up to 60 s, but kafkajs gives up after 30 s.
 
-**Not fixed.** An earlier error would leave its producer just as stuck. An acknowledgment without the markers would bring back J15, a wrong answer, where a timeout only means "perhaps".
-A fix would have to make readers wait in the producer's place, and that breaks another promise. A coordinator cannot tell a participant that is down from one that is only cut off from it.
-Such a participant has a healthy majority and an open transaction, and sees the same whether its coordinator has died or has acknowledged the commit. In the first case it must serve its readers, and in the second it must not.
-So no fix keeps both J15 and the reads of a healthy partition.
+**Fix.** That of [TT4](tt4-spring-doubles-after-outage.md): a commit waits for its markers for 20 s at most.
 
-**Test.** `TransactionApisTest.aCommitIsAnsweredWithinThirtySecondsThoughAParticipantIsDown`, which is expected to fail.
+**Test.** `TransactionApisTest.aCommitIsAnsweredWithinThirtySecondsThoughAParticipantIsDown`.

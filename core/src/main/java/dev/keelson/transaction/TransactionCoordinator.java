@@ -5,6 +5,7 @@ import dev.keelson.coordinator.StateClock;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Transaction;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.transaction.TransactionReply.Description;
 import dev.keelson.transaction.TransactionalId.Decision;
@@ -19,8 +20,10 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.agrona.collections.MutableInteger;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * One leadership of one partition of the internal topic. It decides when an answer may be sent, and
@@ -38,6 +41,11 @@ final class TransactionCoordinator {
   private static final long SAVE_COMPLETION_AFTER_MILLIS = 500;
 
   private static final long MAX_WAIT_FOR_MARKERS_NANOS = Nanos.seconds(1);
+
+  /**
+   * Less than clients wait for a commit. Some take a timeout for an abort, and do the work again.
+   */
+  private static final long MAX_COMMIT_DELAY_NANOS = Nanos.seconds(20);
 
   /** Keeps the clock from going back far at a change of leader, which would put timeouts off. */
   private static final long SAVE_CLOCK_AFTER_MILLIS = 5_000;
@@ -59,6 +67,9 @@ final class TransactionCoordinator {
   private final Map<String, Queue<Runnable>> turnsAtGroups = new HashMap<>();
 
   private final Map<TransactionalId, List<Held>> awaitingMarkers = new LinkedHashMap<>();
+
+  /** For each commit that lacks markers, when it is acknowledged all the same. */
+  private final Map<Transaction, Long> commitDueNanos = new HashMap<>();
 
   private boolean isLoaded;
   private volatile List<Description> lasting = List.of();
@@ -145,31 +156,52 @@ final class TransactionCoordinator {
 
   /**
    * Whoever hears of a commit must find all of it, and so must a new holder of the ID. While a
-   * participant lacks its marker, they get an error that clients retry.
+   * participant lacks its marker, they get an error that clients retry: the first for {@link
+   * #MAX_COMMIT_DELAY_NANOS} at most.
    */
   private void answerInDueTime(
       TransactionRequest request, Consumer<TransactionReply> asker, TransactionReply reply) {
     boolean isGranted = reply.error() == Errors.NONE;
     if (isGranted && request instanceof TransactionRequest.Init init) {
-      answerAfterMarkers(init.holder().id(), asker, reply, Errors.CONCURRENT_TRANSACTIONS);
+      boolean isNewHolder = init.holder().producerId() == RecordBatch.NO_PRODUCER_ID;
+      answerAfterMarkers(
+          init.holder().id(),
+          asker,
+          reply,
+          isNewHolder ? TransactionalId::hidesCommit : this::delaysCommit,
+          Errors.CONCURRENT_TRANSACTIONS);
     } else if (isGranted && request instanceof TransactionRequest.End end && end.commits()) {
-      answerAfterMarkers(end.holder().id(), asker, reply, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+      answerAfterMarkers(
+          end.holder().id(), asker, reply, this::delaysCommit, Errors.COORDINATOR_LOAD_IN_PROGRESS);
     } else {
       answer(asker, reply);
     }
   }
 
   private void answerAfterMarkers(
-      String name, Consumer<TransactionReply> asker, TransactionReply reply, Errors notYet) {
+      String name,
+      Consumer<TransactionReply> asker,
+      TransactionReply reply,
+      Predicate<TransactionalId> mustWait,
+      Errors notYet) {
     TransactionalId id = ids.named(name);
     if (id == null || id.decisions.isEmpty()) {
       answer(asker, reply);
       return;
     }
-    Runnable send = () -> answer(asker, id.hidesCommit() ? TransactionReply.of(notYet) : reply);
+    Runnable send = () -> answer(asker, mustWait.test(id) ? TransactionReply.of(notYet) : reply);
     awaitingMarkers
         .computeIfAbsent(id, _ -> new ArrayList<>(1))
         .add(new Held(loop.nanos() + MAX_WAIT_FOR_MARKERS_NANOS, send));
+  }
+
+  private boolean delaysCommit(TransactionalId id) {
+    return id.decisions.stream()
+        .anyMatch(
+            each ->
+                each.commits()
+                    && loop.nanos()
+                        < commitDueNanos.getOrDefault(each.transaction(), Long.MAX_VALUE));
   }
 
   private void sendHeldAnswers(TransactionalId id) {
@@ -210,6 +242,9 @@ final class TransactionCoordinator {
   }
 
   private void writeMarkers(TransactionalId id, Decision decision) {
+    if (decision.commits()) {
+      commitDueNanos.put(decision.transaction(), loop.nanos() + MAX_COMMIT_DELAY_NANOS);
+    }
     gate.pass(() -> sendMarkers(id, decision));
   }
 
@@ -219,8 +254,9 @@ final class TransactionCoordinator {
         () -> {
           if (left.decrementAndGet() == 0) {
             rules.onAllMarked(id, decision);
+            commitDueNanos.remove(decision.transaction());
             gate.onWritten();
-            if (id.decisions.isEmpty() || (decision.commits() && !id.hidesCommit())) {
+            if (id.decisions.isEmpty() || (decision.commits() && !delaysCommit(id))) {
               sendHeldAnswers(id);
             }
           }

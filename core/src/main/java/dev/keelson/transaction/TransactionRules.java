@@ -351,6 +351,7 @@ final class TransactionRules {
     id.previous = id.current;
     id.ending = ending;
     id.current = next;
+    id.abortedBelow = next.sharesEpoch() ? id.abortedBelow : 0;
     if (ending == Ending.FENCED) {
       id.heldSince = next;
     }

@@ -81,7 +81,9 @@ final class TransactionalId {
   /** The last EndTxn that was refused since it may be late. It is not stored. */
   Origin doubted = Origin.NONE;
 
-  /** See {@link TransactionReply}. It is not stored, so a new coordinator assumes the worst. */
+  /**
+   * See {@link TransactionReply}. Release 0.4.0 does not store it, and the worst is then assumed.
+   */
   long abortedBelow;
 
   /** The holder's first transaction that this coordinator knows of. It is not stored. */
@@ -140,8 +142,7 @@ final class TransactionalId {
   }
 
   TransactionReply granted() {
-    return new TransactionReply(
-        Errors.NONE, current, List.of(), current.sharesEpoch() ? abortedBelow : 0, -1);
+    return new TransactionReply(Errors.NONE, current, List.of(), abortedBelow, -1);
   }
 
   Description describe(boolean withParticipants) {
@@ -177,14 +178,18 @@ final class TransactionalId {
     out.list(decisions, each -> each.write(out));
     return out.ignorable(
             1, partingCommits, List.<Commit>of(), all -> out.list(all, each -> each.write(out)))
+        .ignorable(2, abortedBelow, worstAbortedBelow(), out::number)
         .end()
         .toArray();
+  }
+
+  private long worstAbortedBelow() {
+    return current.sharesEpoch() ? current.serial() : 0;
   }
 
   static TransactionalId decode(String name, ByteBuffer value) {
     var in = new Decoder(value).format(FORMAT);
     var id = new TransactionalId(name, in.text(), Transaction.read(in));
-    id.abortedBelow = id.current.serial();
     id.participants = Participants.read(in);
     id.previous = Transaction.read(in);
     id.origin = Origin.read(in);
@@ -196,6 +201,7 @@ final class TransactionalId {
     id.beganWallMillis = in.number();
     id.decisions.addAll(in.list(() -> Decision.read(in)));
     id.partingCommits = in.tagged(1, () -> in.list(() -> Commit.read(in)), List.of());
+    id.abortedBelow = in.tagged(2, in::number, id.worstAbortedBelow());
     return in.end(id);
   }
 }

@@ -160,6 +160,42 @@ class TransactionsTest {
     assertThat(end(holder, true).error()).isEqualTo(Errors.NONE);
   }
 
+  @Test
+  void aParticipantThatStaysDownHoldsUpOneCommitForTwentySecondsAndNoLaterOne() {
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    joinPartitionThatGoesDown(holder);
+    end(holder, true);
+    cluster.runFor(seconds(16));
+    assertThat(end(holder, true).error()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    cluster.runFor(seconds(2));
+
+    Holder next = after(end(holder, true));
+    write(next, 0, "elsewhere");
+    after(ask(new TransactionRequest.Init(after(end(next, true)), "", TIMEOUT_MILLIS)));
+
+    assertThat(readFrom(0)).containsExactly("elsewhere");
+    assertThat(ask(new TransactionRequest.Init(new Holder("a", -1, (short) -1), "", 1)).error())
+        .as("a successor still waits")
+        .isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+  }
+
+  @Test
+  @KnownBug(id = "J15", failsWith = "after a long outage")
+  void aParticipantThatIsCutOffForLongShowsNoReaderLessThanWasAcknowledged() {
+    placeOrdersOn(List.of(1));
+    via = nodes.connect(cluster.node(2));
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    write(holder, 0, "credit");
+    cluster.node(1).host().isolate();
+    cluster.runFor(seconds(3));
+    end(holder, true);
+    cluster.runFor(seconds(20));
+
+    after(end(holder, true));
+
+    assertThat(readFrom(0)).as("a read after a long outage").containsExactly("credit");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDecidedCommitIsAcknowledgedThoughASuccessorHasTakenTheId(boolean raisesEpoch) {

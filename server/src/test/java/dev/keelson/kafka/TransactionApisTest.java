@@ -250,13 +250,7 @@ class TransactionApisTest {
     cluster.runFor(seconds(3));
     end(3, false);
     addPartition(3);
-    client.ask(
-        3,
-        new AddOffsetsToTxnRequestData()
-            .setTransactionalId("a")
-            .setGroupId("readers")
-            .setProducerId(producer.producerId())
-            .setProducerEpoch(producer.producerEpoch()));
+    client.ask(3, addingGroup());
     assertThat(produce(11, "good-1")).containsOnly(Errors.NOT_ENOUGH_REPLICAS);
     assertThat(produce(11, "good-1")).as("a retry").containsOnly(Errors.NONE);
 
@@ -270,6 +264,72 @@ class TransactionApisTest {
         .contains("good-1")
         .doesNotContain("aborted");
     assertThat(fetchOffset(true).committedOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void librdkafkaGetsANewEpochAtEachAbortSoOnlyItsLateWritesAreRefused() {
+    client.introduce("librdkafka", "2.0.2");
+    addPartition(3);
+    ProduceRequestData late = request("aborted").setTransactionalId("a");
+
+    assertThat(end(1, false)).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
+    var renewal =
+        new InitProducerIdRequestData()
+            .setTransactionalId("a")
+            .setTransactionTimeoutMs(60_000)
+            .setProducerId(producer.producerId())
+            .setProducerEpoch(producer.producerEpoch());
+    producer.setProducerEpoch(
+        ((InitProducerIdResponseData) client.ask(4, renewal).data()).producerEpoch());
+
+    commitOneAndWriteTwo();
+    var other = new Client(client.node);
+    for (int copies = 0; copies < 2; copies++) {
+      assertThat(other.errorsOf(11, late.duplicate())).containsOnly(Errors.INVALID_PRODUCER_EPOCH);
+    }
+    assertThat(other.errorsOf(11, request("three").setTransactionalId("a")))
+        .containsOnly(Errors.NONE);
+    end(1, true);
+    assertThat(committedValues()).contains("one", "two", "three").doesNotContain("aborted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewCoordinatorDoubtsWritesOnlyIfTheirEpochHasHadAnAbort(boolean aborts) {
+    addPartition(3);
+    end(3, !aborts);
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(20));
+    var renewed = new Client(cluster.node(1));
+
+    renewed.ask(3, addingGroup());
+
+    assertThat(renewed.errorsOf(3, offsetCommit(7)))
+        .containsOnly(aborts ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.NONE);
+  }
+
+  /** The batch looks just like one of the aborted transaction that a proxy has held up. */
+  @Test
+  @KnownBug(id = "TS2", failsWith = "NOT_ENOUGH_REPLICAS")
+  void anOlderLibrdkafkaGetsNoErrorAfterAnAbort() {
+    client.introduce("librdkafka", "1.9.2");
+    addPartition(3);
+    end(1, false);
+    addPartition(3);
+
+    assertThat(produce(7, "next")).containsOnly(Errors.NONE);
+  }
+
+  @Test
+  void kafkaPythonsOffsetsGetNoErrorAfterAnAbort() {
+    client.introduce("kafka-python", "2.3.0");
+    addPartition(3);
+    end(3, false);
+
+    client.ask(3, addingGroup());
+
+    assertThat(client.errorsOf(2, offsetCommit(7))).containsOnly(Errors.NONE);
   }
 
   @Test
@@ -358,12 +418,7 @@ class TransactionApisTest {
   @Test
   void aRequestToJoinThatWasGivenUpBeginsNoTransactionThatWouldTimeOut() {
     var first = new Client(cluster.node(client.findCoordinator() % 3 + 1));
-    var join =
-        new AddOffsetsToTxnRequestData()
-            .setTransactionalId("a")
-            .setGroupId("readers")
-            .setProducerId(producer.producerId())
-            .setProducerEpoch(producer.producerEpoch());
+    var join = addingGroup();
     sendAndGiveUp(first, 3, join, false);
 
     cluster.network().heal();
@@ -385,19 +440,15 @@ class TransactionApisTest {
 
   @ParameterizedTest
   @CsvSource({
-    "librdkafka, 2.0.2, NONE",
-    "confluent-kafka-python, 1.7.0-rdkafka-2.0.2, NONE",
+    "librdkafka, 2.0.2, UNKNOWN_PRODUCER_ID",
+    "confluent-kafka-python, 1.7.0-rdkafka-2.0.2, UNKNOWN_PRODUCER_ID",
     "librdkafka, 1.9.2, INVALID_TXN_STATE",
     "node-rdkafka, 2.14.0-librdkafka-1.9.2, INVALID_TXN_STATE",
     "other, 2.0.2, INVALID_TXN_STATE"
   })
   void anAbortBehindACommitIsGrantedOnlyIfItCannotMeanThatTransaction(
       String software, String version, Errors answer) {
-    client.ask(
-        3,
-        new ApiVersionsRequestData()
-            .setClientSoftwareName(software)
-            .setClientSoftwareVersion(version));
+    client.introduce(software, version);
     addPartition(3);
     produce(11, "one");
     end(1, true);
@@ -454,7 +505,6 @@ class TransactionApisTest {
 
   /** kafkajs waits that long, and never asks again. */
   @Test
-  @KnownBug(id = "TI6", failsWith = "an answer within 30 s")
   void aCommitIsAnsweredWithinThirtySecondsThoughAParticipantIsDown() {
     cluster.withTopics(List.of(new Command.NewTopic("side", 1, 1, TopicSettings.DEFAULT)));
     assertThat(addPartition(3, "side")).containsOnly(Errors.NONE);
@@ -463,10 +513,10 @@ class TransactionApisTest {
     cluster.runFor(seconds(3));
     var other = new Client(cluster.node(down.id() % 3 + 1));
 
-    SimKafka.send(other.node, other.channel, (short) 1, ending(true));
-    cluster.runFor(seconds(30));
+    long askedNanos = cluster.nanos();
 
-    assertThat(other.channel.outboundMessages()).as("an answer within 30 s").isNotEmpty();
+    assertThat(other.errorsOf(1, ending(true))).containsOnly(Errors.NONE);
+    assertThat(cluster.nanos() - askedNanos).isLessThan(seconds(30));
   }
 
   private void commitOneAndWriteTwo() {
@@ -681,6 +731,14 @@ class TransactionApisTest {
     return client.errorsOf(version, request);
   }
 
+  private AddOffsetsToTxnRequestData addingGroup() {
+    return new AddOffsetsToTxnRequestData()
+        .setTransactionalId("a")
+        .setGroupId("readers")
+        .setProducerId(producer.producerId())
+        .setProducerEpoch(producer.producerEpoch());
+  }
+
   private EndTxnRequestData ending(boolean commits) {
     return new EndTxnRequestData()
         .setTransactionalId("a")
@@ -762,6 +820,14 @@ class TransactionApisTest {
       for (byte type = 0; type < 2; type++) {
         ask(3, new FindCoordinatorRequestData().setKeyType(type).setKey("a"));
       }
+    }
+
+    void introduce(String software, String version) {
+      ask(
+          3,
+          new ApiVersionsRequestData()
+              .setClientSoftwareName(software)
+              .setClientSoftwareVersion(version));
     }
 
     int findCoordinator() {

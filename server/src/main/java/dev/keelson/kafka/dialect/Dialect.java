@@ -4,6 +4,7 @@ import static dev.keelson.kafka.dialect.Quirk.ASKS_UNTIL_LEADER_ANSWERS;
 import static dev.keelson.kafka.dialect.Quirk.CHANGES_METADATA_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FETCHES_OFFSETS_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FOLLOWS_HINT_AT_ONCE;
+import static dev.keelson.kafka.dialect.Quirk.HANGS_AT_OFFSET_ERROR;
 import static dev.keelson.kafka.dialect.Quirk.INSISTS_ON_OLDEST_BATCH;
 import static dev.keelson.kafka.dialect.Quirk.KNOWS_UNKNOWN_OFFSET;
 import static dev.keelson.kafka.dialect.Quirk.LEAVES_BOOTSTRAP_CONNECTION;
@@ -67,6 +68,7 @@ public final class Dialect {
               FETCHES_OFFSETS_ONCE),
           new Dialect(
               "kafka-python.*",
+              HANGS_AT_OFFSET_ERROR,
               INSISTS_ON_OLDEST_BATCH,
               RETRIES_END_OF_TRANSACTION,
               NAMES_MEMBER_WITHOUT_JOINING,
@@ -102,7 +104,7 @@ public final class Dialect {
         || !NEWER_LIBRDKAFKA.matcher(softwareVersion).matches()) {
       return this;
     }
-    var newer = new Dialect(LIBRDKAFKA, Quirk.NEVER_ABORTS_A_COMMIT);
+    var newer = new Dialect(LIBRDKAFKA, Quirk.NEVER_ABORTS_A_COMMIT, Quirk.RENEWS_EPOCH_AT_ABORT);
     newer.quirks.addAll(quirks);
     return newer;
   }

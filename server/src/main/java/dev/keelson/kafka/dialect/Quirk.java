@@ -41,6 +41,12 @@ public enum Quirk {
   /** Once it has sent a commit, it aborts nothing until it has the commit's final answer. */
   NEVER_ABORTS_A_COMMIT,
 
+  /** If its abort gets UNKNOWN_PRODUCER_ID, it asks for a new epoch, and then reports success. */
+  RENEWS_EPOCH_AT_ABORT,
+
+  /** Any error for TxnOffsetCommit hangs it. */
+  HANGS_AT_OFFSET_ERROR,
+
   /** Its admin call that commits a group's offsets is never repeated, whatever the error. */
   RESETS_OFFSETS_ONCE,
 

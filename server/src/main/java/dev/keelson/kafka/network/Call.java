@@ -194,6 +194,11 @@ public final class Call extends Pipeline.Entry {
     return connection.client();
   }
 
+  /** By the name of its software, or by its client id. */
+  public boolean clientHas(Quirk quirk) {
+    return client().has(quirk, clientId);
+  }
+
   public long connectionOpenedAtNanos() {
     return connection.openedAtNanos;
   }
@@ -232,7 +237,7 @@ public final class Call extends Pipeline.Entry {
     Requester requester =
         requester(Objects.requireNonNull(audit, "this API is not audited").usedRights);
     // A refusal tells a living client from one that has gone only if the living one retries.
-    return client().has(Quirk.CHANGES_METADATA_ONCE, clientId)
+    return clientHas(Quirk.CHANGES_METADATA_ONCE)
         ? requester.sentSince(requester.arrivedNanos())
         : requester;
   }

@@ -17,7 +17,7 @@ import org.apache.kafka.common.requests.EndTxnRequest;
 
 /**
  * Commits or aborts a transaction. An abort is answered once it is saved, and a commit once its
- * markers are too.
+ * markers are too, or have been awaited for long.
  */
 record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
   @Override
@@ -44,8 +44,10 @@ record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
             ask(call, request, relay.originOf(call));
           } else if (isDoubted && mayBeOlderThanTransaction(call, reply)) {
             call.disconnect();
-          } else if (!raisesEpoch && abortsNothing(call, request, reply)) {
-            answer(call, TransactionReply.of(Errors.NONE));
+          } else if (!raisesEpoch && hasAborted(call, request, reply)) {
+            // In a new epoch no late write can pass for the next transaction's, so none is doubted.
+            boolean renews = call.client().has(Quirk.RENEWS_EPOCH_AT_ABORT);
+            answer(call, TransactionReply.of(renews ? Errors.UNKNOWN_PRODUCER_ID : Errors.NONE));
           } else {
             answer(call, reply);
           }
@@ -64,11 +66,11 @@ record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
    * The coordinator refuses an abort that follows a commit, since it may mean the same transaction.
    * From some clients it can only mean the next, none of which has reached the coordinator.
    */
-  private static boolean abortsNothing(
-      Call call, EndTxnRequestData request, TransactionReply reply) {
+  private static boolean hasAborted(Call call, EndTxnRequestData request, TransactionReply reply) {
     return !request.committed()
-        && reply.error() == Errors.INVALID_TXN_STATE
-        && call.client().has(Quirk.NEVER_ABORTS_A_COMMIT);
+        && (reply.error() == Errors.NONE
+            || (reply.error() == Errors.INVALID_TXN_STATE
+                && call.client().has(Quirk.NEVER_ABORTS_A_COMMIT)));
   }
 
   private static void answer(Call call, TransactionReply reply) {

@@ -5,6 +5,7 @@ import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.pending.TransactionRequests;
 import dev.keelson.group.state.Caller;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.LateWrites;
@@ -86,12 +87,13 @@ record TxnOffsetCommitApi(
 
   private static boolean mayBeLate(
       Call call, TxnOffsetCommitRequestData request, TransactionReply reply) {
-    return !call.client()
-        .state(LATE_WRITES, _ -> new LateWrites())
-        .admit(
-            reply.current().serial(),
-            reply.abortedBelow(),
-            List.of((long) request.topics().hashCode()));
+    return !call.clientHas(Quirk.HANGS_AT_OFFSET_ERROR)
+        && !call.client()
+            .state(LATE_WRITES, _ -> new LateWrites())
+            .admit(
+                reply.current().serial(),
+                reply.abortedBelow(),
+                List.of((long) request.topics().hashCode()));
   }
 
   private void commit(Call call, TxnOffsetCommitRequestData request, Transaction transaction) {

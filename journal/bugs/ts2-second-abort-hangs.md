@@ -1,0 +1,16 @@
+# TS2: librdkafka's abort hangs after an earlier abort
+
+**Found by** a tester, a model, in the fix for [TX4](tx4-late-batch-joins-the-next.md).
+
+**How it showed.** With no fault, about one abort in 45 took the whole transaction timeout, and the producer was then fenced.
+
+**Cause.** After an abort, `LateWrites` refuses each connection's first batch. If the next abort has begun by then, librdkafka queues that batch again, and neither sends nor drops it.
+
+**Fix.** librdkafka 2's abort is carried out and then answered with `UNKNOWN_PRODUCER_ID`. The client asks for a new epoch, and reports success (`rdkafka_txnmgr.c`). The epoch keeps out all late writes, so none of the new ones is refused. That also ends TX4 for this client.
+A coordinator now saves where the last abort was, so a change of coordinator alone makes no client repeat a write.
+
+**Cost.** One InitProducerId for each abort, and an ignorable field in the ID's record.
+
+**What is left.** librdkafka 1.x has no such path, and one with a `client.software.name` of its own is not recognized. To admit their first batches would bring back [KA5](ka5-cut-swaps-committed-message.md)'s aborted messages.
+
+**Test.** `TransactionApisTest.librdkafkaGetsANewEpochAtEachAbortSoOnlyItsLateWritesAreRefused` and `aNewCoordinatorDoubtsWritesOnlyIfTheirEpochHasHadAnAbort`. `anOlderLibrdkafkaGetsNoErrorAfterAnAbort` is expected to fail.
