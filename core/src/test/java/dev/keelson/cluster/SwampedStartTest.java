@@ -1,10 +1,12 @@
 package dev.keelson.cluster;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -60,6 +62,22 @@ class SwampedStartTest {
     assertThat(cluster.runUntil(isTakenForDead, seconds(3))).as("if it stays away").isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 350, 450})
+  void nodeThatStartsBehindAQueueKeepsItsFirstLink(int lagMillis) {
+    var cluster = Simulation.ofNodes(3);
+    cluster.runFor(seconds(1));
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.node(3).host().setLagNanos(millis(lagMillis));
+    BooleanSupplier isLinked =
+        () -> cluster.node(1).core().peers().isUp(3) && cluster.node(3).core().peers().isUp(1);
+
+    cluster.nodes().forEach(SimNode::start);
+
+    assertThat(cluster.runUntil(isLinked, seconds(5))).as("linked").isTrue();
+    assertThat(cluster.runUntil(() -> !isLinked.getAsBoolean(), seconds(3))).as("lost").isFalse();
+  }
+
   @Test
   @KnownBug(id = "J54", failsWith = "taken for dead")
   void nodeThatStartsBehindALongQueueIsNotTakenForDead() {
@@ -73,5 +91,20 @@ class SwampedStartTest {
     assertThat(cluster.runUntil(() -> !cluster.node(1).core().cluster().isUp(3), seconds(10)))
         .as("taken for dead")
         .isFalse();
+  }
+
+  @Test
+  void rebootedNodeIsLinkedAtOnceThoughACallToItsDeadMachineIsStillUnanswered() {
+    var cluster = Simulation.ofNodes(3);
+    cluster.runFor(seconds(3));
+    BooleanSupplier isLinked = () -> cluster.node(1).core().peers().isUp(3);
+    cluster.node(3).crash();
+    cluster.await("the link's end", () -> !isLinked.getAsBoolean());
+    cluster.node(3).cutPower();
+    cluster.runFor(millis(100));
+
+    cluster.node(3).start();
+
+    assertThat(cluster.runUntil(isLinked, millis(100))).isTrue();
   }
 }

@@ -401,7 +401,6 @@ class HealthyMajorityTest {
   }
 
   @Test
-  @KnownBug(id = "N77", failsWith = "the longest wait")
   void writesGoOnWhenTheLeaderLosesManyPacketsSoonAfterAllNodesLostSome() {
     cluster.runFor(seconds(15));
     SimProducer earlier = writeThrough(cluster.followersOf("scans").getFirst());

@@ -1,5 +1,8 @@
 package dev.keelson.partition;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.BooleanSupplier;
 import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -18,7 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which a healthy, connected majority waits. */
+/** Ways in which a healthy, connected majority can be kept waiting. */
 @Tag("long")
 class StallsTest {
   private static final String SAVED = "the publish is saved";
@@ -115,9 +118,9 @@ class StallsTest {
   }
 
   @Test
-  @KnownBug(id = "J49", failsWith = SAVED)
   void nodeThatReachesOnlyOneOtherWritesThroughItWithinTwoSeconds() {
     cluster = Simulation.ofNodes(32).withStream("scans");
+    cluster.runFor(seconds(3)); // Until it has saved the metadata, a node knows only the seeds.
     SimNode outsider = cluster.node(32);
     for (int relay = 10; relay < 15; relay++) {
       outsider.crash();
@@ -136,22 +139,40 @@ class StallsTest {
   }
 
   @Test
-  @KnownBug(id = "J50", failsWith = "the node is found sick")
   void nodeThatStallsEverySevenSecondsIsFound() {
-    cluster.runFor(seconds(30));
-    SimNode stalling = cluster.leaderOf("scans");
-    cluster.producer("scans").sendSteadily(100, 100);
+    assertThat(isAnyFoundSick(List.of(cluster.leaderOf("scans")), millis(80), seconds(7)))
+        .as("the node is found sick")
+        .isTrue();
+  }
 
+  @ParameterizedTest
+  @CsvSource({"80, 7", "150, 12", "150, 19"})
+  void nodesThatAllStallInTurnAreNotFoundSick(int stallMillis, int everySeconds) {
+    assertThat(isAnyFoundSick(cluster.nodes(), millis(stallMillis), seconds(everySeconds))).isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "J50", failsWith = "the node is found sick")
+  void nodeThatStallsTwiceAMinuteIsFound() {
+    assertThat(isAnyFoundSick(List.of(cluster.leaderOf("scans")), millis(500), seconds(30)))
+        .as("the node is found sick")
+        .isTrue();
+  }
+
+  private boolean isAnyFoundSick(List<SimNode> nodes, long stallNanos, long everyNanos) {
+    cluster.runFor(seconds(30));
+    cluster.producer("scans").sendSteadily(100, 100);
+    BooleanSupplier isAnySick =
+        () -> nodes.stream().anyMatch(node -> node.core().replicaManager().sickness() != null);
     boolean isFound = false;
     for (int stall = 0; stall < 20 && !isFound; stall++) {
+      SimNode stalling = nodes.get(stall % nodes.size());
       stalling.pause();
-      cluster.runFor(millis(80));
+      cluster.runFor(stallNanos);
       stalling.resume();
-      isFound =
-          cluster.runUntil(() -> stalling.core().replicaManager().sickness() != null, seconds(7));
+      isFound = cluster.runUntil(isAnySick, everyNanos / nodes.size());
     }
-
-    assertThat(isFound).as("the node is found sick").isTrue();
+    return isFound;
   }
 
   private void formAwayFromTheController(TopicSettings settings) {

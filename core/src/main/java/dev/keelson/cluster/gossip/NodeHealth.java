@@ -32,6 +32,9 @@ public final class NodeHealth {
   private static final long SUSPECT_AFTER_NANOS = Nanos.millis(500);
   private static final long BELIEVE_AFTER_NANOS = Nanos.millis(750);
 
+  /** A swamped node's queue grows until its link is lost, and a new one takes many round trips. */
+  private static final int ROUND_TRIPS_TO_RELINK = 32;
+
   /**
    * How long a new neighbour has before it is suspected. A first link may be slow to open, and a
    * joining node has no other link over which to refute a suspicion. Each suspicion that is
@@ -215,13 +218,21 @@ public final class NodeHealth {
     }
     suspectAtNanos.keySet().retainAll(gossipPeers.chosen());
     firstLinkedAtNanos.keySet().retainAll(gossipPeers.chosen());
+    boolean maySuspect = !isSwampedAtStart();
     for (int node : gossipPeers.chosen()) {
       if (peers.isUp(node)) {
         linkUp(node);
-      } else {
+      } else if (maySuspect) {
         missing(node);
       }
     }
+  }
+
+  /** If most of its links are slow, this node's own queue may be what keeps the others down. */
+  private boolean isSwampedAtStart() {
+    List<Integer> up = peers.up();
+    return awakeNanos() < 2 * AFTER_START_NANOS
+        && 2 * up.stream().filter(node -> peers.roundTripNanos(node) > CHECK_NANOS).count() > up.size();
   }
 
   /**
@@ -231,7 +242,7 @@ public final class NodeHealth {
    */
   void linkUp(int node) {
     long nowNanos = awakeNanos();
-    long usualNanos = nowNanos + CHECK_NANOS + SUSPECT_AFTER_NANOS;
+    long usualNanos = nowNanos + CHECK_NANOS + Math.clamp(ROUND_TRIPS_TO_RELINK * peers.roundTripNanos(node), SUSPECT_AFTER_NANOS, AFTER_START_NANOS);
     boolean isNew =
         nowNanos - firstLinkedAtNanos.computeIfAbsent(node, _ -> nowNanos) < SUSPECT_AFTER_NANOS;
     long graceNanos =

@@ -10,9 +10,12 @@ import dev.keelson.schema.Encoder;
  * @param linkNanos how late it found this link in its last period
  * @param packets what it has sent on this link since its last heartbeat
  * @param noise the worst that it has lately measured of itself
+ * @param lostNowPerMillion its loss with no memory of earlier noise, or {@link #UNKNOWN_LOSS}
  */
-public record Lateness(long waitNanos, long linkNanos, Packets packets, Symptoms noise) {
-  public static final Lateness NONE = new Lateness(0, 0, Packets.NONE, Symptoms.NONE);
+public record Lateness(long waitNanos, long linkNanos, Packets packets, Symptoms noise, long lostNowPerMillion) {
+  static final long UNKNOWN_LOSS = Integer.MAX_VALUE;
+
+  public static final Lateness NONE = new Lateness(0, 0, Packets.NONE, Symptoms.NONE, UNKNOWN_LOSS);
 
   /** The three things that a {@link SickNodeDetector} measures, over five seconds. */
   public record Symptoms(long stalledNanos, long lostPerMillion, long lateNanos) {
@@ -45,7 +48,8 @@ public record Lateness(long waitNanos, long linkNanos, Packets packets, Symptoms
 
   public void write(Encoder out) {
     out.bits(waitNanos).bits(linkNanos).bits(packets.sent()).bits(packets.lost());
-    out.bits(noise.stalledNanos).bits(noise.lostPerMillion).bits(noise.lateNanos).end();
+    out.bits(noise.stalledNanos).bits(noise.lostPerMillion).bits(noise.lateNanos);
+ out.ignorable(1, lostNowPerMillion, UNKNOWN_LOSS, out::bits).end();
   }
 
   public static Lateness read(Decoder in) {
@@ -54,6 +58,6 @@ public record Lateness(long waitNanos, long linkNanos, Packets packets, Symptoms
             in.bits(),
             in.bits(),
             new Packets(in.bits(), in.bits()),
-            new Symptoms(in.bits(), in.bits(), in.bits())));
+            new Symptoms(in.bits(), in.bits(), in.bits()), in.tagged(1, in::bits, UNKNOWN_LOSS)));
   }
 }

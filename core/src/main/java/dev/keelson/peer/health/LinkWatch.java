@@ -41,6 +41,7 @@ public final class LinkWatch {
 
   private int periodsUnheard = Window.PERIODS;
   private boolean isDown;
+  private long lostNowPerMillion = Lateness.UNKNOWN_LOSS;
   private long delayNanos;
   private long theirLateNanos;
   private long ownLateNanos;
@@ -56,6 +57,7 @@ public final class LinkWatch {
     isDown = false;
     if (report != null) {
       noise = report.noise();
+      lostNowPerMillion = report.lostNowPerMillion();
       periodsUnheard = 0;
       this.delayNanos = delayNanos - report.waitNanos();
       theirLateNanos = report.linkNanos();
@@ -106,4 +108,8 @@ public final class LinkWatch {
   Symptoms noise() {
     return noise.atLeast(earlierNoise);
   }
+
+  long lostNowPerMillion() {
+ return lostNowPerMillion;
+ }
 }

@@ -25,6 +25,7 @@ public final class LoopWatch {
   /** Counts as noise, or a node just over the line would seem far worse than one just under it. */
   final Window nearlyStalled = new Window();
 
+  private final LongStalls longStalls = new LongStalls();
   private final Loops loops;
   private final long tickNanos;
   private final long[] cyclesRun;
@@ -35,6 +36,7 @@ public final class LoopWatch {
   private long waitNanos;
   private long earlierWaitNanos;
   private boolean anyStuck;
+  private boolean longStallsRecur;
 
   public LoopWatch(Loops loops, long tickNanos) {
     this.loops = loops;
@@ -102,8 +104,14 @@ public final class LoopWatch {
     return Math.max(waitNanos, earlierWaitNanos);
   }
 
+  boolean longStallsRecur() {
+    return longStallsRecur;
+  }
+
   void recordStalls(long period) {
     stalled.add(period, stalledNanos);
+    longStalls.add(period, stalledNanos);
+    longStallsRecur = longStalls.recurAt(period);
     stalledNanos = 0;
     nearlyStalled.add(period, nearlyStalledNanos);
     nearlyStalledNanos = 0;

@@ -33,6 +33,12 @@ public final class SickNodeDetector {
 
   private static final int FAR_WORSE = 3;
 
+  /** Such a loss stops writes, so it is compared with the peers' present loss, not their worst. */
+  private static final long SEVERE_PER_MILLION = 50_000;
+
+  /** 1.5 s. Over longer, the many packets from before a severe loss would hide it. */
+  private static final int SEVERE_PERIODS = 20;
+
   /** Peers that are this many times over a limit would be no use as leaders either. */
   private static final int HOPELESS = 5;
 
@@ -61,6 +67,7 @@ public final class SickNodeDetector {
   private @Nullable Sickness sickness;
   private boolean isNoiseShared;
   private boolean relapsed;
+  private long lostNowPerMillion;
   private int mostPeers;
   private int replicas;
   private long sinceNewPeerNanos;
@@ -78,7 +85,7 @@ public final class SickNodeDetector {
   /** What a heartbeat on this link is to say, given what was sent since the last. */
   public Lateness report(LinkWatch link, Packets sent) {
     link.onSent(sent);
-    return new Lateness(loops.waitNanos(), link.ownLateNanos(), sent, noise);
+    return new Lateness(loops.waitNanos(), link.ownLateNanos(), sent, noise, lostNowPerMillion);
   }
 
   /** {@code wanted} includes the links that are down. */
@@ -162,10 +169,12 @@ public final class SickNodeDetector {
 
   private @Nullable Sickness diagnose(List<LinkWatch> links) {
     long stalledNanos = Window.withoutWorstStall(List.of(loops.stalled));
+    // Rare stalls count for so little that they make a node sick only among quiet peers.
+    long rareNanos = loops.longStallsRecur() && replicas <= FEW_REPLICAS ? 2 * LIMITS.stalledNanos() : 0;
     var own =
         new Symptoms(
-            Math.max(0, stalledNanos - pausesOfReplicasNanos()),
-            lostPerMillion(links, SickNodeDetector::lostBeyondChance),
+            Math.max(rareNanos, stalledNanos - pausesOfReplicasNanos()),
+            lostBeyondChance(links, Window.PERIODS),
             Window.withoutWorstStall(List.of(late)));
     // The noise leaves out less than a verdict does, or rare events would leave it at nothing until
     // the unluckiest node had been found sick. A sickness is not remembered as noise.
@@ -173,18 +182,20 @@ public final class SickNodeDetector {
         new Symptoms(
             Math.min(loops.stalled.total(), stalledNanos + periodNanos)
                 + Math.min(loops.nearlyStalled.total(), LIMITS.stalledNanos()),
-            lostPerMillion(links, lost -> lost.stream().mapToLong(Window::total).sum()),
+            lostInAll(links, Window.PERIODS),
             late.total());
     noise = sickness == null ? noise.onePeriodLater().atLeast(latest) : latest;
+    lostNowPerMillion = Math.max(latest.lostPerMillion(), lostInAll(links, SEVERE_PERIODS));
 
     for (Sickness kind : Sickness.values()) {
-      long usual = noiseOfAMajority(links, kind);
+      long usual = ofAMajority(links, link -> link.noise().of(kind));
       if (own.of(kind) > LIMITS.of(kind) + FAR_WORSE * usual
           && usual < HOPELESS * LIMITS.of(kind)) {
         return kind;
       }
     }
-    return null;
+    long severe = SEVERE_PER_MILLION + FAR_WORSE * ofAMajority(links, LinkWatch::lostNowPerMillion);
+    return lostBeyondChance(links, SEVERE_PERIODS) > severe ? Sickness.LOSING_PACKETS : null;
   }
 
   /** Each period is a sample, and stands for all of its length. */
@@ -199,22 +210,29 @@ public final class SickNodeDetector {
     return medianNanos > 0 ? Math.max(medianNanos, periodNanos) : 0;
   }
 
-  private static long lostBeyondChance(List<Window> lost) {
-    long count = Window.withoutWorstStall(lost);
-    return count > LOST_BY_CHANCE ? count : 0;
+  /** Per million, in the latest periods. */
+  private static long lostInAll(List<LinkWatch> links, int periods) {
+    return lostPerMillion(links, periods, lost -> lost.stream().mapToLong(each -> each.total(periods)).sum());
+  }
+
+  private static long lostBeyondChance(List<LinkWatch> links, int periods) {
+    return lostPerMillion(links, periods, lost -> {
+      long count = Window.withoutWorstStall(lost, periods);
+      return count > LOST_BY_CHANCE ? count : 0;
+    });
   }
 
   /** On the better half of the links, in the worse direction. */
-  private static long lostPerMillion(List<LinkWatch> links, ToLongFunction<List<Window>> count) {
+  private static long lostPerMillion(List<LinkWatch> links, int periods, ToLongFunction<List<Window>> count) {
     return Math.max(
-        lostPerMillion(links, link -> link.inbound, count),
-        lostPerMillion(links, link -> link.outbound, count));
+        lostPerMillion(links, periods, link -> link.inbound, count),
+        lostPerMillion(links, periods, link -> link.outbound, count));
   }
 
   /** Links that are down give no more evidence, and are left out unless they are most. */
   private static long lostPerMillion(
       List<LinkWatch> links,
-      Function<LinkWatch, Flow> direction,
+int periods, Function<LinkWatch, Flow> direction,
       ToLongFunction<List<Window>> count) {
     List<LinkWatch> up = links.stream().filter(link -> !link.isDown()).toList();
     List<LinkWatch> judged = 2 * up.size() < links.size() ? links : up;
@@ -222,7 +240,7 @@ public final class SickNodeDetector {
         judged.stream().map(direction).sorted(Comparator.comparingDouble(Flow::lostShare)).toList();
     List<Flow> better = all.subList(0, (all.size() + 1) / 2);
     long sent =
-        better.stream().mapToLong(flow -> Math.max(flow.sent.total(), Window.PERIODS)).sum();
+        better.stream().mapToLong(flow -> Math.max(flow.sent.total(periods), periods)).sum();
     return 1_000_000 * count.applyAsLong(better.stream().map(flow -> flow.lost).toList()) / sent;
   }
 
@@ -231,8 +249,8 @@ public final class SickNodeDetector {
    * better, commits would wait whoever led. A peer whose link has just gone counts too, since
    * shared starvation breaks links.
    */
-  private static long noiseOfAMajority(List<LinkWatch> links, Sickness kind) {
-    long[] leastFirst = links.stream().mapToLong(link -> link.noise().of(kind)).sorted().toArray();
+  private static long ofAMajority(List<LinkWatch> links, ToLongFunction<LinkWatch> figure) {
+    long[] leastFirst = links.stream().mapToLong(figure).sorted().toArray();
     return leastFirst[(links.size() + 1) / 2];
   }
 

@@ -33,17 +33,31 @@ final class Window {
     return total;
   }
 
+  /** Of the latest periods. */
+  long total(int periods) {
+    if (periods == PERIODS) { return total; }
+    long sum = 0;
+    for (int i = 0; i < periods; i++) {
+      sum += amounts[slotOf(latest + PERIODS - i)];
+    }
+    return sum;
+  }
+
   /** The total of them all, without the half second in which they were worst together. */
   static long withoutWorstStall(List<Window> windows) {
-    long[] upTo = new long[PERIODS + 1];
+    return withoutWorstStall(windows, PERIODS);
+  }
+
+  static long withoutWorstStall(List<Window> windows, int periods) {
+    long[] upTo = new long[periods + 1];
     long worst = 0;
-    for (int i = 1; i <= PERIODS; i++) {
+    for (int i = 1; i <= periods; i++) {
       upTo[i] = upTo[i - 1];
       for (Window window : windows) {
-        upTo[i] += window.amounts[slotOf(window.latest + i)];
+        upTo[i] += window.amounts[slotOf(window.latest + PERIODS - periods + i)];
       }
       worst = Math.max(worst, upTo[i] - upTo[Math.max(0, i - PERIODS_OF_ONE_STALL)]);
     }
-    return upTo[PERIODS] - worst;
+    return upTo[periods] - worst;
   }
 }

@@ -432,6 +432,11 @@ public final class Links implements Peers {
   }
 
   @Override
+  public long roundTripNanos(int node) {
+    return table.roundTripNanos(node);
+  }
+
+  @Override
   public @Nullable DiskReport diskOf(int node) {
     return node == self() ? health.report() : table.paths().diskOf(node);
   }

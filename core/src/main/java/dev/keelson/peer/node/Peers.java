@@ -92,6 +92,9 @@ public interface Peers {
   /** What a node, which may be this one, last said of its disk; null if its link is down. */
   @Nullable DiskReport diskOf(int node);
 
+  /** The last round trip on the link to the node; 0 if that is down. */
+  long roundTripNanos(int node);
+
   /** The most that waits for any one link's socket. */
   long longestQueueBytes();
 

@@ -1,5 +1,6 @@
 package dev.keelson.peer.transport;
 
+import java.util.function.IntPredicate;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class Handshaker {
   /** Takes over the two connections of a handshake that has succeeded. */
   interface Listener {
-    void established(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first);
+    /** {@code roundTripNanos} errs on the long side: a handshake takes at least two. */
+    void established(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first, long roundTripNanos);
   }
 
   private static final long TIMEOUT_NANOS = Nanos.seconds(2);
@@ -41,7 +43,6 @@ final class Handshaker {
   /** One step of a handshake may take this many times as long as the whole of the last. */
   private static final int SLOWER_BY = 4;
 
-  private static final long OWN_DIAL_PRIORITY_NANOS = Nanos.millis(500);
   private static final int MAX_PENDING = 4096;
   private static final int UNKNOWN = -1;
 
@@ -161,6 +162,11 @@ final class Handshaker {
     return pending.stream().anyMatch(handshake -> handshake.node == node);
   }
 
+  /** Whether any node is calling, or has answered. */
+  boolean isInTouch() {
+    return pending.stream().anyMatch(handshake -> handshake.theirs != null || handshake.data != null);
+  }
+
   void dial(int node, Address address) {
     var handshake = new Handshake(true, node, FrameChannel.dial(network, address, warnings));
     handshake.dialled = address;
@@ -226,15 +232,17 @@ final class Handshaker {
       return;
     }
     admitted = admitted && policy.ownsItsId(hello);
-    if (admitted && !yieldsTo(hello.node())) {
-      handshake.abandon();
-      return;
+    // When calls cross, only the higher id gives up its own. The lower answers all the same, since
+    // its own call may have gone to a machine that was off.
+    if (admitted && hello.node() < self) {
+      abandonDials(node -> node == hello.node());
     }
     handshake.control.readNothing(() -> {}, handshake::abandon);
     handshake.control.send(policy.hello(hello.session(), hello.node()).encode());
     if (admitted) {
       handshake.node = hello.node();
       handshake.theirs = hello;
+      handshake.progressed();
     }
   }
 
@@ -249,20 +257,11 @@ final class Handshaker {
     }
   }
 
-  /**
-   * Whether to accept a call from a node that this node is dialling too. The call made by the lower
-   * node id wins, unless that call has made no progress for a while.
-   */
-  private boolean yieldsTo(int caller) {
-    Handshake own = find(handshake -> handshake.outgoing && handshake.node == caller);
-    if (own == null) {
-      return true;
-    }
-    if (self < caller && loop.nanos() - own.startedNanos < OWN_DIAL_PRIORITY_NANOS) {
-      return false;
-    }
-    own.abandon();
-    return true;
+  void abandonDials(IntPredicate toNodes) {
+    pending.stream()
+        .filter(handshake -> handshake.outgoing && toNodes.test(handshake.node))
+        .toList()
+        .forEach(Handshake::abandon);
   }
 
   private void onAttach(Handshake second, Attach attach) {
@@ -283,13 +282,14 @@ final class Handshaker {
 
   private void complete(Handshake handshake, Hello hello, FrameChannel data, Attach attach) {
     pending.remove(handshake);
+    abandonDials(node -> node == hello.node());
     handshake.control.trust();
     data.trust();
     stalled.remove(hello.node());
     long tookNanos = loop.nanos() - handshake.begunNanos;
     relinkTimeoutNanos.put(
         hello.node(), Math.clamp(SLOWER_BY * tookNanos, RELINK_TIMEOUT_NANOS, TIMEOUT_NANOS));
-    listener.established(hello, handshake.control, data, attach.heartbeat());
+    listener.established(hello, handshake.control, data, attach.heartbeat(), Math.min(tookNanos, TIMEOUT_NANOS) / 2);
   }
 
   void expire() {

@@ -59,6 +59,7 @@ final class Link {
   private long takenCarriedBytes;
   private Packets takenPackets = Packets.NONE;
   private long echoOffsetNanos;
+  private long roundTripNanos;
   private long arrivedBytesAtTick;
   private long dataMovedAtNanos;
   private long heartbeatAtNanos;
@@ -84,6 +85,7 @@ final class Link {
       FrameChannel control,
       DataConnection data,
       Heartbeat first,
+      long roundTripNanos,
       PeerProgress progress,
       MajorityClock clock,
       @Nullable LinkRounds rounds) {
@@ -95,6 +97,7 @@ final class Link {
     this.progress = progress;
     this.clock = clock;
     this.rounds = rounds;
+    this.roundTripNanos = roundTripNanos;
     latest = first;
     dataMovedAtNanos = loop.nanos();
     heardAtNanos.set(loop.nanos());
@@ -198,9 +201,19 @@ final class Link {
     return latest.sentAtNanos() < 0;
   }
 
+  /** By the last heartbeat, or else by the handshake. */
+  long roundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** The other end cannot be heard from until a round trip after the handshake's last frame. */
+  private long extraSilenceNanos() {
+    return pace.extraSilenceNanos() + (mayBeUpAtThisEndOnly() ? roundTripNanos : 0);
+  }
+
   /** Whether the other end has gone silent, or has stopped reading. */
   boolean hasFailed(long nowNanos) {
-    return nowNanos - heardAtNanos.get() - pace.extraSilenceNanos()
+    return nowNanos - heardAtNanos.get() - extraSilenceNanos()
             > peer.silenceTimeout().nanos(promisedGapNanos)
         || queuedBytes() > Network.MAX_QUEUED_BYTES;
   }
@@ -216,7 +229,7 @@ final class Link {
     }
     arrivedBytesAtTick = arrivedBytes;
     return isStall(data.channel(), nowNanos - dataMovedAtNanos)
-        || isStall(control, nowNanos - heartbeatAtNanos - pace.extraSilenceNanos());
+        || isStall(control, nowNanos - heartbeatAtNanos - extraSilenceNanos());
   }
 
   /** Input that waits in this machine shows that the node is behind, and the network sound. */
@@ -290,11 +303,12 @@ final class Link {
     latest = heartbeat;
     echoOffsetNanos = heartbeat.sentAtNanos() - loop.nanos();
     if (heartbeat.echoNanos() >= 0) {
+      roundTripNanos = loop.nanos() - heartbeat.echoNanos();
       long stillNanos = loop.nanos() - dataMovedAtNanos - TICK_SLACK_NANOS;
       long dataNanos = Math.max(stillNanos, backlogNanos(heartbeat));
       peer.watch()
           .onHeartbeat(
-              Math.max(loop.nanos() - heartbeat.echoNanos(), dataNanos), heartbeat.lateness());
+              Math.max(roundTripNanos, dataNanos), heartbeat.lateness());
     }
     heartbeatAtNanos = loop.nanos();
     onHeard();
@@ -310,7 +324,7 @@ final class Link {
             peer.node(),
             Math.abs(heartbeat.wallMillis()),
             heartbeat.wallMillis() < 0,
-            loop.nanos() - heartbeat.echoNanos());
+roundTripNanos);
       }
     }
   }

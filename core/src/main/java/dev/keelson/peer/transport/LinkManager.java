@@ -156,6 +156,12 @@ public final class LinkManager implements Relays.Dialer {
   }
 
   @Override
+  public void tryWhileAlone(int node) {
+    if (!handshaker.isInTouch()) { // A swamped node has no link either.
+ open(table.peer(node));}
+  }
+
+  @Override
   public void seekRoute(int node) {
     if (!table.isUp(node)) {
       relays.seek(node);
@@ -255,9 +261,13 @@ public final class LinkManager implements Relays.Dialer {
     }
   }
 
-  private void establish(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first) {
+  private void establish(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first, long roundTripNanos) {
     int node = hello.node();
     Peer peer = table.peer(node);
+    if (table.up().isEmpty()) {
+      peer.used(loop.nanos());
+      handshaker.abandonDials(other -> !table.peer(other).isWanted(loop.nanos()));
+    }
     drop(peer);
     PeerProgress progress = identity.onLinkUp(hello);
     table.locate(node, hello.address());
@@ -270,6 +280,7 @@ public final class LinkManager implements Relays.Dialer {
             control,
             new DataConnection(nextReader(), data, owner),
             first,
+            roundTripNanos,
             progress,
             table.clock(),
             newRounds.apply(hello));

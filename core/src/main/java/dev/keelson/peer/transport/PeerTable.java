@@ -61,6 +61,11 @@ public final class PeerTable {
     return paths.isUp(node);
   }
 
+  public long roundTripNanos(int node) {
+    Link link = link(node);
+    return link == null ? 0 : link.roundTripNanos();
+  }
+
   /** The nodes whose links are up, in ascending order. */
   public List<Integer> up() {
     return paths.up();

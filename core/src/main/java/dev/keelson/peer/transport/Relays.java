@@ -29,6 +29,9 @@ final class Relays {
     /** Whether the link is up. If it is not, it is opened for next time. */
     boolean reach(int node);
 
+    /** Dials once, and gives up as soon as this node has any link. */
+    void tryWhileAlone(int node);
+
     /** Looks for a route to a node whose link is down, if none is known. */
     void seekRoute(int node);
 
@@ -41,6 +44,7 @@ final class Relays {
   private static final long SEARCH_GAP_NANOS = Nanos.millis(100);
   private static final long SEARCH_TIMEOUT_NANOS = Nanos.seconds(1);
   private static final int ASKED_AT_ONCE = 8;
+  private static final int TRIED_WHILE_ALONE = 128;
 
   /** Shorter than a node stays wanted once it has been dialled, so that some always are. */
   private static final long DIAL_GAP_WHILE_ALONE_NANOS = Nanos.seconds(5);
@@ -158,10 +162,10 @@ final class Relays {
     searches.remove(target);
   }
 
-  private List<Integer> someOf(List<Integer> nodes) {
+  private List<Integer> someOf(List<Integer> nodes, int most) {
     var shuffled = new ArrayList<>(nodes);
     Collections.shuffle(shuffled, loop.random());
-    return shuffled.subList(0, Math.min(shuffled.size(), ASKED_AT_ONCE));
+    return shuffled.subList(0, Math.min(shuffled.size(), most));
   }
 
   /**
@@ -181,9 +185,12 @@ final class Relays {
     if (shouldDialOthers(search)) {
       var others = new ArrayList<>(table.known());
       others.removeIf(node -> table.isUp(node) || table.isKept(node));
-      someOf(others).forEach(dialer::reach);
+      someOf(others, ASKED_AT_ONCE).forEach(dialer::reach);
+      if (table.up().isEmpty()) {
+        someOf(others, TRIED_WHILE_ALONE).forEach(dialer::tryWhileAlone);
+      }
     }
-    for (int via : someOf(table.up())) {
+    for (int via : someOf(table.up(), ASKED_AT_ONCE)) {
       rpc.call(
           via,
           Service.FIND_ROUTE,

@@ -51,7 +51,7 @@ class RareLossTest {
     for (int period = 0; period < 140; period++) {
       for (int link = 0; link < 2; link++) {
         Packets theirs = Period.of(random, period <= 100 ? 0 : link == 0 ? first : second).packets;
-        node.links.get(link).onHeartbeat(0, new Lateness(0, 0, theirs, NONE.noise()));
+        node.links.get(link).onHeartbeat(0, new Lateness(0, 0, theirs, NONE.noise(), 0));
       }
       node.detector.endPeriod(period * PERIOD_NANOS, node.links);
     }
