@@ -1,5 +1,6 @@
 package dev.keelson.sim;
 
+import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.loop.Nanos.millis;
 
 import dev.keelson.sim.checks.FinalChecks;
@@ -50,6 +51,11 @@ final class SeededRun {
   }
 
   static Summary run(long seed, @Nullable Consumer<String> trace, boolean hasArchive) {
+    return run(seed, trace, hasArchive, false);
+  }
+
+  /** With {@code hasLongFaults}, those in force halfway last for five minutes to three hours. */
+  static Summary run(long seed, @Nullable Consumer<String> trace, boolean hasArchive, boolean hasLongFaults) {
     var dice = new Dice(new SplittableRandom(~seed));
     RunSettings settings = RunSettings.draw(dice);
     Simulation simulation = settings.setup(seed).archive(hasArchive).trace(trace).startUnformed();
@@ -72,6 +78,12 @@ final class SeededRun {
     administrator.start();
     simulation.runFor(dice.scaled(millis(1), millis(500)));
     nemesis.start();
+    if (hasLongFaults) {
+      simulation.runFor(settings.chaosNanos());
+      simulation.await("the last fault to be complete", () -> !nemesis.isBusy());
+      liveness.dropProbes();
+      simulation.leaveAloneFor(dice.scaled(seconds(300), seconds(3 * 3_600)));
+    }
     simulation.runFor(settings.chaosNanos());
     simulation.await("the last fault to be complete", () -> !nemesis.isBusy());
     nemesis.stop();

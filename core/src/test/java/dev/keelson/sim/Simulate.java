@@ -75,6 +75,12 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--restores", description = "Destroy the cluster instead, and restore it.")
   boolean restores;
 
+  // This reaches what breaks only after minutes or hours. It is off since such a run takes many
+  // times as long. Turn it on after changing a timer or an average. See
+  // journal/bugs/co1-long-freeze-ends-hand-offs.md.
+  @Option(names = "--long-faults", description = "Let some faults last for up to three hours.")
+  boolean longFaults;
+
   private final LongSummaryStatistics simulatedNanos = new LongSummaryStatistics();
   private Liveness.Tally probes = Liveness.Tally.NONE;
   private long faults;
@@ -114,7 +120,7 @@ public final class Simulate implements Callable<Integer> {
           archive ? RecoveryRun.withAnArchive(seed, trace) : new RecoveryRun(seed, trace);
       return SeededRun.Summary.of(run.run(), 0, Liveness.Tally.NONE, false);
     }
-    return SeededRun.run(seed, trace, archive);
+    return SeededRun.run(seed, trace, archive, longFaults);
   }
 
   private int replay(long seed) throws IOException {
@@ -203,7 +209,7 @@ public final class Simulate implements Callable<Integer> {
         failure instanceof Invariant.Violation ? failure.getMessage() : failure.toString();
     System.out.printf(
         "FAILED, replay with bin/simulate%s%s --seed %d: %s%n",
-        transactions ? " --transactions" : crowds ? " --crowds" : recoveries ? " --recoveries" : "",
+        transactions ? " --transactions" : crowds ? " --crowds" : recoveries ? " --recoveries" : longFaults ? " --long-faults" : "",
         restores ? " --restores" : archive ? " --archive" : "",
         seed,
         String.valueOf(what).strip().lines().findFirst().orElse(""));

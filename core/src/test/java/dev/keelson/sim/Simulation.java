@@ -64,6 +64,8 @@ public final class Simulation {
   /** Whether publishes go through the front door, as in random runs, or straight to partitions. */
   public boolean usesFrontDoor;
 
+  private long aloneUntilNanos;
+
   /**
    * Of {@link #read}. Its checks are of the stored log, so a run with transactions must read that.
    */
@@ -433,7 +435,21 @@ public final class Simulation {
 
   /** Runs {@code task} later, outside any node's cycle. */
   public void after(long delayNanos, Runnable task) {
-    scheduler.after(delayNanos, task);
+    scheduler.after(
+        delayNanos,
+        () -> {
+          if (nanos() < aloneUntilNanos && delayNanos > 0) {
+            scheduler.after(aloneUntilNanos - nanos(), task);
+          } else {
+            task.run();
+          }
+        });
+  }
+
+  /** Runs only the nodes. The clients' timers wait, and every fault stays as it is. */
+  public void leaveAloneFor(long nanos) {
+    aloneUntilNanos = nanos() + nanos;
+    runFor(nanos);
   }
 
   /** Tells {@code listener} of each process that is running now, and of each that starts later. */

@@ -125,6 +125,12 @@ public final class Liveness {
     simulation.after(POLL_NANOS, this::poll);
   }
 
+  /** Gives up the probes that are under way, since their producers will not retry for a while. */
+  public void dropProbes() {
+    probes.forEach(probe -> probe.producer.abandon());
+    probes.clear();
+  }
+
   public Tally tally() {
     return tally;
   }
