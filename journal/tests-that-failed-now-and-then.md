@@ -102,6 +102,7 @@ What did come was closed connections. Neither admin client repeats a call, so th
 **Left.** With stalls, kafka-python's script still fails about one run in three. The client raises `ValueError` if its first connection closes while it probes for versions, and its producer by default never retries.
 The test is of default settings, so those stay. Once the script hung for two minutes. That did not come again in 17 runs that would have printed its stack, and is not explained.
 Nor is this: in those runs two clusters, at about the same moment, each had a node exit as it started, before it had printed anything.
+Neither came again (J55): not in 172 more runs of the script with stalls, nor in 60 starts that were each stopped and continued again and again until their first line.
 
 ## A failure that left no name
 

@@ -227,7 +227,7 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N74 | [A catch-up takes its own queue for a long round trip](n74-catch-up-learns-its-own-queue.md) | fixed |
 | N75 | [A starved node takes its own unread input for a stalled link](n75-unread-input-ends-a-link.md) | fixed |
 | N76 | [A node that starts cut off from its neighbours looks for no relay](n76-lone-start-finds-no-relay.md) | fixed |
-| N77 | [Recent noise hides a leader that loses many packets](n77-noise-hides-a-lossy-leader.md) | **open** |
+| N77 | [Recent noise hides a leader that loses many packets](n77-noise-hides-a-lossy-leader.md) | fixed in part |
 | MQ2 | [A node that was paused stores a message that is not retained](mq2-paused-node-stores-unretained.md) | fixed |
 | TX4 | [A late batch of the older protocol joins the next transaction](tx4-late-batch-joins-the-next.md) | undecidable in part |
 
@@ -521,3 +521,7 @@ Models found these, as testers.
 - [TS2: librdkafka's abort hangs after an earlier abort](ts2-second-abort-hangs.md)
 - [TT2: kafka-python hangs in the first transaction after an abort](tt2-kafka-python-hangs-after-abort.md)
 - [TT4: Spring commits a record twice after a long outage](tt4-spring-doubles-after-outage.md)
+- [J54: In a mass start, a swamped node is taken for dead](j54-swamped-node-taken-for-dead.md)
+- [J49: A node that reaches few others finds a relay late](j49-lone-node-finds-relay-late.md)
+- [J50: Stalls that are over 5 s apart are never found](j50-rare-stalls-never-found.md)
+- [J63: An unanswered call keeps a rebooted node from its link](j63-unanswered-call-delays-a-link.md)

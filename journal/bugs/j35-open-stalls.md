@@ -12,8 +12,5 @@
 | J40 | librdkafka before 2.1 leaves a dead follower only after [five minutes](../follower-reads.md). | none |
 | J44 | A device that has left memory is [looked for in the log](j44-new-device-waits-for-a-search.md). | `ForgottenProducerTest` |
 | J45 | A starved consumer [connects again](w4-stuck-thread-says-nothing-new.md) to a node whose control loop is stuck. | none |
-| J46 | A node that has left its mark with a peer keeps no copy, or a clone could use one and the original the other. | `StallsTest` |
-| J48 | Every replica compares logs and holds an election, which takes CPU. | `StallsTest` |
-| J49 | A node with no link tries [eight others every 5 s](n76-lone-start-finds-no-relay.md). To dial all of them at once was tried, and was not enough. | `StallsTest` |
-| J50 | Stalls count only if they are at most 5 s apart. The test has only that kind of [fault that is not found](../../docs/incidents.md#what-is-found-late-or-never). | `StallsTest` |
-| J54 | A link behind a long queue is given up before its first heartbeat. To allow it one more round trip was tried, and was not enough. | `SwampedStartTest` |
+| J46 | A node that has left its mark with a peer keeps no copy, or a clone could use one and the original the other. No fix is possible while marks are left: the restarted node sees the same as if a clone had fetched the mark, saved a message with its holder, and died with it. To leave none would make every reboot wait instead. | `StallsTest` |
+| J48 | Every replica compares logs and holds an election, which takes CPU. With tasks 250 times slower, the first link alone took 5 s among 2,000 partitions. The two nodes also lose that link now and then, since only three or more can share noise. No fix was tried. | `StallsTest` |

@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -401,7 +402,24 @@ class HealthyMajorityTest {
   }
 
   @Test
+  @KnownBug(id = "N77", failsWith = "the longest wait")
   void writesGoOnWhenTheLeaderLosesManyPacketsSoonAfterAllNodesLostSome() {
+    for (long seed = 1; seed <= 60; seed++) {
+      assertThatWritesGoOn(writeToALossyLeaderAfterNoise(seed));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void leaderThatLosesManyPacketsIsFoundThoughAllNodesLostSomeJustBefore(long seed) {
+    writeToALossyLeaderAfterNoise(seed);
+    SimNode leader = cluster.leaderOf("scans");
+
+    assertThat(cluster.runUntil(() -> leader.core().replicaManager().sickness() != null, seconds(3))).isTrue();
+  }
+
+  private SimProducer writeToALossyLeaderAfterNoise(long seed) {
+    cluster = Simulation.setup(3).seed(seed).start().withStream("scans");
     cluster.runFor(seconds(15));
     SimProducer earlier = writeThrough(cluster.followersOf("scans").getFirst());
     cluster.nodes().forEach(node -> node.host().setLossShare(0.1));
@@ -413,7 +431,7 @@ class HealthyMajorityTest {
 
     cluster.leaderOf("scans").host().setLossShare(0.3);
 
-    assertThatWritesGoOn(producer);
+    return producer;
   }
 
   /** The followers' small memories let so little be in flight that no hand-off ends in time. */
