@@ -1,6 +1,5 @@
 package dev.keelson.partition;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition with a healthy, connected majority takes writes, whatever is wrong elsewhere. */
 @Tag("long")
@@ -415,7 +415,9 @@ class HealthyMajorityTest {
     writeToALossyLeaderAfterNoise(seed);
     SimNode leader = cluster.leaderOf("scans");
 
-    assertThat(cluster.runUntil(() -> leader.core().replicaManager().sickness() != null, seconds(3))).isTrue();
+    assertThat(
+            cluster.runUntil(() -> leader.core().replicaManager().sickness() != null, seconds(3)))
+        .isTrue();
   }
 
   private SimProducer writeToALossyLeaderAfterNoise(long seed) {

@@ -1,8 +1,5 @@
 package dev.keelson.partition;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.BooleanSupplier;
 import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -18,8 +15,11 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ways in which a healthy, connected majority can be kept waiting. */
 @Tag("long")
@@ -148,7 +148,8 @@ class StallsTest {
   @ParameterizedTest
   @CsvSource({"80, 7", "150, 12", "150, 19"})
   void nodesThatAllStallInTurnAreNotFoundSick(int stallMillis, int everySeconds) {
-    assertThat(isAnyFoundSick(cluster.nodes(), millis(stallMillis), seconds(everySeconds))).isFalse();
+    assertThat(isAnyFoundSick(cluster.nodes(), millis(stallMillis), seconds(everySeconds)))
+        .isFalse();
   }
 
   @Test
@@ -165,7 +166,7 @@ class StallsTest {
     BooleanSupplier isAnySick =
         () -> nodes.stream().anyMatch(node -> node.core().replicaManager().sickness() != null);
     boolean isFound = false;
-    for (int stall = 0; stall < 20 && !isFound; stall++) {
+    for (int stall = 0; stall < 20 * nodes.size() && !isFound; stall++) {
       SimNode stalling = nodes.get(stall % nodes.size());
       stalling.pause();
       cluster.runFor(stallNanos);

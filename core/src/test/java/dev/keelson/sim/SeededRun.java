@@ -1,7 +1,7 @@
 package dev.keelson.sim;
 
-import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
 
 import dev.keelson.sim.checks.FinalChecks;
 import dev.keelson.sim.checks.Liveness;
@@ -55,7 +55,8 @@ final class SeededRun {
   }
 
   /** With {@code hasLongFaults}, those in force halfway last for five minutes to three hours. */
-  static Summary run(long seed, @Nullable Consumer<String> trace, boolean hasArchive, boolean hasLongFaults) {
+  static Summary run(
+      long seed, @Nullable Consumer<String> trace, boolean hasArchive, boolean hasLongFaults) {
     var dice = new Dice(new SplittableRandom(~seed));
     RunSettings settings = RunSettings.draw(dice);
     Simulation simulation = settings.setup(seed).archive(hasArchive).trace(trace).startUnformed();

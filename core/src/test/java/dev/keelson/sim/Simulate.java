@@ -209,7 +209,11 @@ public final class Simulate implements Callable<Integer> {
         failure instanceof Invariant.Violation ? failure.getMessage() : failure.toString();
     System.out.printf(
         "FAILED, replay with bin/simulate%s%s --seed %d: %s%n",
-        transactions ? " --transactions" : crowds ? " --crowds" : recoveries ? " --recoveries" : longFaults ? " --long-faults" : "",
+        transactions
+            ? " --transactions"
+            : crowds
+                ? " --crowds"
+                : recoveries ? " --recoveries" : longFaults ? " --long-faults" : "",
         restores ? " --restores" : archive ? " --archive" : "",
         seed,
         String.valueOf(what).strip().lines().findFirst().orElse(""));

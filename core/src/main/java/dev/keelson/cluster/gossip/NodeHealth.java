@@ -232,7 +232,8 @@ public final class NodeHealth {
   private boolean isSwampedAtStart() {
     List<Integer> up = peers.up();
     return awakeNanos() < 2 * AFTER_START_NANOS
-        && 2 * up.stream().filter(node -> peers.roundTripNanos(node) > CHECK_NANOS).count() > up.size();
+        && 2 * up.stream().filter(node -> peers.roundTripNanos(node) > CHECK_NANOS).count()
+            > up.size();
   }
 
   /**
@@ -242,7 +243,13 @@ public final class NodeHealth {
    */
   void linkUp(int node) {
     long nowNanos = awakeNanos();
-    long usualNanos = nowNanos + CHECK_NANOS + Math.clamp(ROUND_TRIPS_TO_RELINK * peers.roundTripNanos(node), SUSPECT_AFTER_NANOS, AFTER_START_NANOS);
+    long usualNanos =
+        nowNanos
+            + CHECK_NANOS
+            + Math.clamp(
+                ROUND_TRIPS_TO_RELINK * peers.roundTripNanos(node),
+                SUSPECT_AFTER_NANOS,
+                AFTER_START_NANOS);
     boolean isNew =
         nowNanos - firstLinkedAtNanos.computeIfAbsent(node, _ -> nowNanos) < SUSPECT_AFTER_NANOS;
     long graceNanos =

@@ -12,7 +12,8 @@ import dev.keelson.schema.Encoder;
  * @param noise the worst that it has lately measured of itself
  * @param lostNowPerMillion its loss with no memory of earlier noise, or {@link #UNKNOWN_LOSS}
  */
-public record Lateness(long waitNanos, long linkNanos, Packets packets, Symptoms noise, long lostNowPerMillion) {
+public record Lateness(
+    long waitNanos, long linkNanos, Packets packets, Symptoms noise, long lostNowPerMillion) {
   static final long UNKNOWN_LOSS = Integer.MAX_VALUE;
 
   public static final Lateness NONE = new Lateness(0, 0, Packets.NONE, Symptoms.NONE, UNKNOWN_LOSS);
@@ -49,7 +50,7 @@ public record Lateness(long waitNanos, long linkNanos, Packets packets, Symptoms
   public void write(Encoder out) {
     out.bits(waitNanos).bits(linkNanos).bits(packets.sent()).bits(packets.lost());
     out.bits(noise.stalledNanos).bits(noise.lostPerMillion).bits(noise.lateNanos);
- out.ignorable(1, lostNowPerMillion, UNKNOWN_LOSS, out::bits).end();
+    out.ignorable(1, lostNowPerMillion, UNKNOWN_LOSS, out::bits).end();
   }
 
   public static Lateness read(Decoder in) {
@@ -58,6 +59,7 @@ public record Lateness(long waitNanos, long linkNanos, Packets packets, Symptoms
             in.bits(),
             in.bits(),
             new Packets(in.bits(), in.bits()),
-            new Symptoms(in.bits(), in.bits(), in.bits()), in.tagged(1, in::bits, UNKNOWN_LOSS)));
+            new Symptoms(in.bits(), in.bits(), in.bits()),
+            in.tagged(1, in::bits, UNKNOWN_LOSS)));
   }
 }

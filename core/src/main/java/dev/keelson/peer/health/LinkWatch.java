@@ -110,6 +110,6 @@ public final class LinkWatch {
   }
 
   long lostNowPerMillion() {
- return lostNowPerMillion;
- }
+    return lostNowPerMillion;
+  }
 }

@@ -8,7 +8,8 @@ final class LongStalls {
   /** Longer than an ordinary collection. */
   private static final long LONG_NANOS = Nanos.millis(50);
 
-  private static final int IN_A_ROW = 4;
+  /** A shorter spell passes, and is not worth moving all clients for. */
+  private static final int IN_A_ROW = 16;
 
   /** Stalls that are closer together are a window's to find. */
   private static final int LEAST_PERIODS_APART = Window.PERIODS / 2;

@@ -170,7 +170,8 @@ public final class SickNodeDetector {
   private @Nullable Sickness diagnose(List<LinkWatch> links) {
     long stalledNanos = Window.withoutWorstStall(List.of(loops.stalled));
     // Rare stalls count for so little that they make a node sick only among quiet peers.
-    long rareNanos = loops.longStallsRecur() && replicas <= FEW_REPLICAS ? 2 * LIMITS.stalledNanos() : 0;
+    long rareNanos =
+        loops.longStallsRecur() && replicas <= FEW_REPLICAS ? 2 * LIMITS.stalledNanos() : 0;
     var own =
         new Symptoms(
             Math.max(rareNanos, stalledNanos - pausesOfReplicasNanos()),
@@ -212,18 +213,23 @@ public final class SickNodeDetector {
 
   /** Per million, in the latest periods. */
   private static long lostInAll(List<LinkWatch> links, int periods) {
-    return lostPerMillion(links, periods, lost -> lost.stream().mapToLong(each -> each.total(periods)).sum());
+    return lostPerMillion(
+        links, periods, lost -> lost.stream().mapToLong(each -> each.total(periods)).sum());
   }
 
   private static long lostBeyondChance(List<LinkWatch> links, int periods) {
-    return lostPerMillion(links, periods, lost -> {
-      long count = Window.withoutWorstStall(lost, periods);
-      return count > LOST_BY_CHANCE ? count : 0;
-    });
+    return lostPerMillion(
+        links,
+        periods,
+        lost -> {
+          long count = Window.withoutWorstStall(lost, periods);
+          return count > LOST_BY_CHANCE ? count : 0;
+        });
   }
 
   /** On the better half of the links, in the worse direction. */
-  private static long lostPerMillion(List<LinkWatch> links, int periods, ToLongFunction<List<Window>> count) {
+  private static long lostPerMillion(
+      List<LinkWatch> links, int periods, ToLongFunction<List<Window>> count) {
     return Math.max(
         lostPerMillion(links, periods, link -> link.inbound, count),
         lostPerMillion(links, periods, link -> link.outbound, count));
@@ -232,7 +238,8 @@ public final class SickNodeDetector {
   /** Links that are down give no more evidence, and are left out unless they are most. */
   private static long lostPerMillion(
       List<LinkWatch> links,
-int periods, Function<LinkWatch, Flow> direction,
+      int periods,
+      Function<LinkWatch, Flow> direction,
       ToLongFunction<List<Window>> count) {
     List<LinkWatch> up = links.stream().filter(link -> !link.isDown()).toList();
     List<LinkWatch> judged = 2 * up.size() < links.size() ? links : up;

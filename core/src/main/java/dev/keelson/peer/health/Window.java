@@ -35,7 +35,9 @@ final class Window {
 
   /** Of the latest periods. */
   long total(int periods) {
-    if (periods == PERIODS) { return total; }
+    if (periods == PERIODS) {
+      return total;
+    }
     long sum = 0;
     for (int i = 0; i < periods; i++) {
       sum += amounts[slotOf(latest + PERIODS - i)];

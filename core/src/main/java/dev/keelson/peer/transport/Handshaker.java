@@ -1,6 +1,5 @@
 package dev.keelson.peer.transport;
 
-import java.util.function.IntPredicate;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,8 @@ final class Handshaker {
   /** Takes over the two connections of a handshake that has succeeded. */
   interface Listener {
     /** {@code roundTripNanos} errs on the long side: a handshake takes at least two. */
-    void established(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first, long roundTripNanos);
+    void established(
+        Hello hello, FrameChannel control, FrameChannel data, Heartbeat first, long roundTripNanos);
   }
 
   private static final long TIMEOUT_NANOS = Nanos.seconds(2);
@@ -164,7 +165,8 @@ final class Handshaker {
 
   /** Whether any node is calling, or has answered. */
   boolean isInTouch() {
-    return pending.stream().anyMatch(handshake -> handshake.theirs != null || handshake.data != null);
+    return pending.stream()
+        .anyMatch(handshake -> handshake.theirs != null || handshake.data != null);
   }
 
   void dial(int node, Address address) {
@@ -289,7 +291,8 @@ final class Handshaker {
     long tookNanos = loop.nanos() - handshake.begunNanos;
     relinkTimeoutNanos.put(
         hello.node(), Math.clamp(SLOWER_BY * tookNanos, RELINK_TIMEOUT_NANOS, TIMEOUT_NANOS));
-    listener.established(hello, handshake.control, data, attach.heartbeat(), Math.min(tookNanos, TIMEOUT_NANOS) / 2);
+    listener.established(
+        hello, handshake.control, data, attach.heartbeat(), Math.min(tookNanos, TIMEOUT_NANOS) / 2);
   }
 
   void expire() {

@@ -306,9 +306,7 @@ final class Link {
       roundTripNanos = loop.nanos() - heartbeat.echoNanos();
       long stillNanos = loop.nanos() - dataMovedAtNanos - TICK_SLACK_NANOS;
       long dataNanos = Math.max(stillNanos, backlogNanos(heartbeat));
-      peer.watch()
-          .onHeartbeat(
-              Math.max(roundTripNanos, dataNanos), heartbeat.lateness());
+      peer.watch().onHeartbeat(Math.max(roundTripNanos, dataNanos), heartbeat.lateness());
     }
     heartbeatAtNanos = loop.nanos();
     onHeard();
@@ -324,7 +322,7 @@ final class Link {
             peer.node(),
             Math.abs(heartbeat.wallMillis()),
             heartbeat.wallMillis() < 0,
-roundTripNanos);
+            roundTripNanos);
       }
     }
   }

@@ -158,7 +158,8 @@ public final class LinkManager implements Relays.Dialer {
   @Override
   public void tryWhileAlone(int node) {
     if (!handshaker.isInTouch()) { // A swamped node has no link either.
- open(table.peer(node));}
+      open(table.peer(node));
+    }
   }
 
   @Override
@@ -261,7 +262,8 @@ public final class LinkManager implements Relays.Dialer {
     }
   }
 
-  private void establish(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first, long roundTripNanos) {
+  private void establish(
+      Hello hello, FrameChannel control, FrameChannel data, Heartbeat first, long roundTripNanos) {
     int node = hello.node();
     Peer peer = table.peer(node);
     if (table.up().isEmpty()) {
