@@ -1,5 +1,7 @@
 package dev.keelson.cluster;
 
+import dev.keelson.cluster.metadata.TopicSettings;
+import java.util.Collections;
 import static dev.keelson.cluster.Stories.DONE;
 import static dev.keelson.cluster.Stories.awaitNoMoves;
 import static dev.keelson.cluster.Stories.ledBy;
@@ -143,6 +145,25 @@ class ReassignmentTest {
     new Operator(cluster).recover(cluster.node(controllers.getFirst()));
     cluster.runFor(seconds(60));
     assertThat(cluster.metadata().partitionsOn(dead.id())).isZero();
+  }
+
+  @Test
+  void sevenMovesWithNoLeaderDoNotLeaveARepairOnlyOneTurn() {
+    var stuck =
+        new Command.NewTopic(
+            "a", 7, 3, TopicSettings.DEFAULT, Collections.nCopies(7, List.of(1, 4, 5)));
+    var sound =
+        new Command.NewTopic(
+            "b", 300, 3, TopicSettings.DEFAULT, Collections.nCopies(300, List.of(1, 2, 5)));
+    var cluster =
+        Simulation.setup(5).rebuildAfterNanos(seconds(8)).start().withTopics(List.of(stuck, sound));
+
+    cluster.node(5).cutPower();
+    cluster.node(4).wipe();
+    cluster.node(4).start();
+    cluster.runFor(seconds(100));
+
+    assertThat(cluster.metadata().partitionsOn(5)).isLessThanOrEqualTo(7);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.keelson.partition;
 
+import dev.keelson.schema.Range;
+import dev.keelson.schema.Release;
 import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -728,8 +730,20 @@ class RestartRuleTest extends OnePartition {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void originalDoesNotMisleadReplicasThatWereAddedAfterItsCloneRan(boolean newcomersRestart) {
+    addReplicasAfterACloneRanAndStartItsOriginal(Simulation.setup(8), newcomersRestart);
+  }
+
+  @Test
+  @KnownBug(id = "CO11", failsWith = "LEADER_HAS_ALL_COMMITTED")
+  void originalDoesNotMisleadNewReplicasOnTheEarlierRelease() {
+    var earlier = new Release("earlier", new Range(4, 5), new Range(4, 5));
+    addReplicasAfterACloneRanAndStartItsOriginal(
+        Simulation.setup(8).releases(id -> id < 7 ? Release.ofThisBuild("this").limitedTo(5) : earlier), false);
+  }
+
+  private void addReplicasAfterACloneRanAndStartItsOriginal(Setup setup, boolean newcomersRestart) {
     var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 6)));
-    cluster = Simulation.ofNodes(8).withTopics(List.of(scans));
+    cluster = setup.start().withTopics(List.of(scans));
     suspect = cluster.node(5);
     List<SimNode> oldPeers = List.of(cluster.node(4), cluster.node(6));
     List<SimNode> newcomers = cluster.nodes().subList(6, 8);

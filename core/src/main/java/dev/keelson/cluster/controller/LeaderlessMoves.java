@@ -1,5 +1,7 @@
 package dev.keelson.cluster.controller;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.placement.Rebalance.Move;
 import dev.keelson.loop.Loop;
@@ -11,7 +13,7 @@ import java.util.Set;
 /**
  * Finds the moves that stand still because their partitions have no leader. Gossip cannot tell: it
  * never says that a leader has stepped down, and a node that is up may have lost its votes. So the
- * last leaders are asked, once planned moves have long been waiting for a turn.
+ * last leaders are asked, once a move has long kept a turn for which others wait.
  */
 final class LeaderlessMoves {
   private static final long GAP_NANOS = Nanos.seconds(10);
@@ -22,6 +24,8 @@ final class LeaderlessMoves {
   // An answer counts until the round after the next begins, so the next has time to renew it.
   private Set<Long> found = new HashSet<>();
   private Set<Long> foundEarlier = Set.of();
+
+  private final Map<Long, Long> movingSinceNanos = new HashMap<>();
   private long askAtNanos;
 
   LeaderlessMoves(Loop loop, Controller.Leaders leaders) {
@@ -34,20 +38,14 @@ final class LeaderlessMoves {
     return found.contains(partitionId) || foundEarlier.contains(partitionId);
   }
 
-  /** There is no need to ask while moves begin, except to renew the answers. */
-  void onProgress() {
-    if (found.isEmpty() && foundEarlier.isEmpty()) {
-      askAtNanos = loop.nanos() + GAP_NANOS;
-    }
-  }
-
   /** The planned moves are asked about only once some partition has been found with no leader. */
   void check(Set<Long> moving, List<Move> planned) {
+    movingSinceNanos.keySet().retainAll(moving);
+    moving.forEach(partitionId -> movingSinceNanos.putIfAbsent(partitionId, loop.nanos()));
     if (planned.isEmpty()) {
       found.clear();
       foundEarlier = Set.of();
-      onProgress();
-    } else if (loop.nanos() >= askAtNanos) {
+    } else if (loop.nanos() >= askAtNanos && isAnySuspect()) {
       askAtNanos = loop.nanos() + GAP_NANOS;
       foundEarlier = found;
       found = new HashSet<>();
@@ -56,6 +54,12 @@ final class LeaderlessMoves {
         planned.forEach(move -> ask(move.from().partitionId()));
       }
     }
+  }
+
+  private boolean isAnySuspect() {
+    return !found.isEmpty()
+        || !foundEarlier.isEmpty()
+        || movingSinceNanos.values().stream().anyMatch(since -> loop.nanos() - since >= GAP_NANOS);
   }
 
   private void ask(long partitionId) {

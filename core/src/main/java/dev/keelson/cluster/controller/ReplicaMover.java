@@ -337,7 +337,6 @@ final class ReplicaMover implements TrafficBalancer.Mover {
       } else {
         busy.add(next);
         moving.add(partitionId);
-        leaderless.onProgress();
         delta.add(new Change.Placed(next));
         if (!next.replicas().equals(fitted.to())) {
           later.add(new Move(next.settled(), fitted.to(), fitted.origin()));
