@@ -307,11 +307,6 @@ final class Survey {
    * Runs {@code ifSo} for each of the homes that the last loss cut, and that has a later message.
    */
   void askIfWrittenSinceTheLoss(List<Home> homes, Runnable ifSo, Consumer<@Nullable Outcome> done) {
-    long last = allHomes().stream().mapToLong(this::cutVersionOf).max().orElseThrow();
-    List<Home> cut =
-        homes.stream()
-            .filter(home -> isUsed(home, 0) && wasCut(home) && cutVersionOf(home) == last)
-            .toList();
     BiPredicate<Home, Outcome> take =
         (_, answer) -> {
           boolean vouches = answer instanceof Outcome.OutOfSequence(int next) && next > 0;
@@ -320,7 +315,7 @@ final class Survey {
           }
           return answer instanceof Outcome.OutOfSequence || answer.equals(FENCED);
         };
-    new Round(cut, WHERE_IS_IT_IF_NONE_IS_MISSING, take, () -> false, done).askMore();
+    new Round(usedAndLastCutOf(homes), WHERE_IS_IT_IF_NONE_IS_MISSING, take, () -> false, done).askMore();
   }
 
   private static BiPredicate<Home, Outcome> numbersTo(BiConsumer<Home, Integer> taker) {
@@ -364,10 +359,15 @@ final class Survey {
   }
 
   private boolean isUnheardSinceALoss() {
-    return mayHaveLostAny()
-        && allHomes().stream()
-            .filter(home -> wasCut(home) && isUsed(home, 0))
-            .allMatch(doubtedHomes::contains);
+    return mayHaveLostAny() && doubtedHomes.containsAll(usedAndLastCutOf(allHomes()));
+  }
+
+  /** What the producer has written since an earlier loss says nothing of the last one. */
+  private List<Home> usedAndLastCutOf(List<Home> homes) {
+    long last = allHomes().stream().mapToLong(this::cutVersionOf).max().orElseThrow();
+    return homes.stream()
+        .filter(home -> isUsed(home, 0) && wasCut(home) && cutVersionOf(home) == last)
+        .toList();
   }
 
   private long cutVersionOf(Home home) {
