@@ -126,7 +126,6 @@ None of these loses a message. The first was seen on real processes, and the oth
 
 - While a write waits for the disk's last byte ([N43](bugs/n43-last-byte-stops-a-node.md)), files that a snapshot set aside are not deleted to make room.
 - Such a file whose deletion has failed is not tried again until a restart.
-- A repair can crawl on one turn if seven moves of leaderless partitions hold the others ([N47](bugs/n47-leaderless-moves-keep-turns.md)).
 - A request for a grant to delete that began before a recovery can hold up its node's other grants for 25 s.
 
 ## Left by the testers of 1773065d and of the fixes after it
@@ -159,3 +158,4 @@ After the fix of N76, seed 102705 did the same. So did 101780, with one rebooted
 | Beside nodes of 0.4.0, a device is not told of holes. | Real, and in those nodes: [TQ5](bugs/tq5-old-nodes-after-a-loss.md). |
 | A shared subscription's offset never goes back after a recovery. | **Refuted.** The saved offset only rises, but a worker that is given one from before a recovery goes back by itself. `MqttSubscriptionTest.aSubscriberThatWasAheadOfARecovery…` has a shared case, and a tester saw the same on real processes. |
 | `from=TIME` gives an `endOffset` beyond an open transaction. | So it does, and **nothing is skipped**: the page begins beyond the transaction only if that is older than the time, and `endOffset` is never below `next` (`ReadRoutesTest.aTimeThatLiesBeyondAnOpenTransaction…`). |
+| An append doubles a message at QoS 2. | Real, and fixed: [TQ7](bugs/tq7-append-doubles-renumbered.md). |

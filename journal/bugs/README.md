@@ -525,3 +525,5 @@ Models found these, as testers.
 - [J49: A node that reaches few others finds a relay late](j49-lone-node-finds-relay-late.md)
 - [J50: Stalls that are over 5 s apart are never found](j50-rare-stalls-never-found.md)
 - [J63: An unanswered call keeps a rebooted node from its link](j63-unanswered-call-delays-a-link.md)
+- [TQ6: After a second recovery, a device gets 503 for good](tq6-second-loss-stalls-device.md)
+- [TQ7: An append doubles a message at QoS 2](tq7-append-doubles-renumbered.md)

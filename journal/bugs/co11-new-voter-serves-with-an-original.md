@@ -15,3 +15,4 @@ The leader's own meetings are not enough: it may have been out while the clone c
 **What is left.** The model takes the question and the change for one step. A clone that meets a voter and ends its comparison in the milliseconds between the two is not passed on. The leader asks again if it has met any new run meanwhile.
 
 **Test.** `RestartRuleTest.originalDoesNotMisleadReplicasThatWereAddedAfterItsCloneRan`. The model no longer leaves the case out, and loses a message without either half of the rule.
+`originalDoesNotMisleadNewReplicasOnTheEarlierRelease` is expected to fail. No test hits those milliseconds.

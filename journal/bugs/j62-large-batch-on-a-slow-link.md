@@ -11,3 +11,13 @@
 **Cost.** On such a link, a peer whose disk stops during a copy is passed over later.
 
 **Test.** `SlowLinkCopyTest.damageIsRepairedOverALinkOfAQuarterOfThatRate`, which fails without the fix.
+
+## A repair crawls behind moves with no leader
+
+Seven such moves left a repair one of its eight turns. Each move that began put off [the question](n47-leaderless-moves-keep-turns.md) that would have found them.
+It is now asked once any move has lasted 10 s while others wait. So leaders list their logs every 10 s during any rebalance of large partitions.
+`ReassignmentTest.sevenMovesWithNoLeaderDoNotLeaveARepairOnlyOneTurn` fails without that.
+
+## A write that waits for room frees no files
+
+**Tried, and undone.** The waiting thread deleted the `discarded` files, which are the only ones that can go with no write. But those can be [last copies](j7-discarded-copy-is-lost.md), and a moment's filling by another program would have cost them. The wait loses nothing.

@@ -7,7 +7,7 @@ Only `keelson recover` got them going again.
 
 **Cause.** The controller moves a partition if a majority of its nodes are up, though a replica there may have no vote. With no leader such a move never ends, and eight of them kept all the dead node's turns.
 
-**Fix.** If moves are planned and none has begun for 10 s, the controller asks the last leaders of those under way whether they know of a leader (`LeaderlessMoves`). Every release answers that question.
+**Fix.** If moves are planned and one has lasted 10 s, the controller asks the last leaders of those under way whether they know of a leader (`LeaderlessMoves`). Every release answers that question.
 A move with none gives up its turn. The planned moves are then asked about too, and those with no leader wait. The answers are renewed every 10 s, for as long as moves are planned.
 
 **Test.** `ReassignmentTest.partitionsWithNoLeaderDoNotHoldUpTheRepairOfOthers`.

@@ -315,7 +315,8 @@ final class Survey {
           }
           return answer instanceof Outcome.OutOfSequence || answer.equals(FENCED);
         };
-    new Round(usedAndLastCutOf(homes), WHERE_IS_IT_IF_NONE_IS_MISSING, take, () -> false, done).askMore();
+    new Round(usedAndLastCutOf(homes), WHERE_IS_IT_IF_NONE_IS_MISSING, take, () -> false, done)
+        .askMore();
   }
 
   private static BiPredicate<Home, Outcome> numbersTo(BiConsumer<Home, Integer> taker) {

@@ -545,7 +545,7 @@ public final class Conversation {
     @Override
     public void onAnswer(int packetId, ApplicationMessage message, ReasonCode reason) {
       if (reason.equals(Inflow.NEEDS_NEW_NUMBER)) {
-        unreleased.release(packetId);
+        unreleased.renumber(packetId);
         numberAndPublish(
             packetId, message, requireNonNull(broker.topics.destinationOf(message.topic())));
         return;

@@ -50,4 +50,20 @@ public record Home(int spread, int partition) {
     long key = ByteBuffer.wrap(Digests.sha256().digest(name.getBytes(UTF_8))).getLong();
     return key == Partitions.NO_PRODUCER ? key - 1 : key;
   }
+
+  /**
+   * The first key of a producer that a node has made up for MQTT's messages at QoS 2. It must never
+   * change.
+   */
+  public static long keyOfNodesProducer(long producer) {
+    return keyNamed("http 0 mqtt/" + Long.toHexString(producer));
+  }
+
+  /**
+   * The producer that takes such a message as its number 0, if a partition has refused its number.
+   * An append can thus find the repeat of a message that was lost.
+   */
+  public static long successorOf(long firstKey, int sequence) {
+    return keyNamed("after " + (firstKey & Long.MAX_VALUE) + " " + sequence);
+  }
 }

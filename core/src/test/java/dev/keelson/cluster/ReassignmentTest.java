@@ -1,7 +1,5 @@
 package dev.keelson.cluster;
 
-import dev.keelson.cluster.metadata.TopicSettings;
-import java.util.Collections;
 import static dev.keelson.cluster.Stories.DONE;
 import static dev.keelson.cluster.Stories.awaitNoMoves;
 import static dev.keelson.cluster.Stories.ledBy;
@@ -15,8 +13,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

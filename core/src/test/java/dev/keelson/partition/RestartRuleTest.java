@@ -1,7 +1,5 @@
 package dev.keelson.partition;
 
-import dev.keelson.schema.Range;
-import dev.keelson.schema.Release;
 import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -22,6 +20,8 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.raft.Raft;
+import dev.keelson.schema.Range;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -738,7 +738,9 @@ class RestartRuleTest extends OnePartition {
   void originalDoesNotMisleadNewReplicasOnTheEarlierRelease() {
     var earlier = new Release("earlier", new Range(4, 5), new Range(4, 5));
     addReplicasAfterACloneRanAndStartItsOriginal(
-        Simulation.setup(8).releases(id -> id < 7 ? Release.ofThisBuild("this").limitedTo(5) : earlier), false);
+        Simulation.setup(8)
+            .releases(id -> id < 7 ? Release.ofThisBuild("this").limitedTo(5) : earlier),
+        false);
   }
 
   private void addReplicasAfterACloneRanAndStartItsOriginal(Setup setup, boolean newcomersRestart) {

@@ -1,13 +1,13 @@
 package dev.keelson.cluster.controller;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.placement.Rebalance.Move;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**

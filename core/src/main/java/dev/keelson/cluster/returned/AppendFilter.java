@@ -217,7 +217,8 @@ final class AppendFilter {
    */
   private void forEachMovedRetry(ByteBuffer batch, BiConsumer<Message, LaterHomes.Place> visitor) {
     var header = RecordBatches.view(batch);
-    if (!header.hasProducerId() || !laterHomes.mayExist()) {
+    boolean mayBeAtQos2 = header.baseOffset() == header.lastOffset();
+    if (!header.hasProducerId() || !(laterHomes.mayExist() || mayBeAtQos2)) {
       return;
     }
     try (RecordReader keys = RecordReader.ofStored(batch);
@@ -229,6 +230,13 @@ final class AppendFilter {
           for (LaterHomes.Place place : laterHomes.of(header.producerId(), key)) {
             visitor.accept(ofDevice(index, place.producerId(), digest, records), place);
           }
+          if (mayBeAtQos2) {
+            for (var place :
+                laterHomes.ofRenumbered(header.producerId(), records.sequence(), key)) {
+              visitor.accept(
+                  ofDevice(index, place.producerId(), digest, 0, records.timeMillis()), place);
+            }
+          }
         }
       }
     } catch (IOException _) {
@@ -236,11 +244,14 @@ final class AppendFilter {
     }
   }
 
-  /** A device's epoch only tells how its request was cut, so it counts as 0. */
   private Message ofDevice(int index, long producerId, long digest, RecordReader record) {
-    long content = Hash.of(Hash.of(seed, producerId), digest);
-    long identity = Hash.of(content, record.sequence());
-    return new Message(index, identity, identity, 0, record.timeMillis());
+    return ofDevice(index, producerId, digest, record.sequence(), record.timeMillis());
+  }
+
+  /** A device's epoch only tells how its request was cut, so it counts as 0. */
+  private Message ofDevice(int index, long producerId, long digest, int sequence, long timeMillis) {
+    long identity = Hash.of(Hash.of(Hash.of(seed, producerId), digest), sequence);
+    return new Message(index, identity, identity, 0, timeMillis);
   }
 
   private Message ofKafkaClient(int index, DefaultRecordBatch header, RecordReader record)

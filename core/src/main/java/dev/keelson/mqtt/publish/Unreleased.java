@@ -8,6 +8,7 @@ import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.quota.Quotas;
+import dev.keelson.record.Home;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.Iterator;
@@ -39,6 +40,11 @@ public final class Unreleased {
       long producer, int sequence, int digest, long expirySeconds, int firstSpread) {
     Ticket since(int spread) {
       return new Ticket(producer, sequence, digest, expirySeconds, spread);
+    }
+
+    Ticket renumbered() {
+      long successor = Home.successorOf(Home.keyOfNodesProducer(producer), sequence);
+      return new Ticket(successor, 0, digest, expirySeconds, 1);
     }
   }
 
@@ -107,7 +113,7 @@ public final class Unreleased {
     }
     String user = session.user();
     // The key is nobody's, since the producer serves one user after another.
-    long key = Numbering.keyOf("", "mqtt/" + Long.toHexString(ticket.producer()));
+    long key = Home.keyOfNodesProducer(ticket.producer());
     return new Numbered(
         ticket.expirySeconds() < 0
             ? message
@@ -149,6 +155,11 @@ public final class Unreleased {
       idleByPlace.put(busy.place(), busy.afterOne());
     }
     busy = null;
+  }
+
+  /** For a message whose number was refused. Its new producer never serves another message. */
+  public void renumber(int packetId) {
+    byPacketId.computeIfPresent(packetId, (_, ticket) -> ticket.renumbered());
   }
 
   /** For a PUBREL, or a message that was not stored. False if no message had the packet id. */

@@ -10,7 +10,9 @@ import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.quota.Quotas;
 import dev.keelson.sim.SimNode;
@@ -158,6 +160,35 @@ class MqttMergeTest {
     three.runFor(seconds(30));
 
     return broker.connect(1).subscribe(1, "orders/limit").soon();
+  }
+
+  @Test
+  void aRepeatAtQos2IsThereOnceAfterTheAppendThoughAnEarlierMessageWasLostToo() {
+    var placed =
+        new Command.NewTopic("orders", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 3)));
+    cluster.withTopics(List.of(placed)).runFor(seconds(2));
+    truck().leave();
+    cluster.node(3).crash();
+    cluster.runFor(seconds(3));
+    SimMqttClient truck = truck();
+    assertThat(truck.send(Packets.publish("orders", "first", 2, 1)).next()).isEqualTo("PUBREC 1");
+    truck.send(Packets.publish("orders", "second", 2, 2)).soon(); // Its PUBREC is lost.
+    cluster.nodes().subList(3, 5).forEach(SimNode::crash);
+    cluster.node(3).start();
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recover(cluster.node(1));
+    cluster.runFor(seconds(5));
+    assertThat(truck().send(Packets.publish("orders", "second", 2, 2)).next())
+        .isEqualTo("PUBREC 2");
+
+    cluster.nodes().forEach(SimNode::start);
+    operator.awaitWhole();
+    operator.awaitReturns();
+    cluster.submit(ReturnedStreams.append(ReturnedStreams.allIn(cluster.metadata()).getFirst()));
+    cluster.await("the append", () -> ReturnedStreams.allIn(cluster.metadata()).isEmpty());
+
+    assertThat(mqtt.values("orders")).as("each message once").containsExactly("second", "first");
   }
 
   @Test

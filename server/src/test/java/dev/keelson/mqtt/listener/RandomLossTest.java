@@ -1,7 +1,5 @@
 package dev.keelson.mqtt.listener;
 
-import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.cluster.metadata.TopicSettings;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
@@ -11,11 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.ReturnedStreams;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
 import dev.keelson.partition.Outcome;
-import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.sim.SimNode;
@@ -63,7 +62,10 @@ class RandomLossTest {
       loseAndRecover();
       mayGrow();
       devices.forEach(Device::resume);
-      assertThat(readAll()).as("after the resends").containsAll(ofDevices()).doesNotHaveDuplicates();
+      assertThat(readAll())
+          .as("after the resends")
+          .containsAll(ofDevices())
+          .doesNotHaveDuplicates();
       appendWhatReturns();
       write();
 
