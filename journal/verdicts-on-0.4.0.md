@@ -13,7 +13,7 @@ The testers were models. This is what became of what they suspected without show
 | J60 | A recovery stalls a large cluster. | **Real, and short.** Five real nodes with 60,000 partitions shared four busy cores, in one run. A healthy stream's longest publish took 31 ms before, 124 ms during a plan, and 2.0 s during the controller's recovery, when one of 915 was refused or timed out. No merge was tried at that size. |
 | J61 | After a fast clock, a merge drops audit records. | Real, and [fixed](bugs/j61-merge-overwrites-audit-records.md). |
 | J62 | A large batch is never copied under 100 KB/s. | Real, and [fixed](bugs/j62-large-batch-on-a-slow-link.md). |
-| J62 | A repair crawls behind leaderless moves. Set-aside files are not freed for a waiting write. | Real by reading, and left: see [N47](bugs/n47-leaderless-moves-keep-turns.md) and [N43](bugs/n43-last-byte-stops-a-node.md). Both cost only time. |
+| J62 | A repair crawls behind leaderless moves. Set-aside files are not freed for a waiting write. | Both are real. [The first is fixed](bugs/j62-large-batch-on-a-slow-link.md), and a fix for the second was undone. |
 | J62 | A node can rejoin once 4,096 others have been removed. | Real by reading. It joins as a new node, with no replicas. |
 | J64 | Devices' certificates need the launcher's `--add-opens`. | **No bug today.** `bin/keelson` is the only documented way to start a node, and `DeviceIT` fails on a JDK that renames the field. |
 
