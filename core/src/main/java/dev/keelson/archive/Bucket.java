@@ -63,7 +63,11 @@ public interface Bucket {
   }
 
   default boolean has(String folder, String name) throws IOException {
-    return list(folder, name.substring(0, name.length() - 1)).contains(name);
+    List<String> page = list(folder, name.substring(0, name.length() - 1));
+    while (!page.isEmpty() && page.getLast().compareTo(name) < 0) {
+      page = list(folder, page.getLast());
+    }
+    return page.contains(name);
   }
 
   /** False if the object is missing or empty. */

@@ -1,5 +1,6 @@
 package dev.keelson.archive;
 
+import java.util.List;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import dev.keelson.store.Store;
@@ -22,8 +23,9 @@ public final class DeletedReplicas {
    *
    * @param history the version of the partition's last recovery
    * @param restoredTerm the term of its last restore, or 0
+   * @param initialVoters these are in no log until its first checkpoint
    */
-  public record Slot(long generation, long history, long restoredTerm, boolean isTiered) {}
+  public record Slot(long generation, long history, long restoredTerm, boolean isTiered, List<Long> initialVoters) {}
 
   private final Store store;
   private final Map<Long, Slot> byPartition = new ConcurrentSkipListMap<>();
@@ -39,7 +41,7 @@ public final class DeletedReplicas {
                   () ->
                       Map.entry(
                           in.number(),
-                          in.end(new Slot(in.number(), in.number(), in.number(), in.flag())))))
+                          in.end(new Slot(in.number(), in.number(), in.number(), in.flag(), in.list(in::bits))))))
           .forEach(each -> byPartition.put(each.getKey(), each.getValue()));
     }
   }
@@ -67,7 +69,7 @@ public final class DeletedReplicas {
           each -> {
             Slot slot = each.getValue();
             out.number(each.getKey()).number(slot.generation).number(slot.history);
-            out.number(slot.restoredTerm).flag(slot.isTiered).end();
+            out.number(slot.restoredTerm).flag(slot.isTiered).list(slot.initialVoters, out::bits).end();
           });
       store.putNote(NOTE, out.end().toArray(), () -> {});
     }

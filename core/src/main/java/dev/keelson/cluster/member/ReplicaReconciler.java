@@ -325,7 +325,7 @@ final class ReplicaReconciler {
               replica.generation(),
               last.recovery().version(),
               last.recovery().restoredTerm(),
-              last.policy().local() != null));
+              last.policy().local() != null, last.initialVoters()));
     }
   }
 

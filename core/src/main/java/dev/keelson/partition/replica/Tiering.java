@@ -1,5 +1,7 @@
 package dev.keelson.partition.replica;
 
+import dev.keelson.raft.Membership;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.archive.ArchiveIndex;
@@ -215,20 +217,21 @@ public final class Tiering {
   private FinalPoint.@Nullable Source asSource(DeletedReplicas.@Nullable Slot slot) {
     Assignment assignment = replica.assignment();
     if (assignment != null) {
-      return asSource(assignment.recovery(), assignment.policy().local() != null);
+      return asSource(assignment.recovery(), assignment.policy().local() != null, assignment.initialVoters());
     }
     return slot == null || slot.generation() != log.generation()
         ? null
-        : asSource(RecoveryPoint.ofBackup(slot.history(), slot.restoredTerm()), slot.isTiered());
+        : asSource(RecoveryPoint.ofBackup(slot.history(), slot.restoredTerm()), slot.isTiered(), slot.initialVoters());
   }
 
-  private FinalPoint.Source asSource(RecoveryPoint recovery, boolean isTiered) {
+  private FinalPoint.Source asSource(RecoveryPoint recovery, boolean isTiered, List<Long> initialVoters) {
+    Membership known = replica.raft().membership();
     return new FinalPoint.Source(
         log,
         replica.state(),
         recovery,
         replica.member(),
-        replica.raft().membership(),
+known.voters().isEmpty() ? Membership.initial(initialVoters) : known,
         replica.startOffset(),
         isTiered && !hasCompactedMessages());
   }

@@ -317,4 +317,23 @@ class DeletedStreamTest {
       stream.assertWhole();
     }
   }
+
+
+  @Test
+  void replicasThatRestartBeforeTheirFirstCheckpointStillKnowTheirVoters() {
+    var stream = atProductionPace();
+    Simulation cluster = stream.cluster;
+    cluster.runFor(seconds(20));
+    stream.bucket.failures = 1;
+    cluster.withStream("young");
+    cluster.await("a message", cluster.publish("young", "brief")::isSaved);
+    long partitionId = cluster.partitionOf("young");
+    cluster.submit(new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("young")).id())));
+    cluster.runFor(millis(30));
+    cluster.nodes().forEach(SimNode::restart);
+    stream.bucket.heal();
+    cluster.runFor(seconds(20));
+
+    assertThat(stream.bucket.objects.keySet()).anyMatch(key -> key.contains("/" + partitionId + "/copy-"));
+  }
 }
