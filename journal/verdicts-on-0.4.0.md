@@ -38,6 +38,20 @@ The testers were models. This is what became of what they suspected without show
 | A renewed authority in a second fleet frees devices of their revocations. | Real, and fixed: [PU4](bugs/pu4-renewed-authority.md). |
 | `--name-from uri` takes no SPIFFE name. | **A stated limit.** [A name](../docs/devices.md) has no slash, which would separate a rule's stream from its key, and a topic's levels. |
 
+## Suspicions about the bucket
+
+| suspicion | verdict |
+|---|---|
+| A deletion and `stream restore` soon after an undone trim take the start forward again. | Real, and [fixed](bugs/le7-restore-has-old-settings.md). |
+| `stream restore` has old settings, and knows no stream under 15 s old. | Real, and fixed with it: `DeletedStreamTest.aStreamThatNoSnapshotHadComesBack`. |
+| The age of a backlog, and of the last cut, begins again with each leader. | Real, and [fixed](bugs/le6-new-leader-hides-backlog.md). `SoundBackupTest.aNewControllerKnowsHowOldTheLastCutIs` has the cut. |
+| The grace ends between a restore's plan and its commit. | Real, and [fixed](bugs/le16-grace-ends-during-restore.md). |
+| If cuts fail for a whole grace, the last cut's points are deleted. | Real, and [fixed](bugs/le2-stalled-cuts-lose-points.md). |
+| An unmounted backup is restored as empty. | Real, and [fixed](bugs/le3-unmounted-backup-is-empty.md). |
+| A recovery just after `stream restore` ignores final points and seeds. | Real, and [fixed](bugs/bu22-recovery-after-stream-restore.md). |
+| A stream is deleted or moved while the bucket has holes. | Real, and [fixed](bugs/bu23-replica-leaves-with-the-only-copy.md). |
+| A consumer of 1,102 partitions stalls after a second restore. | **Not reproduced,** in one run of three real nodes and a folder on two busy cores. librdkafka read all of 1,100 partitions once: in 19 s after a first restore, with one upload in each, and with two in 44 s after a second and 24 s after a third. That is slow for so little, and was not traced. |
+
 ## Where the guides disagreed
 
 | | the two statements | settled |

@@ -527,3 +527,7 @@ Models found these, as testers.
 - [J63: An unanswered call keeps a rebooted node from its link](j63-unanswered-call-delays-a-link.md)
 - [TQ6: After a second recovery, a device gets 503 for good](tq6-second-loss-stalls-device.md)
 - [TQ7: An append doubles a message at QoS 2](tq7-append-doubles-renumbered.md)
+- [TU3: A `stream restore` that was given up revives its stream later](tu3-abandoned-restore-returns.md)
+- [TU4: The status releases a backup that a deleted stream still needs](tu4-deleted-before-it-was-copied.md)
+- [TU5: A cut just after `stream restore` tears a transaction](tu5-cut-before-the-marker.md)
+- [BU24: A short page of a listing hides an object](bu24-short-listing-hides-a-point.md)

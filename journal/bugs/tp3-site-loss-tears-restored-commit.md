@@ -8,8 +8,7 @@
 
 **Fix.** It takes along those commits that are older than the cut, and leaves the seed's transactions to be settled by them.
 At first two nodes' clocks said which was older. Now the metadata's version does: a commit has the controller make a new one, and a cut records the version while all markers are held.
-It looks for them at any point of a restored stream, and not only at the seed, since a cut can come just before the partition writes the marker.
 
 **Cost.** The marker for a deleted stream waits for the controller, as well as for the bucket.
 
-**Test.** `TransactionsTest.aCommitThatOnlyTheBucketKnowsOfSurvivesTheLossOfTheSite`, the two after it, and `aCommitSurvivesThoughTheLastCutPrecedesItsMarkerInTheRestoredStream`.
+**Test.** `TransactionsTest.aCommitThatOnlyTheBucketKnowsOfSurvivesTheLossOfTheSite`, and the two after it.

@@ -1,10 +1,10 @@
 package dev.keelson.archive;
 
-import java.util.List;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongPredicate;
@@ -25,7 +25,12 @@ public final class DeletedReplicas {
    * @param restoredTerm the term of its last restore, or 0
    * @param initialVoters these are in no log until its first checkpoint
    */
-  public record Slot(long generation, long history, long restoredTerm, boolean isTiered, List<Long> initialVoters) {}
+  public record Slot(
+      long generation,
+      long history,
+      long restoredTerm,
+      boolean isTiered,
+      List<Long> initialVoters) {}
 
   private final Store store;
   private final Map<Long, Slot> byPartition = new ConcurrentSkipListMap<>();
@@ -41,7 +46,13 @@ public final class DeletedReplicas {
                   () ->
                       Map.entry(
                           in.number(),
-                          in.end(new Slot(in.number(), in.number(), in.number(), in.flag(), in.list(in::bits))))))
+                          in.end(
+                              new Slot(
+                                  in.number(),
+                                  in.number(),
+                                  in.number(),
+                                  in.flag(),
+                                  in.list(in::bits))))))
           .forEach(each -> byPartition.put(each.getKey(), each.getValue()));
     }
   }
@@ -69,7 +80,10 @@ public final class DeletedReplicas {
           each -> {
             Slot slot = each.getValue();
             out.number(each.getKey()).number(slot.generation).number(slot.history);
-            out.number(slot.restoredTerm).flag(slot.isTiered).list(slot.initialVoters, out::bits).end();
+            out.number(slot.restoredTerm)
+                .flag(slot.isTiered)
+                .list(slot.initialVoters, out::bits)
+                .end();
           });
       store.putNote(NOTE, out.end().toArray(), () -> {});
     }

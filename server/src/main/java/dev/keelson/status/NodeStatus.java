@@ -167,8 +167,11 @@ public record NodeStatus(
         notices.add(
             new Notice(
                 true,
-                "the restored cluster is still copying its history from %s: keep that until this ends"
-                    .formatted(backup)));
+                archive.inheritingPartitions() > 0
+                    ? "the restored cluster is still copying its history from %s: keep that until this ends"
+                        .formatted(backup)
+                    : "a stream was deleted before its history had been copied from %s: keep that until this ends with the stream's grace, unless you will never restore the stream"
+                        .formatted(backup)));
       }
       String damage = archive.damage();
       if (damage != null) {

@@ -1,9 +1,12 @@
 package dev.keelson.cluster.archive;
 
 import dev.keelson.archive.BucketClient;
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
@@ -16,8 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Empties the folders of deleted streams' partitions. The node that leads the controller lists the
@@ -34,6 +39,10 @@ public final class DeletedPartitions {
   private final Partitions partitions;
   private final BucketClient client;
   private Set<Long> foundDeleted = new TreeSet<>();
+
+  /** See {@link DeletedStreams#uncopiedIn}. These are from before the round's listing. */
+  private List<Long> marked = List.of();
+
   private long deletedPartitions;
   private final ServiceClock clock;
 
@@ -68,6 +77,7 @@ public final class DeletedPartitions {
 
   private void beginRound() {
     if (client.mayDelete() && partitions.leadership(Cluster.CONTROLLER_PARTITION) != null) {
+      marked = DeletedStreams.uncopiedIn(cluster.metadata());
       list("", new TreeSet<>());
     } else {
       awaitNextRound();
@@ -84,6 +94,10 @@ public final class DeletedPartitions {
             var due = new ArrayDeque<>(deleted.stream().filter(foundDeleted::contains).toList());
             foundDeleted = deleted;
             seedsSeenMillis.keySet().retainAll(deleted);
+            unmarkAllBut(
+                deleted.stream()
+                    .filter(Predicate.not(Set.copyOf(due)::contains))
+                    .collect(Collectors.toSet()));
             forget(due);
           } else {
             names.stream()
@@ -95,6 +109,15 @@ public final class DeletedPartitions {
             list(names.getLast(), deleted);
           }
         });
+  }
+
+  private void unmarkAllBut(Set<Long> inTheirGrace) {
+    for (long id : marked) {
+      if (!inTheirGrace.contains(id)) {
+        cluster.submit(
+            Actor.KEELSON, new Command.DeleteValue(ValueFamily.DELETED_UNCOPIED.key(id)), _ -> {});
+      }
+    }
   }
 
   /** A partition that this history has never known may be a rival's, or come back with a node. */

@@ -1,10 +1,16 @@
 package dev.keelson.cluster.archive;
 
 import dev.keelson.archive.BucketClient;
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataUpdate.Snapshot;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.archive.Archive;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -21,15 +27,22 @@ final class DeletedStreams {
   private record Deletion(Snapshot stream, long atNanos) {}
 
   private final Loop loop;
+  private final Cluster cluster;
   private final Partitions partitions;
   private final BucketClient client;
   private final ArrayDeque<Deletion> unrecorded = new ArrayDeque<>();
   private boolean isBusy;
 
-  DeletedStreams(Loop loop, Cluster cluster, Partitions partitions, BucketClient client) {
+  DeletedStreams(Loop loop, Cluster cluster, Partitions partitions, Archive archive) {
+    this.cluster = cluster;
     this.loop = loop;
     this.partitions = partitions;
-    this.client = client;
+    client = archive.client();
+    cluster.onDeletion(
+        stream ->
+            MetadataFolder.topicsIn(stream)
+                .filter(topic -> topic.partitionIds().stream().anyMatch(archive::isInheriting))
+                .forEach(topic -> loop.execute(() -> markAsUncopied(topic.partitionId(0)))));
     cluster.onDeletion(stream -> unrecorded.add(new Deletion(stream, loop.nanos())));
     cluster.onChange(this::record);
     loop.every(client.settings().retryNanos(), this::record);
@@ -41,6 +54,24 @@ final class DeletedStreams {
         .filter(each -> loop.nanos() - each.atNanos < client.settings().graceNanos() / 2)
         .map(Deletion::stream)
         .toList();
+  }
+
+  /** {@link DeletedPartitions} removes the mark when the stream's grace is over. */
+  private void markAsUncopied(long firstPartitionId) {
+    ValueFamily<Boolean> marks = ValueFamily.DELETED_UNCOPIED;
+    cluster.submit(
+        Actor.KEELSON,
+        new Command.PutValue(marks.key(firstPartitionId), marks.encode(true), true),
+        result -> {
+          if (!(result instanceof CommandResult.Decided)) {
+            loop.schedule(client.settings().retryNanos(), () -> markAsUncopied(firstPartitionId));
+          }
+        });
+  }
+
+  /** The first partitions of the streams that were deleted before their history was copied. */
+  static List<Long> uncopiedIn(Metadata metadata) {
+    return ValueFamily.DELETED_UNCOPIED.names(metadata).stream().map(Long::valueOf).toList();
   }
 
   private void record() {

@@ -106,7 +106,7 @@ final class ExpiredMessages {
           if (entriesIn(answers).isEmpty() || cluster.metadata().topic(topic.id()) != null) {
             then.run();
           } else {
-            run.loop().schedule(PAUSE_NANOS, () -> awaitFinalPoints(run, topic, then));
+            run.later(PAUSE_NANOS, () -> awaitFinalPoints(run, topic, then));
           }
         });
   }

@@ -165,7 +165,7 @@ record MetadataFolder(Bucket bucket, String clusterFolder) {
     write(deletedFolder() + name, stream);
   }
 
-  private static Stream<Topic> topicsIn(Snapshot snapshot) {
+  static Stream<Topic> topicsIn(Snapshot snapshot) {
     return snapshot.changes().stream()
         .filter(Change.TopicPut.class::isInstance)
         .map(change -> ((Change.TopicPut) change).topic());

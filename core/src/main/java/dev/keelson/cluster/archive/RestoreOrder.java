@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The steps of one restore on the control loop, and whoever waits to hear of it. */
 final class RestoreOrder {
   private static final long ANSWER_AFTER_NANOS = Nanos.seconds(2);
+  private static final long WANTED_FOR_NANOS = Nanos.seconds(30);
 
   /** A job's result, or else what went wrong. */
   private record Attempt<T>(@Nullable T result, String failure) {}
@@ -26,6 +27,8 @@ final class RestoreOrder {
   private @Nullable String obstacle;
   private @Nullable RestoreResult result;
   private long keptUntilNanos = Long.MAX_VALUE;
+  private long askedAtNanos;
+  private boolean canLapse;
 
   RestoreOrder(Loop loop, BucketClient client) {
     this.loop = loop;
@@ -38,6 +41,7 @@ final class RestoreOrder {
 
   /** Answers when the restore has ended, or soon with its progress. */
   void await(Consumer<RestoreResult> done) {
+    askedAtNanos = loop.nanos();
     waiters.add(done);
     loop.schedule(result == null ? ANSWER_AFTER_NANOS : 0, this::answer);
   }
@@ -54,6 +58,30 @@ final class RestoreOrder {
   /** Whether the same order would now begin another run. */
   boolean isOver() {
     return loop.nanos() > keptUntilNanos;
+  }
+
+  /** Has the restore end at its next obstacle or step, once nobody repeats the order. */
+  void lapseUnlessAsked() {
+    canLapse = true;
+  }
+
+  boolean isWanted() {
+    return !canLapse || loop.nanos() - askedAtNanos < WANTED_FOR_NANOS;
+  }
+
+  /** Takes the next step after a pause, if the restore is still wanted. */
+  void later(long pauseNanos, Runnable next) {
+    loop.schedule(
+        pauseNanos,
+        () -> {
+          if (result != null) {
+            return;
+          } else if (isWanted()) {
+            next.run();
+          } else {
+            refuse("Nothing was restored, because the order was not repeated. Ask again.");
+          }
+        });
   }
 
   void report(String nextStep) {
@@ -73,7 +101,7 @@ final class RestoreOrder {
 
   void retry(String why, Runnable again) {
     obstacle = why;
-    loop.schedule(client.settings().retryNanos(), again);
+    later(client.settings().retryNanos(), again);
   }
 
   /** Repeats the job until it succeeds. A damaged object is never passed over unasked. */

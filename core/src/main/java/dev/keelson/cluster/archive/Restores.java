@@ -7,6 +7,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataUpdate.Snapshot;
 import dev.keelson.cluster.metadata.Topic;
@@ -46,7 +47,7 @@ public final class Restores {
     this.peers = peers;
     this.cluster = cluster;
     bucket = archive == null ? null : archive.client();
-    deleted = bucket == null ? null : new DeletedStreams(loop, cluster, partitions, bucket);
+    deleted = archive == null ? null : new DeletedStreams(loop, cluster, partitions, archive);
     expired = new ExpiredMessages(loop, peers, cluster, partitions, archive);
   }
 
@@ -90,38 +91,51 @@ public final class Restores {
     order(
         "deleted " + name + " " + newName,
         done,
-        (run, client) ->
+        (run, client) -> beginRestoreOfDeleted(run, client, actor, name, newName));
+  }
+
+  /**
+   * A plan is stale if another order has restored the stream meanwhile, and it was deleted again.
+   */
+  private void beginRestoreOfDeleted(
+      RestoreOrder run, BucketClient client, Actor actor, String name, String newName) {
+    run.lapseUnlessAsked();
+    long version = cluster.metadata().version();
+    Requester requester =
+        new Requester(loop.random().nextLong(), version, loop.nanos(), run::isWanted, () -> true)
+            .onlyIfUnchangedSince(version);
+    // The grace may end meanwhile. If it has not once the seeds are there, they keep the folders
+    // from being emptied: see DeletedPartitions.
+    Consumer<RestorePlan.Result> whenPlanned =
+        plan ->
             findDeleted(
                 run,
                 name,
-                old -> {
-                  Topic topic = requireNonNull(old.topic(name)).withName(newName);
-                  // The grace may end meanwhile. If it has not once the seeds are there, they keep
-                  // the folders from being emptied: see DeletedPartitions.
-                  Consumer<RestorePlan.Result> whenPlanned =
-                      plan ->
-                          findDeleted(
-                              run,
-                              name,
-                              _ ->
-                                  submit(
-                                      run,
-                                      actor,
-                                      new Command.RestoreTopic(name, plan.topics().getFirst()),
-                                      plan.growths()));
-                  var plan =
-                      new RestorePlan(
-                          run,
-                          client,
-                          old,
-                          List.of(topic),
-                          null,
-                          lastJumpOfTerms(),
-                          cluster.metadata().isOn(Feature.RESTORED_TRANSACTIONS),
-                          whenPlanned);
-                  expired.awaitFinalPoints(
-                      run, topic, () -> startUnlessReplicasAreDown(run, topic, old, plan));
-                }));
+                _ ->
+                    submit(
+                        run,
+                        actor,
+                        requester,
+                        new Command.RestoreTopic(name, plan.topics().getFirst()),
+                        plan.growths()));
+    findDeleted(
+        run,
+        name,
+        old -> {
+          Topic topic = requireNonNull(old.topic(name)).withName(newName);
+          var plan =
+              new RestorePlan(
+                  run,
+                  client,
+                  old,
+                  List.of(topic),
+                  null,
+                  lastJumpOfTerms(),
+                  cluster.metadata().isOn(Feature.RESTORED_TRANSACTIONS),
+                  whenPlanned);
+          expired.awaitFinalPoints(
+              run, topic, () -> startUnlessReplicasAreDown(run, topic, old, plan));
+        });
   }
 
   /** Once the stream is back, its old replicas drop whatever they have yet to upload. */
@@ -174,9 +188,14 @@ public final class Restores {
   }
 
   private void submit(
-      RestoreOrder run, Actor actor, Command.RestoreTopic command, List<Command> growths) {
+      RestoreOrder run,
+      Actor actor,
+      Requester requester,
+      Command.RestoreTopic command,
+      List<Command> growths) {
     cluster.submit(
         actor,
+        requester,
         command,
         result -> {
           Topic topic = cluster.metadata().topic(command.as().topic().id());

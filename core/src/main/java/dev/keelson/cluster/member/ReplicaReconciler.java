@@ -325,7 +325,8 @@ final class ReplicaReconciler {
               replica.generation(),
               last.recovery().version(),
               last.recovery().restoredTerm(),
-              last.policy().local() != null, last.initialVoters()));
+              last.policy().local() != null,
+              last.initialVoters()));
     }
   }
 

@@ -176,6 +176,12 @@ public final class ValueFamily<V> {
   public static final ValueFamily<Long> FIRST_VERSION =
       of("first-version", Codec.LONG, MergeRule.OF_ONE_HISTORY);
 
+  /**
+   * A deleted stream's first partition id: part of its history is only in the old cluster's folder.
+   */
+  public static final ValueFamily<Boolean> DELETED_UNCOPIED =
+      of("deleted-uncopied/", Codec.MARK, MergeRule.OF_ONE_HISTORY);
+
   /** The backup from which the cluster was restored, as a {@code RestoredFrom}. */
   public static final ValueFamily<ByteBuffer> RESTORED_FROM =
       of("restored-from", Codec.BYTES, MergeRule.OF_ONE_HISTORY);

@@ -263,6 +263,10 @@ public final class Archive {
     }
   }
 
+  public boolean isInheriting(long partitionId) {
+    return inheriting.containsKey(partitionId);
+  }
+
   /** How many such partitions have a replica on this node. */
   public int inheritingPartitions() {
     return inheriting.size();

@@ -1,7 +1,5 @@
 package dev.keelson.partition.replica;
 
-import dev.keelson.raft.Membership;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.archive.ArchiveIndex;
@@ -21,10 +19,12 @@ import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Entry;
+import dev.keelson.raft.Membership;
 import dev.keelson.schema.Feature;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.LocalRetention;
 import dev.keelson.store.StoredLog;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -217,21 +217,26 @@ public final class Tiering {
   private FinalPoint.@Nullable Source asSource(DeletedReplicas.@Nullable Slot slot) {
     Assignment assignment = replica.assignment();
     if (assignment != null) {
-      return asSource(assignment.recovery(), assignment.policy().local() != null, assignment.initialVoters());
+      return asSource(
+          assignment.recovery(), assignment.policy().local() != null, assignment.initialVoters());
     }
     return slot == null || slot.generation() != log.generation()
         ? null
-        : asSource(RecoveryPoint.ofBackup(slot.history(), slot.restoredTerm()), slot.isTiered(), slot.initialVoters());
+        : asSource(
+            RecoveryPoint.ofBackup(slot.history(), slot.restoredTerm()),
+            slot.isTiered(),
+            slot.initialVoters());
   }
 
-  private FinalPoint.Source asSource(RecoveryPoint recovery, boolean isTiered, List<Long> initialVoters) {
+  private FinalPoint.Source asSource(
+      RecoveryPoint recovery, boolean isTiered, List<Long> initialVoters) {
     Membership known = replica.raft().membership();
     return new FinalPoint.Source(
         log,
         replica.state(),
         recovery,
         replica.member(),
-known.voters().isEmpty() ? Membership.initial(initialVoters) : known,
+        known.voters().isEmpty() ? Membership.initial(initialVoters) : known,
         replica.startOffset(),
         isTiered && !hasCompactedMessages());
   }

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -318,7 +319,6 @@ class DeletedStreamTest {
     }
   }
 
-
   @Test
   void replicasThatRestartBeforeTheirFirstCheckpointStillKnowTheirVoters() {
     var stream = atProductionPace();
@@ -328,12 +328,72 @@ class DeletedStreamTest {
     cluster.withStream("young");
     cluster.await("a message", cluster.publish("young", "brief")::isSaved);
     long partitionId = cluster.partitionOf("young");
-    cluster.submit(new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("young")).id())));
+    cluster.submit(
+        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("young")).id())));
     cluster.runFor(millis(30));
     cluster.nodes().forEach(SimNode::restart);
     stream.bucket.heal();
     cluster.runFor(seconds(20));
 
-    assertThat(stream.bucket.objects.keySet()).anyMatch(key -> key.contains("/" + partitionId + "/copy-"));
+    assertThat(stream.bucket.objects.keySet())
+        .anyMatch(key -> key.contains("/" + partitionId + "/copy-"));
+  }
+
+  private static void orderRestoreOnce(SimNode node, String newName) {
+    node.<RestoreResult>request(
+        (core, reply) -> core.restores().restoreDeleted(Actor.KEELSON, NAME, newName, reply),
+        new RestoreResult.Refused("no answer"),
+        _ -> {});
+  }
+
+  @Test
+  void aRestoreThatNobodyAsksForAnyMoreIsGivenUp() {
+    var stream = atProductionPace().withHistory(5);
+    delete(stream);
+    stream.cluster.runFor(seconds(20));
+    stream.bucket.isFull = true;
+    orderRestoreOnce(stream.cluster.node(1), NAME);
+    stream.cluster.runFor(seconds(60));
+
+    stream.bucket.isFull = false;
+    stream.cluster.runFor(seconds(20));
+
+    assertThat(stream.cluster.metadata().topic(NAME)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({NAME, "other"})
+  void aPlanFromBeforeItsLastLifeIsNotCarriedOut(String newName) {
+    var stream = RestoreTest.withLongGrace().withHistory(5);
+    Simulation cluster = stream.cluster;
+    var deletion = new Command.DeleteTopics(List.of(stream.topicId()));
+    cluster.submit(deletion);
+    SimNode late = cluster.addNode();
+    cluster.runFor(seconds(5));
+    stream.bucket.beforePut =
+        key -> {
+          if (key.contains("/seed-")) {
+            throw new IllegalStateException("the bucket is out of reach");
+          }
+        };
+    orderRestoreOnce(late, newName);
+    cluster.runFor(seconds(1));
+    stream.bucket.beforePut =
+        key -> {
+          if (key.contains("/seed-")) {
+            late.pause();
+            stream.bucket.beforePut = _ -> {};
+          }
+        };
+    cluster.runFor(seconds(3));
+    orderRestoreOnce(cluster.node(1), NAME);
+    cluster.runFor(seconds(3));
+    stream.publish(1);
+    cluster.submit(cluster.node(1), deletion);
+
+    late.resume();
+    cluster.runFor(seconds(20));
+
+    assertThat(cluster.metadata().topic(newName)).isNull();
   }
 }

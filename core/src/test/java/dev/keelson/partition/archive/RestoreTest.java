@@ -458,4 +458,28 @@ class RestoreTest {
     assertThat(next.metadata().featureLevel().current()).isEqualTo(6);
     assertThat(next.readAll(NAME)).isEqualTo(stream.texts);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theBackupIsNeededWhileAStreamThatWasDeletedUncopiedCanComeBack(boolean comesBack) {
+    var stream = withLongGrace().withHistory(100);
+    Simulation next = emptyNodesAfter(stream.cluster);
+    next.bucket().hidden.add(stream.keys().getFirst());
+    next.restore();
+    next.runFor(seconds(3));
+    next.submit(
+        new Command.DeleteTopics(List.of(requireNonNull(next.metadata().topic(NAME)).id())));
+    next.bucket().hidden.clear();
+    next.runFor(seconds(10));
+    next.nodes().forEach(SimNode::restart);
+    next.runFor(seconds(10));
+
+    assertThat(needsBackup(next)).isTrue();
+
+    if (comesBack) {
+      next.restore((restores, reply) -> restores.restoreDeleted(Actor.KEELSON, NAME, NAME, reply));
+    }
+    next.runFor(seconds(comesBack ? 15 : 200));
+    assertThat(needsBackup(next)).isFalse();
+  }
 }
