@@ -531,3 +531,4 @@ Models found these, as testers.
 - [TU4: The status releases a backup that a deleted stream still needs](tu4-deleted-before-it-was-copied.md)
 - [TU5: A cut just after `stream restore` tears a transaction](tu5-cut-before-the-marker.md)
 - [BU24: A short page of a listing hides an object](bu24-short-listing-hides-a-point.md)
+- [L2c: A write that frozen disks cannot save silences the controller](l2c-unsaved-delta-silences-controller.md)

@@ -7,7 +7,7 @@
 | J35 | A node that lost power beside a dead one sees just what it would if it had saved a message with that node, and had then been rolled back. To serve would risk a loss. | `StallsTest` |
 | J36 | Only the controller can tell a power cut from the rollback of a clone's witness. Without that check `RestartModel` loses a message. | `StallsTest` |
 | J39 | Two nodes that are off look the same as two on which the controller was recovered. | `StallsTest` |
-| J37 | A final refusal needs the controller's word that no limit was raised. To ask the partition instead has not been tried. | `MissedSettingTest` |
+| J37 | A final refusal needs the controller's word that no limit was raised. To ask the partition instead would reopen [W6](w6-unconfirmed-metadata.md): replicas that are cut off together see the same as in `nodesThatAreCutOffTogetherDoNotRefuseByAnOldLimit`, where a client may have read the new limit. So it was not built. | `MissedSettingTest` |
 | J38, expiry | A dead controller looks the same as one that has lifted the retention out of reach. | `StallsTest` |
 | J40 | librdkafka before 2.1 leaves a dead follower only after [five minutes](../follower-reads.md). | none |
 | J44 | A device that has left memory is [looked for in the log](j44-new-device-waits-for-a-search.md). | `ForgottenProducerTest` |

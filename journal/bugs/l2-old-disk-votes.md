@@ -105,7 +105,7 @@ Another tester found two stalls that the record had caused.
 - A node whose `--restart-wait` passed before it registered wanted no record, so that of its earlier boot stayed, and passed for a clone's once the option was removed. Such a node now replaces that record.
   `nodeThatRebootedWithALimitOnTheWaitFindsNoCloneOnceThatIsRemoved`.
 
-Each has a narrow rest, with an expected failure. A reboot still silences the controller until the thaw, as any other write does, if it registers before the freeze shows, which on idle disks takes up to about 2 s: `rebootJustAsTheControllersMajorityFreezesDoesNotSilenceIt`.
+Each has a narrow rest, with an expected failure. A reboot that registered before the freeze showed still silenced the controller, which [has since been fixed](l2c-unsaved-delta-silences-controller.md).
 The other has since been fixed, as a node now remembers its own earlier boots: `rebootedNodeFindsNoCloneIfTheLimitOnTheWaitIsRemovedBeforeItReachesTheController`.
 
 **Cost.** The registration after a reboot now waits for that look, 0.3 s at most, and needs a write by the controller, and the metadata has about 40 bytes for each node that has rebooted. A clone that runs an earlier release leaves no record, and a node with a `--restart-wait` does not heed one.

@@ -11,6 +11,7 @@ import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.controller.RecordedStart;
@@ -31,6 +32,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -879,9 +881,27 @@ class RestartRuleTest extends OnePartition {
   }
 
   @Test
-  @KnownBug(id = "L2", failsWith = "answered before the thaw")
   void rebootJustAsTheControllersMajorityFreezesDoesNotSilenceIt() {
     rebootAfterAFreezeOf(0);
+  }
+
+  @Test
+  void commandThatFrozenDisksCannotSaveKeepsNoNodeFromConfirmingItsMetadata() {
+    formWithScansOnOneFourAndFive(Simulation.setup(5));
+    List.of(2, 3).forEach(node -> cluster.node(node).disk().freeze());
+    var member = stale.core().cluster();
+    var results = new ArrayList<CommandResult>();
+    var confirmations = new ArrayList<BooleanSupplier>();
+    stale
+        .loop()
+        .execute(() -> member.submit(Actor.KEELSON, new Command.DrainNode(3), results::add));
+    cluster.runFor(seconds(1));
+
+    stale.loop().execute(() -> confirmations.add(member.confirmMetadata()));
+    cluster.runFor(seconds(1));
+
+    assertThat(results).isEmpty();
+    assertThat(confirmations.getFirst().getAsBoolean()).isTrue();
   }
 
   /** A secured node lets nobody in until the controller has answered it. */

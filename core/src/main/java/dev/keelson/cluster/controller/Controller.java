@@ -31,6 +31,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,6 +69,26 @@ public final class Controller {
 
   private record Answer(ControllerReply reply, Consumer<ControllerReply> to) {}
 
+  /** A request that may need no write. A node can have its start recorded later. */
+  private final class Question implements Consumer<ControllerReply> {
+    private final ControllerRequest request;
+    private final Consumer<ControllerReply> reply;
+
+    Question(ControllerRequest request, Consumer<ControllerReply> reply) {
+      this.request = request;
+      this.reply = reply;
+      questions.add(this);
+    }
+
+    /** Only the first answer counts. */
+    @Override
+    public void accept(ControllerReply answer) {
+      if (questions.remove(this)) {
+        reply.accept(answer);
+      }
+    }
+  }
+
   private final Loop loop;
   private final LeaderHandle leadership;
   private final MetadataCache cache;
@@ -96,7 +117,10 @@ public final class Controller {
   /** The answers to the commands of the last delta. */
   private final List<Answer> awaitingNextDelta = new ArrayList<>();
 
+  private final Set<Question> questions = new LinkedHashSet<>();
+
   private boolean busy;
+  private boolean isSaving;
 
   public Controller(
       Loop loop,
@@ -145,7 +169,7 @@ public final class Controller {
     if (waiting.size() >= MAX_WAITING || awaitsMigration(request) || awaitsRestore(request)) {
       reply.accept(new ControllerReply.NotNow());
     } else {
-      waiting.add(new Waiting(request, reply, false));
+      waiting.add(new Waiting(request, noteIfQuestion(request, reply), false));
       step.ask();
     }
   }
@@ -156,6 +180,47 @@ public final class Controller {
    */
   public void check() {
     step.ask();
+    if (isSaving && !leadership.isOver() && lacksSoundMajority()) {
+      answerFromCommittedMetadata();
+    }
+  }
+
+  private Consumer<ControllerReply> noteIfQuestion(
+      ControllerRequest request, Consumer<ControllerReply> reply) {
+    if (request instanceof ControllerRequest.Register register) {
+      return new Question(new ControllerRequest.Register(register.nodes(), Map.of()), reply);
+    }
+    return request.equals(ControllerRequest.nothing()) ? new Question(request, reply) : reply;
+  }
+
+  /**
+   * No node has seen the delta that is being saved. So a request that changes nothing may be
+   * answered as if it had come just before.
+   */
+  private void answerFromCommittedMetadata() {
+    var answers = new ArrayList<Answer>();
+    for (Question question : questions) {
+      var trial = new MetadataDelta(cache.metadata(), log.nextVersion());
+      ControllerReply answer = logicFor(trial).decide(question.request);
+      if (trial.changes().isEmpty()) {
+        answers.add(new Answer(answer, question));
+      }
+    }
+    if (!answers.isEmpty()) {
+      leadership.readIndex(
+          leads -> {
+            if (leads) {
+              answers.forEach(answer -> answer.to().accept(answer.reply()));
+              waiting.removeIf(
+                  each -> each.reply() instanceof Question asked && !questions.contains(asked));
+            }
+          });
+    }
+  }
+
+  private ControllerLogic logicFor(MetadataDelta delta) {
+    var audit = new AuditRecorder(delta, loop.wallMillis());
+    return new ControllerLogic(delta, placer, health::isUp, announcedEpoch, loop.random(), audit);
   }
 
   private void step() {
@@ -213,14 +278,7 @@ public final class Controller {
                 theirs,
                 delta.committed(),
                 isUnmerged -> {
-                  var logic =
-                      new ControllerLogic(
-                          delta,
-                          placer,
-                          health::isUp,
-                          announcedEpoch,
-                          loop.random(),
-                          new AuditRecorder(delta, loop.wallMillis()));
+                  var logic = logicFor(delta);
                   merge(
                       isUnmerged && cache.version() == version
                           ? logic.merge(theirs, mergeRules.get())
@@ -272,9 +330,7 @@ public final class Controller {
 
   private void decide() {
     var delta = new MetadataDelta(cache.metadata(), log.nextVersion());
-    var audit = new AuditRecorder(delta, loop.wallMillis());
-    var logic =
-        new ControllerLogic(delta, placer, health::isUp, announcedEpoch, loop.random(), audit);
+    var logic = logicFor(delta);
     logic.begin(health::isKnownToBeUp);
     boolean mayCreate = partitionIds.begin(delta);
     long firstNewId = delta.nextPartitionId();
@@ -337,9 +393,11 @@ public final class Controller {
     answers.addAll(awaitingNextDelta);
     awaitingNextDelta.clear();
     if (!delta.changes().isEmpty() || isAwaited) {
+      isSaving = true;
       log.append(
           delta.changes(),
           saved -> {
+            isSaving = false;
             (saved && endsInCommand() ? awaitingNextDelta : answers).addAll(toCommands);
             answer(answers, saved, delta);
           });
