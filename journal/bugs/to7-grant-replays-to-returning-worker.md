@@ -11,3 +11,4 @@
 **Cost.** One more search and report when a share gains an old partition. A keeper or a member on 0.4.0 goes by the old rule.
 
 **Test.** `MqttRightsTest.aWorkerThatRepeatsItsSubscriptionAfterAGrantGetsNoOldJobs`, `aWorkerThatJoinsAfterAGrantGetsNoOldJobs` and `aWorkerThatJoinsAfterAGrantGetsTheJobsThatFollowedIt`.
+In `MqttSharesTest` workers come and go at random. It showed that a returning worker's own, older denial must not count.

@@ -64,8 +64,8 @@ final class ShareMember {
   private void onStart(long partitionId, long offset) {
     Reading.Cursor cursor = reading.cursors.get(partitionId);
     if (unplaced.remove(partitionId) && cursor != null && cursor.hasOffset()) {
-      cursor.sentBelow = Math.min(cursor.sentBelow, offset);
-      cursor.moveTo(cursor.sentBelow);
+      cursor.sentBelow = offset;
+      cursor.moveTo(offset);
       searched.add(partitionId);
     }
   }
@@ -120,6 +120,7 @@ final class ShareMember {
               if (hasLeft) {
                 return;
               } else if (reply instanceof StateReply.Assigned assigned) {
+                horizon = isJoining ? null : horizon;
                 isJoining = false;
                 noteUnplaced(assigned.unplaced());
                 for (Reading.Cursor each : reported) {
@@ -150,7 +151,6 @@ final class ShareMember {
       starts.reset();
       unplaced.addAll(more.partitionIds());
       keepersHorizon = more.horizon();
-      horizon = null;
       searchForStarts();
     }
   }

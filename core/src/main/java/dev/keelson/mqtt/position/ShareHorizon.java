@@ -11,6 +11,18 @@ import dev.keelson.schema.Encoder;
  * @param nextPartitionId partitions from this id on are read from their start
  */
 public record ShareHorizon(long nextPartitionId, Denial denial) {
+  /**
+   * Each part holds by itself, so the later one counts. A time from clocks that were ahead does not
+   * last.
+   */
+  public ShareHorizon advancedTo(ShareHorizon other, long nowMillis) {
+    return new ShareHorizon(
+        Math.max(nextPartitionId, other.nextPartitionId),
+        new Denial(
+            Math.min(nowMillis, Math.max(denial.untilMillis(), other.denial.untilMillis())),
+            Math.max(denial.untilVersion(), other.denial.untilVersion())));
+  }
+
   public Encoder write(Encoder out) {
     return out.number(nextPartitionId).number(denial.untilMillis()).number(denial.untilVersion());
   }

@@ -7,6 +7,7 @@ import dev.keelson.coordinator.StateRoom;
 import dev.keelson.mqtt.position.ShareHorizon;
 import dev.keelson.mqtt.position.SharePosition;
 import dev.keelson.mqtt.position.ShareProgress;
+import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -58,15 +59,22 @@ final class ShareKeeper {
   }
 
   private final StateClock clock;
+  private final MajorityClock timeOfDay;
   private final ChangeLog log;
   private final StateRoom room;
   private final SettledMetadata metadata;
   private final NavigableMap<SessionName, Share> shares = new TreeMap<>();
   private @Nullable SessionName sweptTo;
 
-  ShareKeeper(StateClock clock, ChangeLog log, StateRoom room, SettledMetadata metadata) {
+  ShareKeeper(
+      StateClock clock,
+      MajorityClock timeOfDay,
+      ChangeLog log,
+      StateRoom room,
+      SettledMetadata metadata) {
     this.metadata = metadata;
     this.clock = clock;
+    this.timeOfDay = timeOfDay;
     this.log = log;
     this.room = room;
   }
@@ -163,12 +171,9 @@ final class ShareKeeper {
       if (share.offsetByPartition.containsKey(id)) {
         continue;
       }
-      if (!each.isProgress() && isOwedWhole(share, id, horizon, isJoining)) {
+      if (!each.isProgress() && isOwedWhole(share, each, horizon, isJoining)) {
         share.offsetByPartition.put(id, 0L);
-      } else if (each.isProgress()
-          || each.offset() == 0
-          || horizon == null
-          || heeded.contains(id)) {
+      } else if (each.isProgress() || horizon == null || heeded.contains(id)) {
         share.offsetByPartition.put(id, each.offset());
       } else {
         unplaced.add(id);
@@ -177,25 +182,28 @@ final class ShareKeeper {
     if (!unplaced.isEmpty()) {
       return new StateReply.Unplaced(requireNonNull(horizon), unplaced);
     }
+    // The controller has not confirmed the horizon of a member that is joining.
     ShareHorizon reached = progress.horizon();
-    if (reached != null
-        && (horizon == null
-            || horizon.denial().untilVersion() <= reached.denial().untilVersion())) {
+    if (reached != null && horizon == null) {
       share.horizon = reached;
+    } else if (reached != null && horizon != null && !isJoining) {
+      share.horizon = horizon.advancedTo(reached, timeOfDay.earliestMillis());
     }
     return null;
   }
 
   /**
-   * A member that is joining cannot tell whether the others ever saw a partition that has been
-   * restored.
+   * Of a restored partition, only a member that was there before knows whether the share had seen
+   * it denied.
    */
   private boolean isOwedWhole(
-      Share share, long partitionId, @Nullable ShareHorizon horizon, boolean isJoining) {
-    return (horizon != null && partitionId >= horizon.nextPartitionId())
-        || (isJoining
-            && partitionId >= share.nextPartitionId
-            && (horizon == null || metadata.mayHaveReturned(partitionId, horizon.denial())));
+      Share share, SharePosition proposed, @Nullable ShareHorizon horizon, boolean isJoining) {
+    long id = proposed.partitionId();
+    boolean mayBeUnseen = proposed.offset() == 0 || (isJoining && id >= share.nextPartitionId);
+    return horizon == null
+        ? mayBeUnseen
+        : id >= horizon.nextPartitionId()
+            || (mayBeUnseen && metadata.mayHaveReturned(id, horizon.denial()));
   }
 
   /** Returns whether an offset has moved. */

@@ -81,7 +81,7 @@ final class StateLeader {
     retained = new RetainedKeeper(clock, log, room, streams, metadata);
     returned = new ReturnedValues(displaced.cluster(), leadership, streams, retained::takeBack);
     this.isRevoked = isRevoked;
-    shares = new ShareKeeper(clock, log, room, metadata);
+    shares = new ShareKeeper(clock, displaced.partitions().clock(), log, room, metadata);
     log.load(
         this::replay,
         () -> {

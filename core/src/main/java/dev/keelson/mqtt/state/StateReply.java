@@ -136,8 +136,8 @@ public sealed interface StateReply {
   }
 
   /**
-   * Partitions in which the share may be owed messages from before the start that the member has
-   * proposed.
+   * Partitions in which the share has no start yet. It is to be searched for from the horizon, and
+   * then proposed.
    */
   record Unplaced(ShareHorizon horizon, List<Long> partitionIds) {}
 }
