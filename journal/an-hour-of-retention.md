@@ -39,7 +39,21 @@ Eight minutes with the script's full collections had 0.1 to 3.9 s. The run had 3
 **One node's heap still crept, from 23 MB to 28.** A dump at minute 44 showed thirteen links on a node with two peers. A partition remembers the path by which it last forwarded a publish, and that held the lost link, with up to half a megabyte of buffers.
 So each lost link could stay for good, up to one for each partition. A path is now the link's number (`LostLinkTest`).
 Under the same load, with a node frozen for a second in every ten, the nodes held 8, 9 and 12 links after fifteen freezes. With the change they held two each, after about nine.
-That run shared its cores with a build: publishes waited up to 33 s, and a consumer fell behind the retention, so 11,017 messages were not checked. The hour was not run a third time.
+That run shared its cores with a build: publishes waited up to 33 s, and a consumer fell behind the retention, so 11,017 messages were not checked.
+
+## The third hour
+
+This was 580293cf, with the nodes and the load on two cores, of which the host took under 1%. All 18 million messages were read back intact, once and in order.
+
+| each node, least to most | minute 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| live heap, MiB | 20 to 22 | 22 to 23 | 22 to 23 | 22 to 23 | 21 to 23 | 20 to 23 |
+| direct memory, MiB | 78 to 79 | 78 to 82 | 78 to 82 | 78 to 82 | 78 to 82 | 78 to 82 |
+| resident memory, MiB | 625 to 627 | 631 to 633 | 626 to 633 | 625 to 630 | 629 to 633 | 625 to 632 |
+| the median minute's p99 in the last ten minutes, ms | 12 | 12 | 9 | 10 | 10 | 10 |
+
+**Nothing crept.** From minute 20 to 60 the heaps changed by -1.7, -0.6 and 0.0 MiB. The last four minutes' p99 was 8, 8, 11 and 16 ms, the last with one of the script's full collections.
+The other minutes with those had 16 to 855 ms. The run had 1,950 changes of leader.
 
 ## What remains
 

@@ -25,6 +25,7 @@ The answer is the first batch of a later epoch that is still there, or the start
 
 **Still open.** Nothing bounds the packed terms, until retention passes them (`RoomTest.electionsDoNotAddUpOnTheHeap`). With 10,500 partitions that keep all their messages, each restart of the cluster takes about 40 kB of heap.
 A bound would mean reading old terms from the segments, and Raft and recoveries both need them at once. A repair even needs the term of an entry that its segment has lost. Remembering fewer would keep a replica from noticing that its log has diverged.
+Old segments could lose their terms by becoming retained data, as compacted ones do. But a recovery can keep no log that it would have to cut there, so that was not tried.
 
 **Test.** `RoomTest.startsAddNoSegments`, `damageThatASnapshotCovers...`, `coveredDamageWithAPartlyLostIndexDoesNotCostWhatAStartAddsToTheLog` and `electionsTakeOnly...`; `LeaderEpochsTest`; `EpochSearchTest`; `RealFilesTest.startGoesOnInTheLastSegmentUnlessItHasBeenSetAside`; `StoreModelTest`, whose disk can now lose a truncation.
 
