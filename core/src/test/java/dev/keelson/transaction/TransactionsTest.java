@@ -607,6 +607,34 @@ class TransactionsTest {
   }
 
   @Test
+  @KnownBug(id = "TF1", failsWith = "while cleanup is paused")
+  void aCommitInAStreamThatARecoveryLacksHoldsUpNoSuccessor() {
+    use(Simulation.ofNodes(5));
+    cluster.runFor(seconds(3));
+    List<SimNode> ignorant = cluster.nodes().subList(3, 5);
+    ignorant.forEach(SimNode::crash);
+    placeOrdersOn(List.of(3));
+    cluster.nodes().subList(0, 3).forEach(SimNode::crash);
+    ignorant.forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recoverWithoutResuming(cluster.node(4), Recoveries.Scope.ALL);
+    cluster.runFor(seconds(5));
+    via = nodes.connect(cluster.node(4));
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    ask(TransactionRequest.admission(holder, Participants.ofPartitions(List.of(orders)), true));
+    end(holder, true);
+    cluster.runFor(seconds(30));
+
+    var duringThePause = ask(new TransactionRequest.Init(new Holder("a", -1, (short) -1), "", 1));
+    operator.resumeCleanup(cluster.node(4));
+    cluster.runFor(seconds(5));
+    init("a", TIMEOUT_MILLIS);
+
+    assertThat(duringThePause.error()).as("while cleanup is paused").isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void aStreamThatIsDeletedWhileCleanupIsPausedIsOwedNoMarker() {
     use(Simulation.ofNodes(5));
     placeOrdersOn(List.of(4));

@@ -1,5 +1,9 @@
 package dev.keelson.kafka;
 
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import io.netty.channel.embedded.EmbeddedChannel;
+import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -142,6 +146,34 @@ class FollowerReadTest {
 
     assertThat(near.deliveries.getLast().node()).isEqualTo(follower.id());
     assertThat(longestWaitNanos(near)).isLessThan(millis(450));
+  }
+
+  @Test
+  void olderLibrdkafkaIsRecalledFromADeadFollowerByANodeThatItHasFetchedFrom() {
+    assertThat(leaderNamedOnceTheFollowerIsDead(true)).isNotIn(leader.id(), follower.id());
+  }
+
+  @Test
+  @KnownBug(id = "J40", failsWith = "a change of leader")
+  void olderLibrdkafkaIsRecalledFromADeadFollowerByAnyNode() {
+    assertThat(leaderNamedOnceTheFollowerIsDead(false))
+        .as("only a change of leader moves the client")
+        .isNotIn(leader.id(), follower.id());
+  }
+
+  private int leaderNamedOnceTheFollowerIsDead(boolean hasFetched) {
+    SimNode asked = hasFetched ? leader : cluster.followersOf("scans").getFirst();
+    var channel = new EmbeddedChannel();
+    listenerOf(asked).serve(channel);
+    var hello = new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2.0.2");
+    SimKafka.ask(asked, channel, (short) 3, hello);
+    if (hasFetched) {
+      SimKafka.ask(asked, channel, (short) 11, KafkaRequests.fetch("scans", 0).setRackId(follower.rack()));
+    }
+    follower.crash();
+    cluster.runFor(seconds(5));
+    var answer = SimKafka.ask(asked, channel, (short) 4, KafkaRequests.metadata("scans"));
+    return ((MetadataResponseData) answer.data()).topics().find("scans").partitions().getFirst().leaderId();
   }
 
   @Test

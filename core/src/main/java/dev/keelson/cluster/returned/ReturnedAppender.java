@@ -1,5 +1,6 @@
 package dev.keelson.cluster.returned;
 
+import java.util.function.BooleanSupplier;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * <i>windows</i>, each as long as an {@link AppendFilter} can remember: it reads the window, then
  * reads the origin for what that has of it already, and then appends the rest.
  *
- * @param onWait runs again and again while an open transaction holds the attempt up
+ * @param mayWait is asked again and again while an open transaction holds the attempt up
  */
 record ReturnedAppender(
     Attempt attempt,
@@ -32,7 +33,7 @@ record ReturnedAppender(
     LeaderHandle origin,
     long returnedPartitionId,
     Ledger ledger,
-    Runnable onWait,
+    BooleanSupplier mayWait,
     Runnable done) {
 
   private static final Logger LOG = LoggerFactory.getLogger(ReturnedAppender.class);
@@ -194,14 +195,13 @@ record ReturnedAppender(
             onWorker(
                 () -> page.batches().forEach(batch -> filter.see(batch, unrecordedOffset)),
                 () -> {
-                  boolean waits = page.nextOffset() <= offset;
-                  attempt
-                      .loop()
-                      .schedule(
-                          waits ? AWAIT_TRANSACTION_NANOS : 0,
-                          () -> readOrigin(filter, page.nextOffset(), endOffset, then));
-                  if (waits) {
-                    onWait.run();
+                  Runnable readOn = () -> readOrigin(filter, page.nextOffset(), endOffset, then);
+                  if (page.nextOffset() > offset) {
+                    attempt.loop().schedule(0, readOn);
+                  } else if (mayWait.getAsBoolean()) {
+                    attempt.loop().schedule(AWAIT_TRANSACTION_NANOS, readOn);
+                  } else {
+                    attempt.fail("A transaction is open.");
                   }
                 }));
   }

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.returned;
 
+import java.util.function.BooleanSupplier;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.ReturnedStreams;
@@ -34,7 +35,7 @@ public final class ReturnedMessages {
   /** Thousands of replicas may set files aside together. */
   private static final long LISTING_GAP_NANOS = Nanos.millis(200);
 
-  /** Each holds the memory of its filter. */
+  /** Each holds the memory of its filter. Any more begin again in the next round. */
   private static final int MAX_APPENDS_OUT_OF_TURN = 4;
 
   private final Loop loop;
@@ -180,11 +181,12 @@ public final class ReturnedMessages {
       next.run();
       return;
     }
-    Runnable giveWay =
+    BooleanSupplier giveWay =
         () -> {
           if (outOfTurn.size() < MAX_APPENDS_OUT_OF_TURN && outOfTurn.add(origin.id())) {
             next.run();
           }
+          return outOfTurn.contains(origin.id());
         };
     Runnable end =
         () -> {

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.returned;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
@@ -405,30 +406,42 @@ class ReturnedMessagesTest {
     assertThat(operator.readAll(origin().partitionId(0))).containsOnlyOnce("open", "retried");
   }
 
-  @Test
-  void appendThatWaitsForATransactionHoldsUpNoOtherStreams() {
-    for (String name : List.of("a", "b")) {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void appendThatWaitsForATransactionHoldsUpNoOtherStreams(int count) {
+    List<String> waiting = IntStream.range(0, count).mapToObj(i -> "a" + i).toList();
+    List<String> all = Stream.concat(Stream.of("b"), waiting.stream()).toList();
+    for (String name : all) {
       cluster.withTopics(
           List.of(new NewTopic(name, 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 4, 5)))));
     }
     cluster.runFor(seconds(3));
     giveUp(
         () -> {
-          stream = "b";
-          saveAsProducer(7, 0, "lost");
-          stream = "a";
-          saveAsProducer(7, 0, "lost");
+          for (String name : all) {
+            stream = name;
+            saveAsProducer(7, 0, "lost");
+          }
         });
     bringBack();
-    saveInTransaction(0, SimBatches.transactional(16, (short) 0, 0, 0, "open"));
-    cluster.submit(ReturnedStreams.append(returned()));
+    for (String name : waiting) {
+      stream = name;
+      saveInTransaction(0, SimBatches.transactional(16, (short) 0, 0, 0, "open"));
+      cluster.submit(ReturnedStreams.append(returned()));
+    }
     cluster.runFor(seconds(5));
-    assertThat(cluster.leaderOf("b")).isEqualTo(cluster.leaderOf("a"));
+    assertThat(waiting).allMatch(name -> cluster.leaderOf(name).equals(cluster.leaderOf("b")));
 
     stream = "b";
     append();
 
     assertThat(cluster.readAll("b")).containsExactly("lost");
+
+    for (String name : waiting) {
+      stream = name;
+      saveInTransaction(0, TransactionalBatches.marker(Transaction.firstOf(16, 0), false, 0));
+    }
+    cluster.await("every append", () -> ReturnedStreams.beingAppended(cluster.metadata()).isEmpty());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.keelson.node.net;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import dev.keelson.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.MemoryAccount;
@@ -19,26 +21,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ClientPortsTest {
+  private final RealLoops loops = RealLoops.fixed(1);
+  private final ClientPorts ports = new ClientPorts(loops.control, new Wire.Plain(), new Memory(Memory.MIN_BYTES), MemoryAccount.unlimited());
+  private final List<Channel> accepted = new ArrayList<>();
+
   /**
    * Requests, answers and TLS records on both ports are all in buffers from the channel's
    * allocator.
    */
   @Test
   void buffersThatAClientKeepsHoldNoMoreMemoryThanTheirOwn() throws IOException {
-    RealLoops loops = RealLoops.fixed(1);
-    var ports =
-        new ClientPorts(
-            loops.control,
-            new Wire.Plain(),
-            new Memory(Memory.MIN_BYTES),
-            MemoryAccount.unlimited());
-    var accepted = new ArrayList<Channel>();
-    int port;
-    try (var free = new ServerSocket(0)) {
-      port = free.getLocalPort();
-    }
-    ports.open(
-        new Address("127.0.0.1", port), "--listen", 0, (channel, _, _) -> accepted.add(channel));
+    int port = listen();
     try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
       loops.runUntil(() -> !accepted.isEmpty());
     }
@@ -58,5 +51,27 @@ class ClientPortsTest {
     kept.forEach(ByteBuf::release);
 
     assertThat(heldBytes).isEqualTo(100 * (32 << 10));
+  }
+
+  /** A client that is refused turns to another node. One that gets in waits for its timeout. */
+  @Test
+  @KnownBug(id = "J45", failsWith = "while the control loop stands still")
+  void aNodeWhoseControlLoopIsStuckRefusesConnections() throws Exception {
+    int port = listen();
+    Thread.sleep(1_500); // This thread runs the loop, and a node withdraws after a second.
+
+    Throwable refusal = catchThrowable(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
+    ports.stopListening();
+
+    assertThat(refusal).as("a refusal while the control loop stands still").isNotNull();
+  }
+
+  private int listen() throws IOException {
+    int port;
+    try (var free = new ServerSocket(0)) {
+      port = free.getLocalPort();
+    }
+    ports.open(new Address("127.0.0.1", port), "--listen", 0, (channel, _, _) -> accepted.add(channel));
+    return port;
   }
 }
