@@ -52,6 +52,17 @@ The testers were models. This is what became of what they suspected without show
 | A stream is deleted or moved while the bucket has holes. | Real, and [fixed](bugs/bu23-replica-leaves-with-the-only-copy.md). |
 | A consumer of 1,102 partitions stalls after a second restore. | **Not reproduced,** in one run of three real nodes and a folder on two busy cores. librdkafka read all of 1,100 partitions once: in 19 s after a first restore, with one upload in each, and with two in 44 s after a second and 24 s after a third. That is slow for so little, and was not traced. |
 
+## Leads about Kafka's clients and transactions
+
+| lead | verdict |
+|---|---|
+| A close that waits behind unread bytes defeats the check for late batches with no producer ID. | **Real by reading,** and outside the promises: see [N37](bugs/n37-late-batch.md). It did not show for six producers in one run. |
+| `UNKNOWN_PRODUCER_ID` has no start offset, so Java retries until its delivery timeout. | **Real by the client's source, and left.** Given a start beyond its last acknowledgment, Java renumbers within the transaction, and could commit a late batch. The timeout costs only time, and takes a late batch with one of the transaction's numbers. |
+| `NOT_ENOUGH_REPLICAS_AFTER_APPEND` is listed as "not stored". | **Gone.** No node gives that error since [J24](bugs/j24-fenced-batch-is-stored.md)'s fix. |
+| A transaction's offsets are all applied in one cycle of the control loop. | **Real by reading, and left.** The work is linear in the group's pending offsets, and 7,000 commit on real nodes. Far more were not tried. |
+| J25's false error also comes in a compacted stream whose last marker has gone. | **Not reproduced** in 50 reads. [J25's fix](bugs/j25-answer-with-only-an-empty-batch.md) does not depend on why a batch is empty. |
+| Transactions over 5,000 to 10,000 partitions stall, since their markers have no window. | **The stall is real, but it needs no markers.** Three nodes at `--memory 256m` and their client shared three cores. 127 commits and 116 aborts of 10,000 partitions took about 0.7 s each, and 7.5 s at most. On one core both stalled for two minutes, but so did plain writes to those partitions, in 3 of 3 runs. Starved nodes stand still and lose their partitions, and the elections starve them further ([J48](bugs/j35-open-stalls.md)). |
+
 ## Where the guides disagreed
 
 | | the two statements | settled |

@@ -8,6 +8,6 @@
 
 **Fix.** The waiting attempt gives up its turn.
 
-**What is left.** For the sake of memory, a fifth waiting stream on one node keeps the turn.
+For the sake of memory, only four wait on one node. Any more end their attempts, and begin again in the next round, which reads their windows again.
 
 **Test.** `ReturnedMessagesTest.appendThatWaitsForATransactionHoldsUpNoOtherStreams`.

@@ -1,13 +1,10 @@
 package dev.keelson.kafka;
 
-import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
-import io.netty.channel.embedded.EmbeddedChannel;
-import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -16,9 +13,12 @@ import dev.keelson.kafka.SimKafkaConsumer.Delivery;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -165,15 +165,24 @@ class FollowerReadTest {
     SimNode asked = hasFetched ? leader : cluster.followersOf("scans").getFirst();
     var channel = new EmbeddedChannel();
     listenerOf(asked).serve(channel);
-    var hello = new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2.0.2");
+    var hello =
+        new ApiVersionsRequestData()
+            .setClientSoftwareName("librdkafka")
+            .setClientSoftwareVersion("2.0.2");
     SimKafka.ask(asked, channel, (short) 3, hello);
     if (hasFetched) {
-      SimKafka.ask(asked, channel, (short) 11, KafkaRequests.fetch("scans", 0).setRackId(follower.rack()));
+      SimKafka.ask(
+          asked, channel, (short) 11, KafkaRequests.fetch("scans", 0).setRackId(follower.rack()));
     }
     follower.crash();
     cluster.runFor(seconds(5));
     var answer = SimKafka.ask(asked, channel, (short) 4, KafkaRequests.metadata("scans"));
-    return ((MetadataResponseData) answer.data()).topics().find("scans").partitions().getFirst().leaderId();
+    return ((MetadataResponseData) answer.data())
+        .topics()
+        .find("scans")
+        .partitions()
+        .getFirst()
+        .leaderId();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.keelson.cluster.returned;
 
-import java.util.function.BooleanSupplier;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

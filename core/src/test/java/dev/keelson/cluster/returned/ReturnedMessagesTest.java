@@ -1,6 +1,5 @@
 package dev.keelson.cluster.returned;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
@@ -46,6 +45,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream is on nodes 1, 4 and 5. The last two get ahead, and a recovery gives them up. */
 @Tag("long")
@@ -441,7 +441,8 @@ class ReturnedMessagesTest {
       stream = name;
       saveInTransaction(0, TransactionalBatches.marker(Transaction.firstOf(16, 0), false, 0));
     }
-    cluster.await("every append", () -> ReturnedStreams.beingAppended(cluster.metadata()).isEmpty());
+    cluster.await(
+        "every append", () -> ReturnedStreams.beingAppended(cluster.metadata()).isEmpty());
   }
 
   @Test

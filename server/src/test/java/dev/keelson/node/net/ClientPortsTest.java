@@ -1,9 +1,9 @@
 package dev.keelson.node.net;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import dev.keelson.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.keelson.KnownBug;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.peer.Address;
@@ -22,7 +22,9 @@ import org.junit.jupiter.api.Test;
 
 class ClientPortsTest {
   private final RealLoops loops = RealLoops.fixed(1);
-  private final ClientPorts ports = new ClientPorts(loops.control, new Wire.Plain(), new Memory(Memory.MIN_BYTES), MemoryAccount.unlimited());
+  private final ClientPorts ports =
+      new ClientPorts(
+          loops.control, new Wire.Plain(), new Memory(Memory.MIN_BYTES), MemoryAccount.unlimited());
   private final List<Channel> accepted = new ArrayList<>();
 
   /**
@@ -60,7 +62,8 @@ class ClientPortsTest {
     int port = listen();
     Thread.sleep(1_500); // This thread runs the loop, and a node withdraws after a second.
 
-    Throwable refusal = catchThrowable(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
+    Throwable refusal =
+        catchThrowable(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
     ports.stopListening();
 
     assertThat(refusal).as("a refusal while the control loop stands still").isNotNull();
@@ -71,7 +74,8 @@ class ClientPortsTest {
     try (var free = new ServerSocket(0)) {
       port = free.getLocalPort();
     }
-    ports.open(new Address("127.0.0.1", port), "--listen", 0, (channel, _, _) -> accepted.add(channel));
+    ports.open(
+        new Address("127.0.0.1", port), "--listen", 0, (channel, _, _) -> accepted.add(channel));
     return port;
   }
 }
