@@ -532,3 +532,4 @@ Models found these, as testers.
 - [TU5: A cut just after `stream restore` tears a transaction](tu5-cut-before-the-marker.md)
 - [BU24: A short page of a listing hides an object](bu24-short-listing-hides-a-point.md)
 - [L2c: A write that frozen disks cannot save silences the controller](l2c-unsaved-delta-silences-controller.md)
+- [TW1: A repeated SUBSCRIBE gives up a suspended delivery](tw1-subscribe-gives-up-qos2.md)

@@ -307,7 +307,8 @@ final class Outflow {
             unacknowledged.remove(packetId); // It counts as sent [MQTT-3.1.2-25].
           }
         };
-    if (message.qos() < 2 && awaitingSaveBytes == 0) {
+    boolean followsARelease = message.qos() > 0 && unacknowledged.freeAPlace();
+    if (message.qos() < 2 && awaitingSaveBytes == 0 && !followsARelease) {
       send.run();
       return;
     }
@@ -347,9 +348,6 @@ final class Outflow {
     reopening.clear();
     isRestingUntilTick = false;
     sendMore();
-    if (inbox.peek() != null || !stopped.isEmpty() || !retained.isEmpty()) {
-      unacknowledged.freeAPlace();
-    }
     if (!hasMoved && !isConfirming) {
       emptyInbox();
     }

@@ -91,9 +91,13 @@ final class Unacknowledged {
     this.history = history;
   }
 
-  /** A client that got a suspended message counts it against its window until the PUBREL. */
+  /**
+   * A client that got a suspended message counts it against its window until the PUBREL. One place
+   * can always be {@linkplain #freeAPlace freed}.
+   */
   boolean hasRoom() {
-    return Math.min(onThisConnection + suspended, byPacketId.size()) < window();
+    int kept = Math.min(suspended, window() - 1);
+    return Math.min(onThisConnection + kept, byPacketId.size()) < window();
   }
 
   private int window() {
@@ -101,12 +105,14 @@ final class Unacknowledged {
     return clientsWindow == 0 ? unstated : Math.min(clientsWindow, MAX_WINDOW);
   }
 
-  /** Ends the last suspended exchanges if they fill the window, so that other streams go on. */
-  void freeAPlace() {
-    if (suspended >= window()) {
-      suspendedOnes().skip(window() - 1).toList().forEach(each -> release(each.packetId));
-      suspended = window() - 1;
+  /** Ends the last suspended exchanges if they fill the window, and returns whether they did. */
+  boolean freeAPlace() {
+    if (suspended < window()) {
+      return false;
     }
+    suspended = window() - 1;
+    suspendedOnes().skip(suspended).toList().forEach(each -> release(each.packetId));
+    return true;
   }
 
   private Stream<Sent> suspendedOnes() {

@@ -367,11 +367,22 @@ class MqttLostStreamsTest {
   }
 
   @Test
+  void neitherASubscribeNorAMessageAtQos0TakesASuspendedDeliverysPlace() {
+    SimMqtt mqtt = withSwallowed(20);
+    SimMqttClient truck = truck(mqtt, 2).subscribe(2, "orders").subscribe(0, "other");
+    mqtt.publish("other", "m");
+    assertThat(truck.soon()).containsExactly("PUBLISH other m");
+    restoreOrders(mqtt.cluster, "orders");
+
+    assertThat(truck.takeAll()).hasSize(20);
+  }
+
+  @Test
   void aWindowThatIsFullOfADeletedStreamsMessagesStopsNoOtherStream() {
     SimMqtt mqtt = withSwallowed(20);
     mqtt.publish("other", "m");
 
-    assertThat(truck(mqtt, 2).takeAll()).containsExactly("PUBLISH other m");
+    assertThat(truck(mqtt, 2).soon()).containsExactly("PUBREL 20", "PUBLISH other m");
   }
 
   @Test
