@@ -533,3 +533,4 @@ Models found these, as testers.
 - [BU24: A short page of a listing hides an object](bu24-short-listing-hides-a-point.md)
 - [L2c: A write that frozen disks cannot save silences the controller](l2c-unsaved-delta-silences-controller.md)
 - [TW1: A repeated SUBSCRIBE gives up a suspended delivery](tw1-subscribe-gives-up-qos2.md)
+- [TT3: Kafka Streams kept the rows of a deleted stream (and TT5)](tt3-streams-keeps-deleted-rows.md)

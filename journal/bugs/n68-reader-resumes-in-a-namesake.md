@@ -25,7 +25,7 @@ Each node's report of a deletion says how far its replicas had got, and `NameEnd
 A namesake's leader fills its log up to there with empty batches, and trims those, so that they count neither as messages nor as lag. A read from before that start is led across.
 Merely to start higher was worse than the bug: clients were out of range, went to the end, and got nothing.
 
-**Cost.** Feature level 6, up to 270 KB of metadata, and programs can no longer expect offset 0. A reader that builds a table is no longer out of range in a namesake, as it sometimes was.
+**Cost.** Feature level 6, up to 270 KB of metadata, and programs can no longer expect offset 0. A reader that builds a table is no longer out of range in a namesake, as it sometimes was, unless it is Kafka Streams ([TT3](tt3-streams-keeps-deleted-rows.md)).
 
 The answer to a bare offset above 0 says `mayBeOtherStream` if the name may have been used before. A deletion marks one of 1,024 hashes of names, as in 0.3.0, so the metadata does not grow.
 A recovered controller may have lost any stream, so all its names count as used. The mark is thus never missing, and is often needless: B gets it too. A reader with a position never does.

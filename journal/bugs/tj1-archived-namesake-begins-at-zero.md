@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `NamesakeTest.namesakeOfAnArchivedStreamBeginsWhereItsNameEnded`.
+**Test.** `NamesakeTest.namesakeOfAnArchivedStreamBeginsJustBeyondItsNamesEnd`.

@@ -49,7 +49,7 @@ class NamesakeTest {
   }
 
   @Test
-  void namesakeBeginsWhereItsNameEndedAndLeadsOlderOffsetsThere() {
+  void namesakeBeginsJustBeyondItsNamesEndAndLeadsOlderOffsetsThere() {
     for (int life = 1; life <= 3; life++) {
       operator.save("scans", "a");
       operator.save("scans", "b");
@@ -57,8 +57,8 @@ class NamesakeTest {
       makeAgain();
       cluster.runFor(seconds(1));
 
-      assertThat(leadership().startOffset()).isEqualTo(2L * life);
-      assertThat(leadership().endOffset()).isEqualTo(2L * life);
+      assertThat(leadership().startOffset()).isEqualTo(3L * life);
+      assertThat(leadership().endOffset()).isEqualTo(3L * life);
       assertThat(readAt("scans", 1)).isInstanceOf(ReadResult.Batches.class);
     }
   }
@@ -116,7 +116,7 @@ class NamesakeTest {
   }
 
   @Test
-  void namesakeOfAnArchivedStreamBeginsWhereItsNameEnded() {
+  void namesakeOfAnArchivedStreamBeginsJustBeyondItsNamesEnd() {
     Simulation archived = Simulation.setup(3).archive(true).start().withStream("scans");
     var itsOperator = new Operator(archived);
     itsOperator.save("scans", "old");
@@ -131,7 +131,7 @@ class NamesakeTest {
     archived.withStream("scans");
     itsOperator.save("scans", "new");
 
-    assertThat(itsOperator.readByOffset("scans")).containsOnlyKeys(1L);
+    assertThat(itsOperator.readByOffset("scans")).containsOnlyKeys(2L);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.keelson.kafka;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.keelson.kafka.KafkaRequests.at;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.fetch;
@@ -176,6 +178,22 @@ class FetchApiTest {
     node.runMillis(10);
 
     assertThat(answer().getFirst().records().sizeInBytes()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"app-StateUpdater-1-restore-consumer", "app-global-consumer"})
+  void streamsIsToldToRebuildATableFromBeforeTheStart(String clientId) {
+    List.of("a", "b", "c").forEach(value -> first.save(batch(value)));
+    first.trimBefore(2, _ -> {});
+    first.startsAfterAJump = true;
+    consumer.clientId = clientId;
+
+    consumer.send(12, fetch("scans", 1).setMaxWaitMs(0));
+    node.runMillis(10);
+    assertThat(answer().getFirst().errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+
+    consumer.send(12, fetch("scans", 2));
+    assertThat(answeredValues()).containsExactly("c");
   }
 
   /** So much is staged that the next fetch visits no partition. */

@@ -134,8 +134,12 @@ final class TestKafkaListener {
   }
 
   static byte[] frame(ApiMessage request, int version, int correlationId) {
+    return frame(request, version, correlationId, "test");
+  }
+
+  private static byte[] frame(ApiMessage request, int version, int correlationId, String clientId) {
     var header =
-        new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", correlationId);
+        new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, clientId, correlationId);
     ByteBuffer body =
         RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
     return ByteBuffer.allocate(4 + body.remaining()).putInt(body.remaining()).put(body).array();
@@ -146,6 +150,7 @@ final class TestKafkaListener {
     private record Sent(ApiKeys api, short version, int correlationId) {}
 
     final EmbeddedChannel channel = new EmbeddedChannel(this);
+    String clientId = "test";
     int flushes;
 
     private final Queue<Sent> unanswered = new ArrayDeque<>();
@@ -170,7 +175,7 @@ final class TestKafkaListener {
     /** Frames a request that the test will send itself. */
     byte[] expect(ApiMessage request, int version) {
       unanswered.add(new Sent(ApiKeys.forId(request.apiKey()), (short) version, ++requests));
-      return frame(request, version, requests);
+      return frame(request, version, requests, clientId);
     }
 
     void sendBytes(byte[] bytes) {

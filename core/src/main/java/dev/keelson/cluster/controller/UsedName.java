@@ -48,7 +48,9 @@ record UsedName(int nextEpoch) {
     int epoch = topic.settings().internal() ? 0 : firstEpochFor(topic.name(), delta);
     // Only Keelson writes to the others, and it counts on their beginning at 0.
     boolean continues = !topic.settings().isReadOnly() && delta.committed().isOn(Feature.NAME_ENDS);
-    long offset = continues ? new NameEnds(delta).endOf(Hash.of(topic.name())) : 0;
+    long end = continues ? new NameEnds(delta).endOf(Hash.of(topic.name())) : 0;
+    // A reader of the whole of the former stream is thus told from one at the new stream's start.
+    long offset = end == 0 ? 0 : end + 1;
     return epoch == 0 ? RecoveryPoint.NONE : RecoveryPoint.beginningAt(epoch, offset);
   }
 

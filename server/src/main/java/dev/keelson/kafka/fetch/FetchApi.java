@@ -63,6 +63,7 @@ public final class FetchApi implements Api<FetchRequest> {
 
   @Override
   public void handle(Call call, FetchRequest request) {
+    call.client().noteFetcher(call.clientId());
     // The session keeps what it needs of the request, and has a budget of its own.
     call.forgetRequest();
     if (partitions.isCutOff()) {

@@ -326,6 +326,8 @@ final class FetchCursor {
     if (nextOffset >= endOffset && nextOffset <= serving.endOffset()) {
       unservedSinceNanos = SERVED;
       cold = false;
+    } else if (mustRebuildTable(call)) {
+      fail(Errors.OFFSET_OUT_OF_RANGE);
     } else if (hasStagedEnough()) {
       poll.revisit(this);
     } else {
@@ -338,6 +340,15 @@ final class FetchCursor {
         poll.readOn();
       }
     }
+  }
+
+  /**
+   * Others are led from a deleted stream's offsets to its namesake's start. Kafka Streams would
+   * then keep the deleted rows: it empties a table only if the consumer that fills it is out of
+   * range.
+   */
+  private boolean mustRebuildTable(Call call) {
+    return 0 < nextOffset && nextOffset < startOffset && call.client().fillsTable();
   }
 
   /**

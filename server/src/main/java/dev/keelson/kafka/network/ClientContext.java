@@ -37,6 +37,7 @@ public final class ClientContext {
   private long requesterId;
 
   private volatile String rack = "";
+  private boolean fillsTable;
 
   public ClientContext(Channel channel) {
     this.channel = channel;
@@ -150,6 +151,16 @@ public final class ClientContext {
 
   public void noteClingsToRack(String given) {
     rack = given;
+  }
+
+  /** Whether it is one of the consumers with which Kafka Streams fills its stores. */
+  public boolean fillsTable() {
+    return fillsTable;
+  }
+
+  /** Streams names those consumers itself. */
+  public void noteFetcher(String clientId) {
+    fillsTable = clientId.endsWith("-restore-consumer") || clientId.endsWith("-global-consumer");
   }
 
   public boolean has(Quirk quirk) {
