@@ -534,3 +534,4 @@ Models found these, as testers.
 - [L2c: A write that frozen disks cannot save silences the controller](l2c-unsaved-delta-silences-controller.md)
 - [TW1: A repeated SUBSCRIBE gives up a suspended delivery](tw1-subscribe-gives-up-qos2.md)
 - [TT3: Kafka Streams kept the rows of a deleted stream (and TT5)](tt3-streams-keeps-deleted-rows.md)
+- [TU6: A revocation was called done though the backup lacked it](tu6-revocation-not-backed-up.md)

@@ -4,35 +4,6 @@ import java.util.function.Consumer;
 
 /** What the layers above the cluster need to know of its backup. */
 public interface BackupView {
-  /** That of a node with no archive. */
-  BackupView NONE =
-      new BackupView() {
-        @Override
-        public long restorableMillis() {
-          return 0;
-        }
-
-        @Override
-        public void awaitAccounts(Consumer<Boolean> isStored) {
-          isStored.accept(true);
-        }
-
-        @Override
-        public void hasMessages(long partitionId, long endOffset, Consumer<Boolean> areStored) {
-          areStored.accept(true);
-        }
-
-        @Override
-        public void keepCommit(long partitionId, String transaction, Consumer<Boolean> isSettled) {
-          isSettled.accept(true);
-        }
-
-        @Override
-        public void findCommit(long partitionId, String transaction, Consumer<Boolean> ifKnown) {
-          ifKnown.accept(false);
-        }
-      };
-
   /** For how long a deleted stream may come back. Any loop may ask. */
   long restorableMillis();
 

@@ -107,9 +107,7 @@ public interface Cluster {
   /** Gives {@code listener} a snapshot of just one stream, as a change is about to delete it. */
   void onDeletion(Consumer<MetadataUpdate.Snapshot> listener);
 
-  default BackupView backup() {
-    return BackupView.NONE;
-  }
+  BackupView backup();
 
   /** Tells {@code listener} of each partition for which a newer leader has been heard of. */
   void onLeaderChange(LongConsumer listener);

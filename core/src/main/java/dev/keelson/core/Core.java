@@ -1,6 +1,7 @@
 package dev.keelson.core;
 
 import dev.keelson.archive.ArchiveSettings;
+import dev.keelson.archive.MissingBackup;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.archive.BucketWatch;
@@ -104,6 +105,8 @@ public final class Core {
       new DeletedPartitions(loop, cluster, replicas, archive.client());
       var backup = new MetadataBackup(loop, cluster, replicas, archive, member::merge);
       new ConsistentCuts(loop, cluster, replicas, archive, cutSteps, backup);
+    } else {
+      member.setBackup(new MissingBackup(loop, () -> BucketWatch.urlIn(member.metadata()) != null));
     }
     restores = new Restores(loop, links, cluster, replicas, archive);
   }

@@ -1,5 +1,7 @@
 package dev.keelson.cluster;
 
+import dev.keelson.archive.BackupView;
+import dev.keelson.archive.MissingBackup;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
@@ -235,4 +237,9 @@ public final class ScriptedCluster implements Cluster {
 
   @Override
   public void onDeletion(Consumer<MetadataUpdate.Snapshot> listener) {}
+
+  @Override
+  public BackupView backup() {
+    return new MissingBackup(loop, () -> false);
+  }
 }

@@ -1,7 +1,5 @@
 package dev.keelson.kafka;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.keelson.kafka.KafkaRequests.at;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.fetch;
@@ -21,6 +19,8 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FetchApiTest {
   private final TestKafkaListener node = new TestKafkaListener();

@@ -139,7 +139,8 @@ final class TestKafkaListener {
 
   private static byte[] frame(ApiMessage request, int version, int correlationId, String clientId) {
     var header =
-        new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, clientId, correlationId);
+        new RequestHeader(
+            ApiKeys.forId(request.apiKey()), (short) version, clientId, correlationId);
     ByteBuffer body =
         RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
     return ByteBuffer.allocate(4 + body.remaining()).putInt(body.remaining()).put(body).array();

@@ -26,8 +26,10 @@ import java.util.function.Consumer;
 public final class StoredBackup implements BackupView {
   private static final long PATIENCE_NANOS = Nanos.seconds(8);
 
-  /** A controller whose release knows only lower levels stores no change at once. */
+  /** A controller whose release knows only lower levels stores changes only now and then. */
   private static final int PROMPT_LEVEL = 6;
+
+  private static final long UNPROMPTED_NANOS = Nanos.seconds(15);
 
   private static final String COMMIT = "commit-";
 
@@ -60,11 +62,6 @@ public final class StoredBackup implements BackupView {
   public void awaitAccounts(Consumer<Boolean> isStored) {
     if (BucketWatch.urlIn(cluster.metadata()) == null) {
       isStored.accept(true); // The first backup has yet to be made, and will have them.
-    } else if (cluster.metadata().nodes().stream()
-        .anyMatch(
-            node ->
-                cluster.isUp(node.id()) && node.release().featureLevels().max() < PROMPT_LEVEL)) {
-      isStored.accept(true);
     } else {
       await(cluster.metadata().accountsVersion(), loop.nanos(), isStored);
     }
@@ -192,13 +189,20 @@ public final class StoredBackup implements BackupView {
 
   private void await(long version, long beganNanos, Consumer<Boolean> isStored) {
     long waitedNanos = loop.nanos() - beganNanos;
-    if (storedVersion >= version || waitedNanos >= PATIENCE_NANOS) {
+    if (storedVersion >= version || waitedNanos >= patienceNanos()) {
       isStored.accept(storedVersion >= version);
     } else {
       look();
       long pauseNanos = Math.clamp(waitedNanos / 2, Nanos.millis(5), Nanos.millis(500));
       loop.schedule(pauseNanos, () -> await(version, beganNanos, isStored));
     }
+  }
+
+  private long patienceNanos() {
+    boolean mayStoreLate =
+        cluster.metadata().nodes().stream()
+            .anyMatch(node -> node.release().featureLevels().max() < PROMPT_LEVEL);
+    return PATIENCE_NANOS + (mayStoreLate ? UNPROMPTED_NANOS : 0);
   }
 
   private void look() {

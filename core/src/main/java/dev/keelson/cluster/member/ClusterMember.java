@@ -1,6 +1,7 @@
 package dev.keelson.cluster.member;
 
 import dev.keelson.archive.BackupView;
+import dev.keelson.archive.MissingBackup;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
@@ -82,7 +83,7 @@ public final class ClusterMember implements Cluster {
   private final Partitions partitions;
   private final ReplicaManager replicaManager;
   private final ClusterSettings settings;
-  private volatile BackupView backup = BackupView.NONE;
+  private volatile BackupView backup;
   private final MetadataCache cache = new MetadataCache();
   private final Gossip gossip;
   private final CoalescedTask relink;
@@ -120,6 +121,7 @@ public final class ClusterMember implements Cluster {
       Store store,
       ClusterSettings settings) {
     this.loop = loop;
+    backup = new MissingBackup(loop, () -> false);
     this.peers = peers;
     this.partitions = partitions;
     this.replicaManager = replicaManager;

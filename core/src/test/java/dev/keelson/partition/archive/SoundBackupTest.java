@@ -397,7 +397,20 @@ class SoundBackupTest {
   }
 
   @Test
-  void aChangeToTheAccountsDoesNotWaitForAControllerThatMayBeOfAnOlderRelease() {
+  void aNodeThatLacksTheArchiveDoesNotCallAChangeToTheAccountsBackedUp() {
+    Simulation cluster = Simulation.setup(3).archive(true).start();
+    cluster.runFor(seconds(20));
+    cluster.node(2).useBucket(null);
+    cluster.node(2).restart();
+    cluster.runFor(seconds(3));
+    cluster.bucket().stall();
+    cluster.submit(cluster.node(2), new Command.PutValue("u/ann/1", UTF_8.encode("secret"), false));
+
+    assertThat(areAccountsBackedUp(cluster)).isFalse();
+  }
+
+  @Test
+  void aChangeToTheAccountsWaitsLongerForAControllerThatMayBeOfAnOlderRelease() {
     var older = new Release("0.4.0", new Range(4, 5), new Range(1, 5));
     Simulation cluster =
         Simulation.setup(3)
@@ -408,6 +421,8 @@ class SoundBackupTest {
     cluster.bucket().stall();
     cluster.submit(cluster.node(2), new Command.PutValue("u/ann/1", UTF_8.encode("secret"), false));
 
+    assertThat(areAccountsBackedUp(cluster)).isFalse();
+    cluster.after(seconds(15), cluster.bucket()::heal);
     assertThat(areAccountsBackedUp(cluster)).isTrue();
   }
 

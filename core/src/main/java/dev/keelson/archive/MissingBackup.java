@@ -1,0 +1,45 @@
+package dev.keelson.archive;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * The view of a node that was started with no archive. If its cluster has one, this is the same as
+ * a bucket that has long been failing.
+ */
+public record MissingBackup(Loop loop, BooleanSupplier clusterHasArchive) implements BackupView {
+  private static final long RETRY_NANOS = Nanos.seconds(1);
+
+  @Override
+  public long restorableMillis() {
+    return 0;
+  }
+
+  @Override
+  public void awaitAccounts(Consumer<Boolean> isStored) {
+    isStored.accept(!clusterHasArchive.getAsBoolean());
+  }
+
+  @Override
+  public void hasMessages(long partitionId, long endOffset, Consumer<Boolean> areStored) {
+    if (clusterHasArchive.getAsBoolean()) {
+      loop.schedule(RETRY_NANOS, () -> areStored.accept(false));
+    } else {
+      areStored.accept(true);
+    }
+  }
+
+  @Override
+  public void keepCommit(long partitionId, String transaction, Consumer<Boolean> isSettled) {
+    isSettled.accept(true);
+  }
+
+  @Override
+  public void findCommit(long partitionId, String transaction, Consumer<Boolean> ifKnown) {
+    if (!clusterHasArchive.getAsBoolean()) {
+      ifKnown.accept(false);
+    }
+  }
+}
