@@ -535,3 +535,4 @@ Models found these, as testers.
 - [TW1: A repeated SUBSCRIBE gives up a suspended delivery](tw1-subscribe-gives-up-qos2.md)
 - [TT3: Kafka Streams kept the rows of a deleted stream (and TT5)](tt3-streams-keeps-deleted-rows.md)
 - [TU6: A revocation was called done though the backup lacked it](tu6-revocation-not-backed-up.md)
+- [TY1: kafkajs cannot commit during a rolling upgrade](ty1-kafkajs-fails-during-upgrade.md)

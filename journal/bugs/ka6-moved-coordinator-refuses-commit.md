@@ -6,7 +6,7 @@
 
 **Cause.** An EndTxn on another connection than its transaction's must be repeated, since it may be late. kafkajs repeats none.
 
-**Fix.** kafkajs looks up its coordinator before each EndTxn. For a client that gives no name and asks with kafkajs's version of FindCoordinator, the node asks whether a transaction is open. If so it names itself, and lets that connection end that transaction. That covers a broken connection too.
+**Fix.** kafkajs looks up its coordinator before each EndTxn. For a client that gives no name and asks with kafkajs's version of FindCoordinator, the node asks whether a transaction is open. If so it names itself, and lets that connection end that transaction. That covers a broken connection too, [from level 6](ty1-kafkajs-fails-during-upgrade.md).
 The node also repeats the request for up to a minute while the coordinator or a participant is away.
 To trust every connection that is newer than the transaction would let one late EndTxn tear it, through a proxy that connects late.
 

@@ -33,6 +33,7 @@ public enum Feature {
   NAME_ENDS(6, "a stream that is made again begins beyond the offsets that its name has had"),
   MILESTONES(6, "an MQTT session knows where a grant or added partitions took effect in a stream"),
   CLAIMS_BY_SALT(6, "a will is stored with nothing that derives from its sender's password"),
+  COMMITS_AT_ANY_NODE(6, "kafkajs commits though its connection broke during the transaction"),
   SUPERSEDED_BATCHES(6, "compaction does not make an idle producer's retry pass for a new batch"),
   PACKED_PENDING_OFFSETS(6, "a transaction has room for as many offsets as a plain commit");
 

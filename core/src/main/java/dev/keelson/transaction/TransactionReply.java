@@ -70,6 +70,12 @@ public record TransactionReply(
     return new TransactionReply(Errors.NONE, NOT_HERE.current, descriptions, 0, -1);
   }
 
+  /** It has a {@code current} transaction only if that began under another coordinator. */
+  static TransactionReply describing(Description id, boolean isInherited) {
+    return new TransactionReply(
+        Errors.NONE, isInherited ? id.transaction : NOT_HERE.current, List.of(id), 0, -1);
+  }
+
   /** See {@link TransactionRequest.Init}. */
   static TransactionReply heldSince(Transaction first) {
     return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, first, List.of(), 0, -1);

@@ -97,7 +97,9 @@ final class TransactionRules {
 
   private TransactionReply describe(String name) {
     TransactionalId id = ids.named(name);
-    return TransactionReply.of(id == null ? List.of() : List.of(id.describe(true)));
+    return id == null
+        ? TransactionReply.of(List.of())
+        : TransactionReply.describing(id.describe(true), id.isInherited);
   }
 
   private TransactionReply ifHeld(Holder holder, Function<TransactionalId, TransactionReply> then) {
@@ -348,6 +350,7 @@ final class TransactionRules {
     }
     id.participants = Participants.NONE;
     id.doubted = Origin.NONE;
+    id.isInherited = false;
     id.previous = id.current;
     id.ending = ending;
     id.current = next;

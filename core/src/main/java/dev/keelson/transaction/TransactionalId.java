@@ -86,6 +86,9 @@ final class TransactionalId {
    */
   long abortedBelow;
 
+  /** Whether the open transaction began under another coordinator. It is not stored. */
+  boolean isInherited;
+
   /** The holder's first transaction that this coordinator knows of. It is not stored. */
   Transaction heldSince;
 
@@ -191,6 +194,7 @@ final class TransactionalId {
     var in = new Decoder(value).format(FORMAT);
     var id = new TransactionalId(name, in.text(), Transaction.read(in));
     id.participants = Participants.read(in);
+    id.isInherited = id.isOpen();
     id.previous = Transaction.read(in);
     id.origin = Origin.read(in);
     id.ending = in.constant(Ending.values());

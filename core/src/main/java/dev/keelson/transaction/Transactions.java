@@ -37,6 +37,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -189,6 +190,20 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
     return leader == null
         ? null
         : cluster.metadata().node(cluster.isUp(leader.node()) ? leader.node() : cluster.self());
+  }
+
+  /**
+   * The described transaction, if it is open and its client may go on with it at this node. A node
+   * of 0.4.0 trusts only a transaction's first connection, so beside one a client leaves that only
+   * once its coordinator has moved.
+   */
+  public Optional<Transaction> resumableIn(TransactionReply described) {
+    boolean mayMove =
+        described.namesTransaction() || cluster.metadata().isOn(Feature.COMMITS_AT_ANY_NODE);
+    return described.descriptions().stream()
+        .filter(id -> mayMove && id.isOpen())
+        .map(Description::transaction)
+        .findAny();
   }
 
   public @Nullable Node thisNode() {

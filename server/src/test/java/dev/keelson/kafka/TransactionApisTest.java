@@ -12,6 +12,8 @@ import dev.keelson.group.Groups;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
+import dev.keelson.schema.Range;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimBatches;
@@ -65,13 +67,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransactionApisTest {
   private static final String ORDERS = "orders";
 
-  private final Simulation cluster = Simulation.setup(3).racks(3).start();
-  private final TransactionNodes nodes = new TransactionNodes(cluster, 1 << 20);
   private final Set<String> forbidden = new HashSet<>();
-  private final Client client = new Client(cluster.withStream(ORDERS).leaderOf(ORDERS));
-  private final InitProducerIdResponseData producer = init(60_000);
+  private Simulation cluster;
+  private TransactionNodes nodes;
+  private Client client;
+  private InitProducerIdResponseData producer;
   private int sequence;
   private boolean hasRuleByKey;
+
+  TransactionApisTest() {
+    use(Simulation.setup(3).racks(3).start());
+  }
+
+  private void use(Simulation started) {
+    cluster = started;
+    nodes = new TransactionNodes(cluster, 1 << 20);
+    client = new Client(cluster.withStream(ORDERS).leaderOf(ORDERS));
+    producer = init(60_000);
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -473,8 +486,26 @@ class TransactionApisTest {
     assertThat(renewed.get(named - 1).errorsOf(1, ending(true))).containsOnly(Errors.NONE);
   }
 
+  /** A node of 0.4.0 trusts only the connection that the transaction began on. */
   @Test
-  void aClientThatLooksUpItsMovedCoordinatorCommitsAtOnceOnAnOldConnection() {
+  void duringAnUpgradeEveryNodeNamesTheCoordinatorOfAnOpenTransaction() {
+    useLevel(5);
+    int coordinator = client.findCoordinator();
+    commitOneAndWriteTwo();
+
+    assertThat(cluster.nodes().stream().map(node -> new Client(node).findCoordinator()))
+        .containsOnly(coordinator);
+  }
+
+  private void useLevel(int level) {
+    var range = new Range(4, level);
+    use(Simulation.setup(3).racks(3).releases(_ -> new Release("any", range, range)).start());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aClientThatLooksUpItsMovedCoordinatorCommitsAtOnceOnAnOldConnection(int level) {
+    useLevel(level);
     List<Client> idle = cluster.nodes().stream().map(Client::new).toList();
     commitOneAndWriteTwo();
     int former = client.findCoordinator();

@@ -8,7 +8,6 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Transaction;
 import dev.keelson.transaction.TransactionReply;
-import dev.keelson.transaction.TransactionReply.Description;
 import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Origin;
 import dev.keelson.transaction.Transactions;
@@ -55,8 +54,8 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
         reply ->
             call.attempt(
                 () -> {
-                  var open = reply.descriptions().stream().filter(Description::isOpen).findAny();
-                  open.ifPresent(found -> lookedUpBy(call).set(found.transaction()));
+                  var open = transactions.resumableIn(reply);
+                  open.ifPresent(lookedUpBy(call)::set);
                   Node node = open.isPresent() ? transactions.thisNode() : transactions.nodeFor(id);
                   done.accept(reply.error() == Errors.NONE ? node : null);
                 }));
