@@ -536,3 +536,4 @@ Models found these, as testers.
 - [TT3: Kafka Streams kept the rows of a deleted stream (and TT5)](tt3-streams-keeps-deleted-rows.md)
 - [TU6: A revocation was called done though the backup lacked it](tu6-revocation-not-backed-up.md)
 - [TY1: kafkajs cannot commit during a rolling upgrade](ty1-kafkajs-fails-during-upgrade.md)
+- [TW2: Two nodes that were declared dead let a deleted user in](tw2-dead-pair-lets-deleted-user-in.md)

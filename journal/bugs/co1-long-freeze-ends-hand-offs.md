@@ -13,3 +13,5 @@
 **What is left.** The random runs' faults still last only seconds.
 
 **Test.** `LongOutageTest.diskThatFreezesAfterAnothersLongFreezeIsHandedOff`, with freezes of 390 s and two hours.
+
+**Other long faults.** `bin/simulate --long-faults` holds the faults that are in force halfway for five minutes to three hours, while the clients rest. Its first 40 seeds, with 28 simulated hours, found nothing. A seed takes 15 s of CPU, against 2.

@@ -9,6 +9,8 @@ A second run had one such verdict in its first half minute, and the kernel then 
 
 **Fix.** A connection has not stalled while the kernel holds input for it, for up to 5 s.
 
+**Checked again** with four such reboots under publishes, beside 40 busy processes on four cores. No link was ended, and writes resumed 4.5 to 9.2 s after the node listened, which is J48. The cause is still not proved.
+
 **Cost.** One system call each tick for a connection that has stood still for 500 ms.
 
 **Tests.** `HealthyMajorityTest.inputThatWaitsUnreadDoesNotEndTheLastLinkForAFewSeconds`, `TcpNetworkTest.inputCountsAsUnreadUntilTheLoopHasReadIt`.

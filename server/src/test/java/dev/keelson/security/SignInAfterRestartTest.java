@@ -65,6 +65,19 @@ class SignInAfterRestartTest {
     assertThat(SimSignIn.on(node).accounts().credentials("bob")).isNotEmpty();
   }
 
+  @Test
+  void twoNodesThatWereDeclaredDeadDoNotVouchForEachOther() {
+    List<SimNode> pair = List.of(cluster.node(5), node);
+    pair.forEach(SimNode::crash);
+    cluster.runFor(seconds(10));
+    pair.forEach(dead -> cluster.submit(cluster.node(1), new Command.DeclareDead(dead.id())));
+    cluster.cutOff(pair);
+
+    pair.forEach(SimNode::start);
+
+    assertThat(letsUsersIn()).isFalse();
+  }
+
   private boolean letsUsersIn() {
     return cluster.runUntil(SimSignIn.on(node).accounts()::areConfirmed, seconds(30));
   }

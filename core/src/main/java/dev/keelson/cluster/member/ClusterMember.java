@@ -49,6 +49,7 @@ import dev.keelson.partition.ReplicaManager;
 import dev.keelson.peer.Founder;
 import dev.keelson.peer.Founding;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.store.Store;
@@ -107,6 +108,7 @@ public final class ClusterMember implements Cluster {
   private boolean isCutOff;
 
   private boolean awaitingController = true;
+  private long trustworthyNanos;
   private volatile boolean trustsOwnDisk;
 
   /** {@link #isRestoring}, which each publish would otherwise look up. */
@@ -241,11 +243,18 @@ public final class ClusterMember implements Cluster {
   }
 
   /**
-   * No revocation waits for a node that has been declared dead. In case this one is started all the
-   * same, it must also be ready: it has then caught up with a peer, and waited for the controller.
+   * No revocation waits for nodes that have been declared dead, and several may be started all the
+   * same. So this node must also be {@linkplain RecoveryFence informed}. It may then still miss one
+   * node, which must not be the whole controller.
    */
   private boolean mayTrustOwnDisk() {
-    return peers.restartWait().remembersAllSince(cache.version() + 1) && isReady();
+    Placement controllers = metadata().placement(CONTROLLER_PARTITION);
+    return peers.restartWait().wasRecordedBy(cache.version())
+        && peers.recoveryFence().isInformed()
+        && controllers != null
+        && controllers.replicas().size() > 1
+        && registration.isCurrent()
+        && gossip.hasCaughtUp();
   }
 
   @Override
@@ -428,8 +437,10 @@ public final class ClusterMember implements Cluster {
     registration.check();
     if (registration.wasAnswered()) {
       startRecord.writeIfMissing();
-    } else if (!awaitingController) {
-      trustsOwnDisk = mayTrustOwnDisk();
+    } else if (!trustsOwnDisk) {
+      // The wait also lets the metadata follow the heartbeat that has informed this node.
+      trustworthyNanos = mayTrustOwnDisk() ? trustworthyNanos + NodeHealth.CHECK_NANOS : 0;
+      trustsOwnDisk = trustworthyNanos >= CONTROLLER_PATIENCE_NANOS;
     }
     List<Integer> downNow = gossip.health().downFor(0);
     if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers().chosen())) {

@@ -196,6 +196,10 @@ public final class RecoveryFence {
     }
   }
 
+  public boolean isInformed() {
+    return informed;
+  }
+
   void becomeInformed() {
     informed = true;
     missing = List.of();

@@ -229,7 +229,7 @@ public final class RestartWait {
   }
 
   /** Whether this node can have forgotten nothing of what began at this version of the metadata. */
-  public boolean remembersAllSince(long version) {
+  boolean remembersAllSince(long version) {
     return version > trust.above;
   }
 
@@ -266,7 +266,7 @@ public final class RestartWait {
    * Whether the metadata had this disk's start by this version, so that any start after it is a
    * clone's. With a limit on the wait a node may trust slots with no record, so it cannot tell.
    */
-  boolean wasRecordedBy(long version) {
+  public boolean wasRecordedBy(long version) {
     return version >= trust.above && limitNanos == NO_LIMIT;
   }
 
