@@ -537,3 +537,4 @@ Models found these, as testers.
 - [TU6: A revocation was called done though the backup lacked it](tu6-revocation-not-backed-up.md)
 - [TY1: kafkajs cannot commit during a rolling upgrade](ty1-kafkajs-fails-during-upgrade.md)
 - [TW2: Two nodes that were declared dead let a deleted user in](tw2-dead-pair-lets-deleted-user-in.md)
+- [TY2: An orderly restart can leave kafkajs's producer stuck](ty2-kafkajs-stuck-at-restart.md)
