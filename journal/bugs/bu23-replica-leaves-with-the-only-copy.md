@@ -6,7 +6,7 @@
 
 **Cause.** The mending of holes ended with the replica's slot.
 
-**Fix.** A deleted stream's replicas check their objects, and mend them, before they go. So does a replica that is moved away while it knows of a hole. Both give up as [a final point does](th5-final-point-lacks-saved.md).
+**Fix.** A deleted stream's replicas check their objects, and mend them, before they go. So does a replica that is [moved away](tv6-unnoticed-hole-is-not-mended.md). Both give up as [a final point does](th5-final-point-lacks-saved.md).
 
 **Cost.** One more listing for each replica at a deletion. With holes, the files stay about a minute longer, and `stream restore` waits for that.
 

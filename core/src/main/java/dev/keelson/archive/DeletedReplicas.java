@@ -21,12 +21,14 @@ public final class DeletedReplicas {
   /**
    * A replica's last slot, in a stream that was backed up.
    *
+   * @param version that of its assignment
    * @param history the version of the partition's last recovery
    * @param restoredTerm the term of its last restore, or 0
    * @param initialVoters these are in no log until its first checkpoint
    */
   public record Slot(
       long generation,
+      long version,
       long history,
       long restoredTerm,
       boolean isTiered,
@@ -48,6 +50,7 @@ public final class DeletedReplicas {
                           in.number(),
                           in.end(
                               new Slot(
+                                  in.number(),
                                   in.number(),
                                   in.number(),
                                   in.number(),
@@ -79,7 +82,10 @@ public final class DeletedReplicas {
           byPartition.entrySet(),
           each -> {
             Slot slot = each.getValue();
-            out.number(each.getKey()).number(slot.generation).number(slot.history);
+            out.number(each.getKey())
+                .number(slot.generation)
+                .number(slot.version)
+                .number(slot.history);
             out.number(slot.restoredTerm)
                 .flag(slot.isTiered)
                 .list(slot.initialVoters, out::bits)

@@ -12,11 +12,15 @@ import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class ExpiredMessages {
   private static final long PAUSE_NANOS = Nanos.millis(250);
   private static final long PATIENCE_NANOS = Nanos.seconds(30);
+
+  /** A node of release 0.4.0 does not put its id in its answer. */
+  private static final int UNNAMED = -1;
 
   /**
    * A node answers once its metadata has {@code version}, and so the mended retention.
@@ -92,23 +99,39 @@ final class ExpiredMessages {
     }
     var out = new Encoder();
     return out.list(starts.entrySet(), each -> out.number(each.getKey()).number(each.getValue()))
+        .ignorable(1, cluster.self(), UNNAMED, node -> out.number(node))
         .end()
         .written();
   }
 
-  /** Runs {@code then} once no node within reach is still saving the deleted stream. */
-  void awaitFinalPoints(RestoreOrder run, Topic topic, Runnable then) {
+  /**
+   * Runs {@code then} once no node within reach is still saving the deleted stream, and tells it
+   * which nodes have said so.
+   */
+  void awaitFinalPoints(RestoreOrder run, Topic topic, Consumer<IntPredicate> then) {
     run.report("Waiting for the nodes to upload its last messages");
     query.ask(
         new Question(0, Long.MAX_VALUE, topic.id(), topic.partitionIds()).encode(),
         () -> false,
         answers -> {
-          if (entriesIn(answers).isEmpty() || cluster.metadata().topic(topic.id()) != null) {
-            then.run();
+          if (entriesIn(answers.duplicate()).isEmpty()
+              || cluster.metadata().topic(topic.id()) != null) {
+            Set<Integer> nodes = nodesIn(answers);
+            then.accept(nodes.contains(UNNAMED) ? cluster::isUp : nodes::contains);
           } else {
             run.later(PAUSE_NANOS, () -> awaitFinalPoints(run, topic, then));
           }
         });
+  }
+
+  private static Set<Integer> nodesIn(ByteBuffer answers) {
+    var nodes = new HashSet<Integer>();
+    for (ByteBuffer answer : ClusterQuery.split(answers)) {
+      var in = new Decoder(answer);
+      in.list(() -> Map.entry(in.integer(), in.number()));
+      nodes.add(in.tagged(1, in::integer, UNNAMED));
+    }
+    return nodes;
   }
 
   private static Map<Integer, Long> entriesIn(ByteBuffer answers) {

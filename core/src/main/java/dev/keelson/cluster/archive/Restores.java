@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -134,18 +135,20 @@ public final class Restores {
                   cluster.metadata().isOn(Feature.RESTORED_TRANSACTIONS),
                   whenPlanned);
           expired.awaitFinalPoints(
-              run, topic, () -> startUnlessReplicasAreDown(run, topic, old, plan));
+              run,
+              topic,
+              hasAnswered -> startUnlessReplicasAreDown(run, topic, old, plan, hasAnswered));
         });
   }
 
   /** Once the stream is back, its old replicas drop whatever they have yet to upload. */
   private void startUnlessReplicasAreDown(
-      RestoreOrder run, Topic topic, Metadata old, RestorePlan plan) {
+      RestoreOrder run, Topic topic, Metadata old, RestorePlan plan, IntPredicate hasAnswered) {
     var awaited = new TreeSet<Integer>();
     for (long id : topic.partitionIds()) {
       List<ReplicaSlot> slots = requireNonNull(old.placement(id)).slots();
       List<Integer> down =
-          slots.stream().map(ReplicaSlot::node).filter(node -> !cluster.isUp(node)).toList();
+          slots.stream().map(ReplicaSlot::node).filter(node -> !hasAnswered.test(node)).toList();
       if (2 * down.size() >= slots.size()) {
         awaited.addAll(down);
       }

@@ -323,6 +323,7 @@ final class ReplicaReconciler {
           last.partitionId(),
           new DeletedReplicas.Slot(
               replica.generation(),
+              last.version(),
               last.recovery().version(),
               last.recovery().restoredTerm(),
               last.policy().local() != null,

@@ -64,6 +64,7 @@ public final class FinalPoint {
   private long startOffset;
   private Stamp stamp;
   private @Nullable Reupload reupload;
+  private boolean mayHaveOnlyCopy;
   private boolean isOver;
 
   /** {@code done} runs once, later, when the log may go. */
@@ -120,11 +121,16 @@ public final class FinalPoint {
   }
 
   private void onSaved() {
-    if (source.isTiered) {
+    if (source.state.cleanup().compactBelow() <= source.state.startOffset()) {
       mend();
     } else {
       end();
     }
+  }
+
+  /** Whether its last messages were left out for want of votes, though they may have committed. */
+  public boolean mayHaveOnlyCopy() {
+    return mayHaveOnlyCopy;
   }
 
   public boolean isOver() {
@@ -176,6 +182,8 @@ public final class FinalPoint {
                   votes.containsKey(voter) && last.hasReached(requireNonNull(votes.get(voter))))) {
             save(withUncommitted(source.state, source.log));
           } else if (looksLeft == 0 || votes.keySet().containsAll(source.membership.voters())) {
+            mayHaveOnlyCopy =
+                looksLeft == 0 && source.state.logEndOffset() > source.state.endOffset();
             save(source.state);
           } else {
             loop.schedule(retryNanos(), () -> countVotes(looksLeft - 1));
@@ -193,6 +201,8 @@ public final class FinalPoint {
         0,
         this::findPoints,
         found -> {
+          mayHaveOnlyCopy &=
+              found.furthest.filter(best -> best.lastEntry().hasReached(last)).isEmpty();
           if (found.furthest.filter(this::hasEverything).isPresent()) {
             onSaved();
           } else {

@@ -2,6 +2,7 @@ package dev.keelson.partition.replica;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
+import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
@@ -373,7 +374,10 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     if (log.generation() < own.version()) {
       return givenUp.areSetAside(own, givenUp.keptIndex(own, false), retry);
     }
-    long heardVersion = assignment == null ? log.generation() : assignment.version();
+    DeletedReplicas.Slot last = directory.deletedSlotIn(partitionId);
+    long notedVersion =
+        last != null && last.generation() == log.generation() ? last.version() : log.generation();
+    long heardVersion = assignment == null ? notedVersion : assignment.version();
     return heardVersion >= controllers.version()
         || givenUp.areSetAside(controllers, RecoveryPoint.NOTHING, retry);
   }

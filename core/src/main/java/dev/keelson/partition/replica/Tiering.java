@@ -174,19 +174,22 @@ public final class Tiering {
 
   /**
    * Whether the log of a replica that has lost its slot may go. If its stream has been deleted, or
-   * it is mending the bucket, this first begins a {@link FinalPoint}, and {@code retry} runs after
-   * that.
+   * it may have what the bucket has lost, this first begins a {@link FinalPoint}, and {@code retry}
+   * runs after that.
    *
    * @param slot stands in for the assignment, if the node has restarted since the deletion
    */
   public boolean mayBeDeleted(
       BooleanSupplier isStreamDeleted, DeletedReplicas.@Nullable Slot slot, Runnable retry) {
     if (finalPoint != null) {
-      return finalPoint.isOver();
+      return finalPoint.isOver()
+          && (!finalPoint.mayHaveOnlyCopy() || replica.isSetAsideWhole(retry));
     }
     boolean isMoved = !isStreamDeleted.getAsBoolean();
     BooleanSupplier mustGiveUp =
-        () -> !(isMoved || isStreamDeleted.getAsBoolean()) || links.health().report().isFull();
+        () ->
+            (isMoved ? archive.client().isHanging() : !isStreamDeleted.getAsBoolean())
+                || links.health().report().isFull();
     Assignment assignment = replica.assignment();
     boolean needsPoint = !isMoved && (assignment == null || assignment.policy().isBackedUp());
     if (needsPoint && replica.isFenced()) {
@@ -195,7 +198,7 @@ public final class Tiering {
     }
     FinalPoint.Source source = asSource(slot);
     if (source == null
-        || !(needsPoint || (reupload != null && reupload.isMending()))
+        || !(needsPoint || mayMendHoles())
         || replica.isFenced()
         || replica.state().logEndOffset() == 0
         || log.lacksRetainedData()
@@ -212,6 +215,15 @@ public final class Tiering {
       finalPoint.onlyMend();
     }
     return false;
+  }
+
+  /** A replica that knows of no hole does not wait for a failing bucket to look for one. */
+  private boolean mayMendHoles() {
+    return (reupload != null && reupload.isMending())
+        || (archive.client().isTrusted()
+            && !archive.client().isHanging()
+            && !hasCompactedMessages()
+            && replica.state().archive().endOffset() > log.startOffset());
   }
 
   private FinalPoint.@Nullable Source asSource(DeletedReplicas.@Nullable Slot slot) {

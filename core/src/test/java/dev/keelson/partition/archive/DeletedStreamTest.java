@@ -15,6 +15,7 @@ import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.ValueFamily;
@@ -277,19 +278,8 @@ class DeletedStreamTest {
   @ParameterizedTest
   @CsvSource({"true", "false"})
   void itIsNotRestoredWithoutTheNodesThatHaveItsLastMessagesUnlessTheyAreDead(boolean theyReturn) {
-    var stream =
-        new TieredStream(
-            Simulation.setup(7)
-                .archive(
-                    bucket -> {
-                      bucket.intervalNanos = ArchiveSettings.INTERVAL_NANOS;
-                      bucket.graceNanos = seconds(3_600);
-                    }));
+    var stream = awayFromTheController();
     Simulation cluster = stream.cluster;
-    cluster.submit(
-        new Command.Reassign(
-            List.of(new Command.Reassignment(stream.partitionId, List.of(5, 6, 7)))));
-    cluster.runFor(seconds(30));
     stream.bucket.failures = 1;
     stream.publish(1);
     delete(stream);
@@ -395,5 +385,76 @@ class DeletedStreamTest {
     cluster.runFor(seconds(20));
 
     assertThat(cluster.metadata().topic(newName)).isNull();
+  }
+
+  /** On nodes 5, 6 and 7. */
+  private static TieredStream awayFromTheController() {
+    var stream =
+        new TieredStream(
+            Simulation.setup(7)
+                .archive(
+                    bucket -> {
+                      bucket.intervalNanos = ArchiveSettings.INTERVAL_NANOS;
+                      bucket.graceNanos = seconds(3_600);
+                    }));
+    Simulation cluster = stream.cluster;
+    cluster.submit(
+        new Command.Reassign(
+            List.of(new Command.Reassignment(stream.partitionId, List.of(5, 6, 7)))));
+    cluster.runFor(seconds(30));
+    return stream;
+  }
+
+  @Test
+  void replicasThatStopWhileTheRestoreWaitsForThemCountAsDown() {
+    var stream = awayFromTheController();
+    Simulation cluster = stream.cluster;
+    stream.bucket.isFull = true;
+    stream.publish(1);
+    delete(stream);
+    cluster.after(
+        seconds(5),
+        () -> {
+          IntStream.of(5, 6, 7).forEach(id -> cluster.node(id).crash());
+          stream.bucket.isFull = false;
+        });
+    orderRestoreOnce(cluster.node(1), NAME);
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.metadata().topic(NAME)).isNull();
+  }
+
+  @Test
+  void aReplicaThatFindsNoMajorityOfVotesKeepsItsLastMessages() {
+    assertThat(new Operator(restoreAfterALoneVote()).readWithReturned(NAME))
+        .containsExactly("saved");
+  }
+
+  @Test
+  @KnownBug(id = "TV2", failsWith = "the stream itself")
+  void aReplicaThatFindsNoMajorityOfVotesGetsItsLastMessagesIntoTheStream() {
+    assertThat(restoreAfterALoneVote().readAll(NAME))
+        .as("the stream itself")
+        .containsExactly("saved");
+  }
+
+  private static Simulation restoreAfterALoneVote() {
+    var stream = awayFromTheController();
+    Simulation cluster = stream.cluster;
+    SimNode leader = stream.leader();
+    SimNode absent = cluster.followersOf(NAME).getFirst();
+    absent.crash();
+    cluster.runFor(seconds(1));
+    stream.publish(null, cluster.wallMillis(), "saved");
+    leader.crash();
+    delete(stream);
+    cluster.runFor(seconds(30));
+    absent.start();
+    cluster.submit(new Command.DeclareDead(leader.id()));
+    cluster.runFor(seconds(30));
+
+    undelete(stream, NAME);
+    cluster.runFor(seconds(30));
+    return cluster;
   }
 }

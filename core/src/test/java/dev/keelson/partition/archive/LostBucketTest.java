@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -502,11 +503,30 @@ class LostBucketTest {
   }
 
   @Test
-  void aDeletedStreamsReplicasMendItsHolesBeforeTheyGo() {
+  void aReplicaThatIsMovedAwayLooksForHolesThatNobodyHasNoticed() {
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(300);
+    cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(stream.partitionId, List.of(1)))));
+    cluster.runFor(seconds(5));
+    cluster.history.of(stream.partitionId).mayLoseCommits = true;
+    stream.bucket.objects.remove(stream.keys().get(3));
+
+    cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(stream.partitionId, List.of(2)))));
+    cluster.runFor(seconds(10));
+
+    stream.assertWhole();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CLEANUP_POLICY,delete", "CLEANUP_POLICY,compact", "REMOTE_LOG_COPY_DISABLE,true"})
+  void aDeletedStreamsReplicasMendItsHolesBeforeTheyGo(TopicSetting setting, String value) {
     var deleted = RestoreTest.withLongGrace();
     deleted.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     deleted.publish(300);
     deleted.cluster.runFor(seconds(3));
+    deleted.set(setting, value);
     deleted.cluster.history.of(deleted.partitionId).mayLoseCommits = true;
     deleted.bucket.objects.remove(deleted.keys().get(3));
     deleted.cluster.submit(new Command.DeleteTopics(List.of(deleted.topicId())));

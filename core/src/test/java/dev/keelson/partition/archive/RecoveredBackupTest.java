@@ -12,6 +12,7 @@ import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -334,5 +335,27 @@ class RecoveredBackupTest {
     cluster.runFor(seconds(60));
 
     assertThat(operator.readWithReturned(NAME)).containsExactly("kept", "lost");
+  }
+
+  @Test
+  void anEarlierRecoveryOfTheControllerDoesNotKeepARestartedReplicaFromItsFinalPoint() {
+    var stream = SoundBackupTest.atProductionPace();
+    Simulation cluster = stream.cluster;
+    cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(stream.partitionId, List.of(3)))));
+    cluster.runFor(seconds(10));
+    recoverAfter(cluster, () -> {});
+    cluster.submit(PausedCleanup.RESUME);
+    stream.bucket.failures = 1;
+    stream.publish(2);
+    cluster.submit(new Command.DeleteTopics(List.of(stream.topicId())));
+    cluster.runFor(seconds(2));
+    cluster.node(3).restart();
+    cluster.runFor(seconds(5));
+    stream.bucket.heal();
+
+    RestoreTest.undelete(stream, NAME);
+
+    stream.assertWhole();
   }
 }

@@ -1,0 +1,13 @@
+# TV2: A replica whose peers are away drops a deleted stream's last messages
+
+**Found by** a tester, a model, after 0.4.0.
+
+**How it showed.** Its leader had died and its other peer was down. `stream restore` lacked messages that it had. So did a replica that a recovery had given up, and that returned alone (TV7).
+
+**Cause.** With [no majority of votes](tp1-unsaved-tail-takes-offsets.md) in 10 s, it saved only what it knew to be committed, and deleted its log.
+
+**Fix.** In part. It now sets the log aside, unless a final point has got as far. After the restore those messages come back in the returned stream, and not at their offsets. That would take a restore that counts the votes itself, which was not tried.
+
+**Cost.** That replica's files stay as `*.discarded-*` files do.
+
+**Test.** `DeletedStreamTest.aReplicaThatFindsNoMajorityOfVotesKeepsItsLastMessages`. `aReplicaThatFindsNoMajorityOfVotesGetsItsLastMessagesIntoTheStream` is expected to fail.
