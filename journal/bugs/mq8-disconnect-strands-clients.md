@@ -8,6 +8,6 @@
 
 **Fix.** For every reason that only asks the client to connect again, the node just closes, as MQTT allows. That was [PU2](pu2-restart-strands-clients.md)'s rule for one such reason.
 
-**Cost.** No client sees the codes `0x88`, `0x89` and `0x8b`.
+**Cost.** No client sees the codes `0x89` and `0x8b`, nor `0x88` unless the feature level is too low for MQTT.
 
 **Test.** `MqttSessionTest.aStoppingNodeSendsNoDisconnectSoThatItsClientsComeBack` and `aNodeThatIsCutOffSendsItsClientsAway`.

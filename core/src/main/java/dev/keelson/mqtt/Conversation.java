@@ -71,6 +71,10 @@ public final class Conversation {
       ReasonCode.REFUSED.because(
           "A property has a control character, such as a tab or a line break.");
 
+  /** Only an operator can end this, so the client is told. */
+  public static final ReasonCode FEATURE_OFF =
+      ReasonCode.UNAVAILABLE.because(Verdict.FEATURE_OFF.explanation());
+
   private static final ReasonCode SESSION_AWAITED =
       ReasonCode.UNAVAILABLE.because(
           "Its session may return with the lost nodes. If they are gone, run `keelson recover --resume-cleanup`.");
@@ -210,7 +214,7 @@ public final class Conversation {
     if (!broker.parts().door().hasCaughtUp()) {
       close(ReasonCode.UNAVAILABLE);
     } else if (!broker.metadata().isOn(Feature.MQTT_SESSIONS)) {
-      close(ReasonCode.UNAVAILABLE.because(Verdict.FEATURE_OFF.explanation()));
+      close(FEATURE_OFF);
     } else if (will != null && to == null) {
       close(UNMAPPED);
     } else if (will != null && !will.arePropertiesPrintable()) {

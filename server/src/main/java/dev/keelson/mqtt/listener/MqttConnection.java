@@ -518,9 +518,10 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
         LOG.info("Closing the MQTT connection from {}: {}", channel.remoteAddress(), reason.text());
       }
       // Common clients give up at any DISCONNECT or refusal, but come back after a bare close.
-      if (!reason.isPassing() && state == State.OPEN) {
+      boolean isTold = !reason.isPassing() || reason.equals(Conversation.FEATURE_OFF);
+      if (isTold && state == State.OPEN) {
         writer.disconnect(reason);
-      } else if (!reason.isPassing() && state == State.CONNECTING) {
+      } else if (isTold && state == State.CONNECTING) {
         writer.refuse(reason);
       }
     }
