@@ -1,5 +1,11 @@
 package dev.keelson.cluster.recovery;
 
+import dev.keelson.cluster.Command;
+import dev.keelson.sim.clients.SimProducer;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.KnownBug;
+import java.util.function.LongSupplier;
+import java.util.Collections;
 import static dev.keelson.loop.Nanos.micros;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -73,5 +79,30 @@ class StallDuringRecoveryTest {
     cluster.nodes().forEach(node -> node.restartOnCopyOf(node.disk().backup()));
     cluster.runFor(seconds(5));
     return cluster;
+  }
+
+  /** Slow cores stand in for more partitions. */
+  @Test
+  @KnownBug(id = "J60", failsWith = "the longest wait")
+  void aRecoveryOfTheControllerHoldsUpNoOtherStreamThoughThereAreManyPartitions() {
+    var placed = Collections.nCopies(2_000, List.of(3, 4, 5));
+    var wide = new Command.NewTopic("wide", placed.size(), 3, TopicSettings.DEFAULT, placed);
+    Simulation crowded = Simulation.ofNodes(5).withTopics(List.of(wide));
+    crowded.nodes().subList(0, 2).forEach(SimNode::crash);
+    crowded.runFor(seconds(20));
+    crowded.nodes().forEach(node -> node.cpu().starve(100));
+    SimProducer producer =
+        new SimProducer(crowded, crowded.partitionOf("wide"), 1)
+            .via(() -> crowded.node(4))
+            .sendSteadily(20, 10);
+    LongSupplier longestNanos =
+        () -> producer.timings().stream().mapToLong(SimProducer.Timing::waitNanos).max().orElseThrow();
+    crowded.runFor(seconds(3));
+    assertThat(longestNanos.getAsLong()).isLessThan(millis(200));
+
+    new Operator(crowded).recoverWithoutResuming(crowded.node(3), Recoveries.Scope.ALL);
+    crowded.runFor(seconds(5));
+
+    assertThat(longestNanos.getAsLong()).as("the longest wait").isLessThan(millis(200));
   }
 }
