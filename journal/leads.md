@@ -159,3 +159,12 @@ After the fix of N76, seed 102705 did the same. So did 101780, with one rebooted
 | A shared subscription's offset never goes back after a recovery. | **Refuted.** The saved offset only rises, but a worker that is given one from before a recovery goes back by itself. `MqttSubscriptionTest.aSubscriberThatWasAheadOfARecovery…` has a shared case, and a tester saw the same on real processes. |
 | `from=TIME` gives an `endOffset` beyond an open transaction. | So it does, and **nothing is skipped**: the page begins beyond the transaction only if that is older than the time, and `endOffset` is never below `next` (`ReadRoutesTest.aTimeThatLiesBeyondAnOpenTransaction…`). |
 | An append doubles a message at QoS 2. | Real, and fixed: [TQ7](bugs/tq7-append-doubles-renumbered.md). |
+| A retained message that returns is not retained again. | Real, and fixed in part: [LE20](bugs/le20-recovery-keeps-older-retained.md). |
+| A merge displaces `__transaction_state`, with its owed markers. | Real, and fixed: [LE10](bugs/le10-merge-tears-transaction.md). |
+| A returned stream is dropped while it fills. | Real, and fixed: [LE12](bugs/le12-drop-takes-unread.md). |
+| A device with ten messages kept is told that the stream knows none. | The text now adds "or may have lost its first". A partition that has none of a device's messages cannot tell. |
+| After a gap that names 0, `sequence-used` sends a device past lost messages. | Real, and fixed with [N71](bugs/n71-keyed-device-is-not-told.md), whose second test shows it. |
+| OP4 happens after a restore too. | **Not reproduced** in 100 restores of `RandomLossTest`, which holds each answer against the stream. |
+| `recover --read` prints the aborted messages of `*.discarded-*`. | By reading, [OP9's fix](bugs/op9-read-prints-aborted.md) covers every kind of file. That was not run. |
+| A plan leaves out a partition that then has no leader. | Seen once, after two of its replicas were stopped in turn and the third died. **Not reproduced** in eight more runs on real processes, and not explained. |
+| librdkafka reports a truncation with no recovery. | Seen once, and **not tried** again. |

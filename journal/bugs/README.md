@@ -543,3 +543,4 @@ Models found these, as testers.
 - [TV3: A young replica that restarts does not know its voters](tv3-restarted-replica-knows-no-voters.md)
 - [TV4: An earlier recovery of the controller keeps a restarted replica from its final point](tv4-old-recovery-stops-final-point.md)
 - [TV6: A replica leaves without looking for holes](tv6-unnoticed-hole-is-not-mended.md)
+- [J60: A recovery of the controller holds up a large cluster](j60-recovery-stalls-large-cluster.md)

@@ -1,24 +1,24 @@
 package dev.keelson.cluster.recovery;
 
-import dev.keelson.cluster.Command;
-import dev.keelson.sim.clients.SimProducer;
-import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.KnownBug;
-import java.util.function.LongSupplier;
-import java.util.Collections;
 import static dev.keelson.loop.Nanos.micros;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.Recoveries.Outcome;
 import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,7 +96,11 @@ class StallDuringRecoveryTest {
             .via(() -> crowded.node(4))
             .sendSteadily(20, 10);
     LongSupplier longestNanos =
-        () -> producer.timings().stream().mapToLong(SimProducer.Timing::waitNanos).max().orElseThrow();
+        () ->
+            producer.timings().stream()
+                .mapToLong(SimProducer.Timing::waitNanos)
+                .max()
+                .orElseThrow();
     crowded.runFor(seconds(3));
     assertThat(longestNanos.getAsLong()).isLessThan(millis(200));
 
