@@ -544,3 +544,4 @@ Models found these, as testers.
 - [TV4: An earlier recovery of the controller keeps a restarted replica from its final point](tv4-old-recovery-stops-final-point.md)
 - [TV6: A replica leaves without looking for holes](tv6-unnoticed-hole-is-not-mended.md)
 - [J60: A recovery of the controller holds up a large cluster](j60-recovery-stalls-large-cluster.md)
+- [TV5: A resend in order is stored again where its device is forgotten](tv5-resend-in-order-is-stored-again.md)

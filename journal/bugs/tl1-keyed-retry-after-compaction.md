@@ -14,4 +14,4 @@ Where a partition has dropped devices and messages, a number that really is reus
 
 **What is left.** After a recovery or a restore, a number that a partition lacks is either forgotten or lost, and the log is the same. A lost one must be stored. A device whose very last message is gone is forgotten, as the guarantees say.
 
-**Test.** `KeyedPublishTest.aRetainedMessageIsNotStoredAgainThoughCompactionHasRemovedALaterOne` and the two after it. The fourth shows what is left.
+**Test.** `KeyedPublishTest.aRetainedMessageIsNotStoredAgainThoughCompactionHasRemovedALaterOne` and the three after it. The fifth shows what is left.

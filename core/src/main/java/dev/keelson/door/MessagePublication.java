@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -247,7 +248,11 @@ public abstract class MessagePublication extends Publication {
         return;
       }
       unfit = unfit == null && refusal != null ? piece : unfit;
-      if (unsent.size() > 1 || !survey().followsOn() || isAuditDue || mayReuse(piece)) {
+      if (unsent.size() > 1
+          || !survey().followsOn()
+          || isAuditDue
+          || mayReuse(piece)
+          || (survey().mayBeResending() && !mayRenumber())) {
         survey().want(piece.home());
       }
     }
@@ -289,7 +294,7 @@ public abstract class MessagePublication extends Publication {
   /** Whether there is a sign of a later number than the piece's first, and none of a loss. */
   private boolean mayReuse(Piece piece) {
     return (survey().highestKnown() > numbering.sequence() + piece.firstIndex()
-            || survey().hasForgottenAny())
+            || (survey().mayHaveForgottenAny() && survey().mayBeResending()))
         && survey().isSpread()
         && !(hasLookedForReuse || stored > 0 || mayRenumber() || mayHaveHoles());
   }
@@ -319,7 +324,10 @@ public abstract class MessagePublication extends Publication {
     Runnable makeSure = () -> survey().askIfNoneIsMissing(orPlan(askAgain));
     Consumer<@Nullable Outcome> then =
         survey().hasForgottenAny() ? ifAnswered(STALE, makeSure) : orPlan(makeSure);
-    survey().ask(survey().allHomes(), () -> survey().highestNext() > number, then);
+    // Only the home with the highest number is sure to vouch for a forgotten one.
+    BooleanSupplier isEnough =
+        () -> survey().highestNext() > number && !survey().mayHaveForgottenAny();
+    survey().ask(survey().allHomes(), isEnough, then);
   }
 
   private Consumer<@Nullable Outcome> orPlan(Runnable ifAnswered) {
@@ -478,7 +486,7 @@ public abstract class MessagePublication extends Publication {
     } else if (hasUncompared) {
       end(new Outcome.Unknown());
     } else {
-      survey().noteSavedBelow(numbering.sequence() + messages);
+      survey().noteSavedBelow(numbering.sequence() + messages, stored > 0);
       end(shown);
     }
   }

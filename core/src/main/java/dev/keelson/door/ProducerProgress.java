@@ -57,6 +57,8 @@ final class ProducerProgress {
   /** From which number a {@link LossAudit} has had the producer send again, or -1. */
   private volatile int toldToResendFrom = -1;
 
+  private volatile boolean mayBeForgotten;
+  private volatile long storedUntilNanos = Long.MIN_VALUE;
   private volatile boolean isAudited;
   private volatile @Nullable Boolean isAfterLoss;
 
@@ -106,6 +108,24 @@ final class ProducerProgress {
 
   void noteSavedBelow(int next, long nowNanos) {
     saved = new Saved(Math.max(next, savedBelow(nowNanos)), nowNanos);
+  }
+
+  /** Whether a home has said that it may have forgotten some of the producer's numbers. */
+  boolean mayBeForgotten() {
+    return mayBeForgotten;
+  }
+
+  void noteMayBeForgotten() {
+    mayBeForgotten = true;
+  }
+
+  /** If so, the producer is beyond all its old numbers. A duplicate does not show that. */
+  boolean hasStoredLately(long nowNanos) {
+    return nowNanos < storedUntilNanos;
+  }
+
+  void noteStored(long nowNanos) {
+    storedUntilNanos = nowNanos + TRUSTED_NANOS;
   }
 
   @Nullable Integer nextIn(Home home) {

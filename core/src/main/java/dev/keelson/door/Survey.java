@@ -66,7 +66,7 @@ final class Survey {
   private final Map<Home, Integer> nextByHome = new HashMap<>();
   private final Set<Home> unasked = new LinkedHashSet<>();
   private final Set<Home> doubtedHomes = new HashSet<>();
-  private final Set<Home> forgetfulHomes = new HashSet<>();
+  private boolean hasForgottenAny;
   private int savedBelow;
   private int highestNext;
   private Home highest;
@@ -252,9 +252,12 @@ final class Survey {
     return progress == null || highestKnown() >= numbering.sequence();
   }
 
-  void noteSavedBelow(int next) {
+  void noteSavedBelow(int next, boolean hasStored) {
     if (progress != null) {
       progress.noteSavedBelow(next, door.control.nanos());
+      if (hasStored) {
+        progress.noteStored(door.control.nanos());
+      }
     }
   }
 
@@ -270,7 +273,8 @@ final class Survey {
 
   private boolean takePosition(Home home, Outcome answer) {
     if (answer instanceof Outcome.Used(int next) && isSpread()) {
-      forgetfulHomes.add(home);
+      requireNonNull(progress).noteMayBeForgotten();
+      hasForgottenAny |= next > 0;
       note(home, next);
       return true;
     }
@@ -279,12 +283,17 @@ final class Survey {
 
   /** Whether a home that has answered may have forgotten some of the producer's numbers. */
   boolean mayHaveForgottenAny() {
-    return !forgetfulHomes.isEmpty();
+    return progress != null && progress.mayBeForgotten();
   }
 
-  /** Whether one of them knows the producer, and knows that its last numbers are forgotten. */
+  /** Whether the numbers are spread, and this node cannot tell that they are new. */
+  boolean mayBeResending() {
+    return progress != null && !progress.hasStoredLately(door.control.nanos());
+  }
+
+  /** Whether a home knows the producer, and knows that its last numbers are forgotten. */
   boolean hasForgottenAny() {
-    return mayHaveForgottenAny() && forgetfulHomes.stream().anyMatch(home -> isUsed(home, 0));
+    return hasForgottenAny;
   }
 
   /** Asks how many of the producer's messages each home has at most. */

@@ -370,6 +370,17 @@ class KeyedPublishTest {
   }
 
   @Test
+  void aResendInOrderIsNotStoredAgainWhereItsDeviceIsWhollyForgotten() {
+    compactAwayTheSecondOfAPartitionAndDropItsDevice();
+    stream.cluster.trimBefore(stream.topic().partitionId(1), 2);
+    stream.cluster.runFor(seconds(2));
+    Client device = stream.connect(2);
+
+    assertThat(device.publish(0, keyIn(2, 0) + "=a")).isInstanceOf(Duplicate.class);
+    assertThat(device.publish(1, keyIn(1, 0) + "=kept")).isEqualTo(new Outcome.Used(4));
+  }
+
+  @Test
   @KnownBug(id = "TL1", failsWith = "the partition after the retry")
   void aMessageThatWasCompactedAwayIsNotStoredAgainInAStreamThatWasRecovered() {
     compactAwayTheSecondOfAPartitionAndDropItsDevice();
