@@ -8,6 +8,8 @@
 
 **Fix.** Every replica that has archived messages looks for holes before it goes, unless the bucket is failing or its log has been compacted.
 
+**What is left.** A replica that is moved away mends at once, but forgets that at a restart. `aReplicaThatIsMovedAwayMendsAHoleThoughItRestartsFirst` is expected to fail. No fix was tried.
+
 **Cost.** A listing for each replica that is moved away, whose files stay until that has ended.
 
 **Test.** `LostBucketTest.aReplicaThatIsMovedAwayLooksForHolesThatNobodyHasNoticed` and `aDeletedStreamsReplicasMendItsHolesBeforeTheyGo`.

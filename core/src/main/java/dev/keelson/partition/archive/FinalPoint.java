@@ -102,12 +102,14 @@ public final class FinalPoint {
 
   /** Writes no point, and only uploads again the objects that the bucket has lost. */
   public void onlyMend() {
-    loop.execute(this::mend);
+    Reupload objects = newReupload();
+    objects.hurry(); // A node that is drained may soon be stopped.
+    loop.execute(() -> mendWith(objects));
     loop.schedule(retryNanos(), this::watch);
   }
 
-  private void mend() {
-    mendWith(new Reupload(loop, archive, source.log, source::state, false));
+  private Reupload newReupload() {
+    return new Reupload(loop, archive, source.log, source::state, false);
   }
 
   private void mendWith(Reupload objects) {
@@ -122,7 +124,7 @@ public final class FinalPoint {
 
   private void onSaved() {
     if (source.state.cleanup().compactBelow() <= source.state.startOffset()) {
-      mend();
+      mendWith(newReupload());
     } else {
       end();
     }

@@ -46,6 +46,7 @@ public final class Reupload {
   private long retryAtNanos;
   private List<Hole> holes = List.of();
   private int checksWithoutChange;
+  private boolean isHurried;
   private boolean isBusy;
   private boolean isClosed;
   private @Nullable String reportedKey;
@@ -94,6 +95,11 @@ public final class Reupload {
   public boolean isWhole() {
     return checkedLosses == client.losses()
         && (holes.isEmpty() || holes.getLast().endOffset() <= state.get().startOffset());
+  }
+
+  /** Has it leave no hole to a leader. */
+  void hurry() {
+    isHurried = true;
   }
 
   /** Ends what is under way. */
@@ -169,7 +175,8 @@ public final class Reupload {
             + (holes.isEmpty()
                 ? INTERVALS_PER_DAY * intervalNanos
                 : loop.random().nextLong(intervalNanos / 6, intervalNanos / 2));
-    if (isMending() && (term != FOLLOWING || checksWithoutChange >= CHECKS_LEFT_TO_LEADER)) {
+    if (isMending()
+        && (term != FOLLOWING || isHurried || checksWithoutChange >= CHECKS_LEFT_TO_LEADER)) {
       mendFrom(0, index);
     } else {
       report(holes);

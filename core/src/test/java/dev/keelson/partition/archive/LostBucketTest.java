@@ -548,4 +548,41 @@ class LostBucketTest {
 
     assertThat(stream.keys()).isEmpty();
   }
+
+  @Test
+  void aReplicaThatIsMovedAwayWaitsForNoLeaderToMendAHole() {
+    assertThat(moveAndRestart(false)).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "TV6", failsWith = "the lost object")
+  void aReplicaThatIsMovedAwayMendsAHoleThoughItRestartsFirst() {
+    assertThat(moveAndRestart(true)).as("the lost object").isNotEmpty();
+  }
+
+  /** Returns the stream's objects, of which the bucket had lost the only one before the move. */
+  private static List<String> moveAndRestart(boolean bucketIsSlow) {
+    var moved = SoundBackupTest.atProductionPace();
+    moved.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    moved.cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(moved.partitionId, List.of(1)))));
+    moved.cluster.runFor(seconds(10));
+    moved.publish(1);
+    moved.cluster.runFor(seconds(60));
+    SimNode leaving = moved.cluster.node(1);
+    leaving.restart(); // It no longer watches the last object that it stored.
+    moved.cluster.runFor(seconds(20));
+    moved.cluster.history.of(moved.partitionId).mayLoseCommits = true;
+    moved.keys().forEach(moved.bucket.objects::remove);
+    if (bucketIsSlow) {
+      moved.bucket.stall();
+    }
+    moved.cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(moved.partitionId, List.of(2)))));
+    moved.cluster.runFor(seconds(8));
+    leaving.restart();
+    moved.bucket.heal();
+    moved.cluster.runFor(seconds(120));
+    return moved.keys();
+  }
 }
