@@ -665,4 +665,19 @@ class MqttRightsTest {
 
     assertThat(broker.connect(2, as("seven").build()).takeAll()).isEmpty();
   }
+
+  @Test
+  @KnownBug(id = "TW3", failsWith = "payroll/7 old")
+  void aWorkerThatJoinsAfterAGrantAndARecoveryGetsNoOldJobs() {
+    openOldJobsToAShare();
+    cluster.runFor(Nanos.seconds(2));
+    cluster.nodes().subList(0, 2).forEach(SimNode::crash);
+    cluster.runFor(Nanos.seconds(10));
+    new Operator(cluster).recover(cluster.node(3));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(Nanos.seconds(30));
+
+    SimMqttClient van = mqtt.connect(2, as("seven").clientId("van").build());
+    assertThat(van.subscribe(1, "$share/g/+/7").takeAll()).isEmpty();
+  }
 }
