@@ -106,7 +106,8 @@ public final class Core {
       var backup = new MetadataBackup(loop, cluster, replicas, archive, member::merge);
       new ConsistentCuts(loop, cluster, replicas, archive, cutSteps, backup);
     } else {
-      member.setBackup(new MissingBackup(loop, () -> BucketWatch.urlIn(member.metadata()) != null));
+      member.setBackup(
+          new MissingBackup(loop, () -> WrongArchiveMark.isArchiveInUse(member.metadata())));
     }
     restores = new Restores(loop, links, cluster, replicas, archive);
   }

@@ -3,6 +3,8 @@ package dev.keelson.cluster.member;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -33,6 +35,15 @@ public final class WrongArchiveMark {
             set(true);
           }
         });
+  }
+
+  /** False if the cluster has no archive, or all its nodes have been started without it. */
+  public static boolean isArchiveInUse(Metadata metadata) {
+    return ValueFamily.ARCHIVE.has(metadata, ValueFamily.ONLY)
+        && metadata.nodes().stream()
+            .filter(node -> node.state() != Node.State.REMOVED)
+            .filter(node -> !ValueFamily.DEAD_NODES.has(metadata, node.id()))
+            .anyMatch(node -> !ValueFamily.WITHOUT_ARCHIVE.has(metadata, node.id()));
   }
 
   private void set(boolean isWrong) {

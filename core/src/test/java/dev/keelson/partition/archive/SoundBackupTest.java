@@ -410,6 +410,19 @@ class SoundBackupTest {
   }
 
   @Test
+  void aClusterThatHasGivenUpItsArchiveDoesNotWaitForIt() {
+    Simulation cluster = Simulation.setup(3).archive(true).start();
+    cluster.runFor(seconds(20));
+    for (SimNode node : cluster.nodes()) {
+      node.useBucket(null);
+      node.restart();
+      cluster.runFor(seconds(35));
+    }
+
+    assertThat(areAccountsBackedUp(cluster)).isTrue();
+  }
+
+  @Test
   void aChangeToTheAccountsWaitsLongerForAControllerThatMayBeOfAnOlderRelease() {
     var older = new Release("0.4.0", new Range(4, 5), new Range(1, 5));
     Simulation cluster =
