@@ -24,7 +24,7 @@ class InheritedPositionsTest {
   @Test
   void kafkaProducerGoesOnWhereItStoodEachTime() {
     for (int sequence = 0; sequence < 6; sequence++) {
-      assertThat(send("scans", KAFKA_ID, sequence)).isEqualTo(new Outcome.Saved(sequence));
+      assertThat(send("scans", KAFKA_ID, sequence)).isEqualTo(new Outcome.Saved(2L * sequence));
       makeAgain();
     }
   }
@@ -38,7 +38,7 @@ class InheritedPositionsTest {
     for (int resend = 0; resend < 40; resend++) {
       assertThat(send("scans", KAFKA_ID, 2)).isEqualTo(new Outcome.OutOfSequence(0));
     }
-    assertThat(send("scans", KAFKA_ID, 1)).isEqualTo(new Outcome.Saved(1));
+    assertThat(send("scans", KAFKA_ID, 1)).isEqualTo(new Outcome.Saved(2));
   }
 
   @Test
@@ -56,7 +56,7 @@ class InheritedPositionsTest {
     makeAgain();
 
     assertThat(send("scans", KEY, 1)).isEqualTo(new Outcome.OutOfSequence(0));
-    assertThat(send("scans", KEY, 0)).isEqualTo(new Outcome.Saved(1));
+    assertThat(send("scans", KEY, 0)).isEqualTo(new Outcome.Saved(2));
   }
 
   private void makeAgain() {
