@@ -74,3 +74,5 @@ So the likely cause is that clients missed a whole session. **That is not proven
 
 One run of 0d34b177 had 100,000 partitions. A classic group was assigned them in 2.2 s, and took another member in 5.6 s. With the consumer protocol, those took 5.0 s and **94 s**, and one client logged two errors in committing.
 That has not been traced. Both groups' offsets passed their check. The run was stopped at 170 s, before its five million offsets were in.
+
+The simulator does not show it (J43), so it has no test. There, ten scripted members with 100,000 partitions on three nodes took an eleventh in 3.0 s, which is one heartbeat. They made no commits, and their own work took no time.

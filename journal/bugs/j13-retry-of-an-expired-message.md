@@ -13,4 +13,4 @@
 **What is left.** An earlier batch has no fix in bounded room. The message is a retry, or another one under the same number, and only something of the original tells which. To answer 200 unchecked would drop a different message.
 The last batch is not covered if it is compressed or cut differently. Nor does a snapshot have the checksum, since a full partition's has no room for it.
 
-**Test.** `KeyedPublishTest.aRetryIsADuplicateThoughItsOriginalHasExpired`. The one after it is expected to fail.
+**Test.** `KeyedPublishTest.aRetryIsADuplicateThoughItsOriginalHasExpired`, with the batch that first failed, and with one that has another key in between. The one after it is expected to fail.

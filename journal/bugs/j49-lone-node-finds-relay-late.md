@@ -11,4 +11,6 @@ An earlier try had failed only because the test killed the node before it had sa
 
 **Cost.** Up to 128 attempts to connect every 5 s, from a node that is cut off.
 
+**What is left.** A node that dies before it first saves the metadata knows only its seeds, and finds no other relay. The test waits 3 s before the first crash for that reason.
+
 **Test.** `StallsTest.nodeThatReachesOnlyOneOtherWritesThroughItWithinTwoSeconds`.

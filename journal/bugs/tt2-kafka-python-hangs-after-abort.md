@@ -12,4 +12,4 @@
 
 **What is left.** With a `client_id` that does not begin with `kafka-python`, it still hangs.
 
-**Test.** `TransactionApisTest.kafkaPythonsOffsetsGetNoErrorAfterAnAbort`.
+**Test.** `TransactionApisTest.kafkaPythonsOffsetsGetNoErrorAfterAnAbort`. `kafkaPythonsOffsetsGetNoErrorAfterAnAbortWhateverItsClientId` is expected to fail.

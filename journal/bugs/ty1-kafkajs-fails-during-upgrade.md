@@ -8,4 +8,4 @@
 
 **Fix.** Below level 6 a node names itself only if the coordinator has moved. So until then a broken connection still fails the commit, as in 0.4.0.
 
-**Test.** `TransactionApisTest.duringAnUpgradeEveryNodeNamesTheCoordinatorOfAnOpenTransaction`.
+**Test.** `TransactionApisTest.duringAnUpgradeEveryNodeNamesTheCoordinatorOfAnOpenTransaction`. `theOlderProtocolCommitsAtOnceOnANewerConnectionAtLevelFive` is expected to fail.

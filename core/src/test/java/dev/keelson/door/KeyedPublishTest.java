@@ -89,16 +89,18 @@ class KeyedPublishTest {
     assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
   }
 
-  @Test
-  void aRetryIsADuplicateThoughItsOriginalHasExpired() {
-    String[] batch = {"parcel-7=left", "parcel-8=left", "parcel-7=arrived"};
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"parcel-7=left parcel-7=arrived", "parcel-7=left parcel-8=left parcel-7=arrived"})
+  void aRetryIsADuplicateThoughItsOriginalHasExpired(String scans) {
+    String[] batch = scans.split(" ", -1);
     stream.connect(1).publish(0, batch);
     stream.cluster.trimBefore(stream.topic().partitionId(5), 2);
     stream.cluster.runFor(seconds(60));
 
     assertThat(stream.connect(2).publish(0, batch)).isInstanceOf(Duplicate.class);
-    assertThat(stream.connect(2).publish(0, "parcel-7=other", batch[1], batch[2]))
-        .isEqualTo(new Outcome.Used(3));
+    batch[0] = "parcel-7=other";
+    assertThat(stream.connect(2).publish(0, batch)).isEqualTo(new Outcome.Used(batch.length));
   }
 
   @Test

@@ -24,6 +24,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
@@ -345,6 +346,24 @@ class TransactionApisTest {
     assertThat(client.errorsOf(2, offsetCommit(7))).containsOnly(Errors.NONE);
   }
 
+  /**
+   * It names its software only on its first connection, and these requests' client ID is "test".
+   */
+  @Test
+  @KnownBug(id = "TT2", failsWith = "its first offsets.*UNKNOWN_TOPIC_OR_PARTITION")
+  void kafkaPythonsOffsetsGetNoErrorAfterAnAbortWhateverItsClientId() {
+    new Client(client.node).introduce("kafka-python", "2.3.0");
+    client = new Client(client.node);
+    addPartition(3);
+    end(3, false);
+
+    client.ask(3, addingGroup());
+
+    assertThat(client.errorsOf(2, offsetCommit(7)))
+        .as("its first offsets")
+        .containsOnly(Errors.NONE);
+  }
+
   @Test
   void aRetryThatIsHeldUpAcrossASecondAbortStaysOutOfTheNextTransaction() {
     var cut = new Client(cluster.leaderOf(ORDERS));
@@ -477,13 +496,49 @@ class TransactionApisTest {
   /** kafkajs looks up its coordinator before each commit. */
   @Test
   void theOlderProtocolCommitsAtOnceOnAConnectionThatIsNewerThanTheTransaction() {
+    assertThat(commitOnANewConnection()).containsOnly(Errors.NONE);
+  }
+
+  @Test
+  @KnownBug(id = "KA6", failsWith = "CONCURRENT_TRANSACTIONS")
+  void theOlderProtocolCommitsAtOnceOnANewerConnectionAtLevelFive() {
+    useLevel(5);
+
+    assertThat(commitOnANewConnection()).containsOnly(Errors.NONE);
+  }
+
+  private Set<Errors> commitOnANewConnection() {
     commitOneAndWriteTwo();
     cluster.runFor(millis(300));
 
     List<Client> renewed = cluster.nodes().stream().map(Client::new).toList();
     int named = renewed.getFirst().findCoordinator();
+    return renewed.get(named - 1).errorsOf(1, ending(true));
+  }
 
-    assertThat(renewed.get(named - 1).errorsOf(1, ending(true))).containsOnly(Errors.NONE);
+  /**
+   * The node stops by the steps of {@code ControlledShutdown}, between the lookup and the commit.
+   */
+  @Test
+  @KnownBug(id = "TY2", failsWith = "the connection for the commit is open")
+  void aStoppingNodeDoesNotDrawACommitToAConnectionThatItCloses() {
+    List<Client> all = cluster.nodes().stream().map(Client::new).toList();
+    client = all.get(client.findCoordinator() - 1);
+    Client stopping = all.get(client.node.id() % 3);
+    commitOneAndWriteTwo();
+    var core = stopping.node.core();
+    var handedOff = new AtomicBoolean();
+    stopping.node.loop().execute(() -> core.replicaManager().leave(() -> handedOff.set(true)));
+    cluster.await("the hand-off", handedOff::get);
+    cluster.runFor(millis(990));
+
+    int named = stopping.findCoordinator();
+    stopping.node.loop().execute(() -> core.stop(stopping.listener::dismissClients));
+    cluster.await("the stop", () -> !stopping.channel.isOpen());
+    Client chosen = all.get((named < 0 ? client.findCoordinator() : named) - 1);
+
+    assertThat(chosen.channel.isOpen()).as("the connection for the commit is open").isTrue();
+    assertThat(chosen.errorsOf(1, ending(true))).containsOnly(Errors.NONE);
   }
 
   /** A node of 0.4.0 trusts only the connection that the transaction began on. */

@@ -214,8 +214,9 @@ class DeletedStreamTest {
     assertThat(stream.cluster.readAll(NAME)).isEqualTo(stream.texts);
   }
 
-  @Test
-  void aDeposedLeadersUnsavedMessagesTakeNoOffsetsOfSavedOnes() {
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 4"})
+  void aDeposedLeadersUnsavedMessagesTakeNoOffsetsOfSavedOnes(boolean othersRestart, int restored) {
     var stream = atProductionPace();
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(2);
@@ -229,14 +230,20 @@ class DeletedStreamTest {
     stream.publish(2);
     stream.cluster.submit(others.getFirst(), new Command.DeleteTopics(List.of(stream.topicId())));
     stream.cluster.runFor(seconds(2));
-    stream.cluster.runFor(seconds(100)); // The others give up.
+    if (othersRestart) {
+      others.forEach(SimNode::restart); // They go on trying to save their messages.
+      stream.cluster.runFor(seconds(5));
+    } else {
+      stream.cluster.runFor(seconds(100)); // The others give up.
+    }
     stream.bucket.heal();
     stream.cluster.network().heal();
     stream.cluster.runFor(seconds(30));
 
     var done = (RestoreResult.Done) undelete(stream, NAME);
 
-    assertThat(done.ends().getFirst().endOffset()).isEqualTo(2);
+    assertThat(done.ends().getFirst().endOffset()).isEqualTo(restored);
+    assertThat(stream.cluster.readAll(NAME)).isEqualTo(stream.texts.subList(0, restored));
   }
 
   @ParameterizedTest
