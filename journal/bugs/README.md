@@ -529,6 +529,9 @@ Models found these, as testers.
 - [TQ7: An append doubles a message at QoS 2](tq7-append-doubles-renumbered.md)
 - [TU3: A `stream restore` that was given up revives its stream later](tu3-abandoned-restore-returns.md)
 - [TU4: The status releases a backup that a deleted stream still needs](tu4-deleted-before-it-was-copied.md)
+- [TZ1: A restore under another name is refused if a namesake changes](tz1-namesake-hinders-restore.md)
+- [TZ2: The status claims the old folder for a stream that was copied](tz2-mark-outlives-the-copy.md)
+- [TZ4: A stale restore loses messages if another used the stream's other name](tz4-stale-restore-by-another-name.md)
 - [TU5: A cut just after `stream restore` tears a transaction](tu5-cut-before-the-marker.md)
 - [BU24: A short page of a listing hides an object](bu24-short-listing-hides-a-point.md)
 - [L2c: A write that frozen disks cannot save silences the controller](l2c-unsaved-delta-silences-controller.md)

@@ -6,8 +6,8 @@
 
 **Cause.** An order was retried for ever, and its command rested on no version.
 
-**Fix.** The command is refused if either name has been changed since the order began. And the order lapses once nobody has repeated it for 30 s.
+**Fix.** The command is refused if the stream has been restored ([TZ4](tz4-stale-restore-by-another-name.md)), or its new name used, since the order began. And the order lapses once nobody has repeated it for 30 s.
 
-**Cost.** A restore must be asked for again if a namesake was changed meanwhile, or after thousands of other commands.
+**Cost.** A restore must be asked for again if its new name was used meanwhile, or after thousands of other commands.
 
 **Test.** `DeletedStreamTest.aPlanFromBeforeItsLastLifeIsNotCarriedOut` and `aRestoreThatNobodyAsksForAnyMoreIsGivenUp`.

@@ -1,12 +1,9 @@
 package dev.keelson.cluster.archive;
 
 import dev.keelson.archive.BucketClient;
-import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.Command;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
@@ -114,8 +111,7 @@ public final class DeletedPartitions {
   private void unmarkAllBut(Set<Long> inTheirGrace) {
     for (long id : marked) {
       if (!inTheirGrace.contains(id)) {
-        cluster.submit(
-            Actor.KEELSON, new Command.DeleteValue(ValueFamily.DELETED_UNCOPIED.key(id)), _ -> {});
+        DeletedStreams.unmark(cluster, id);
       }
     }
   }

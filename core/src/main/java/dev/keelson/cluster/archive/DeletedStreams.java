@@ -41,11 +41,17 @@ final class DeletedStreams {
     cluster.onDeletion(
         stream ->
             MetadataFolder.topicsIn(stream)
-                .filter(topic -> topic.partitionIds().stream().anyMatch(archive::isInheriting))
-                .forEach(topic -> loop.execute(() -> markAsUncopied(topic.partitionId(0)))));
+                .flatMap(
+                    topic -> topic.partitionIds().stream().filter(archive::isInheriting).limit(1))
+                .forEach(id -> loop.execute(() -> markAsUncopied(id))));
     cluster.onDeletion(stream -> unrecorded.add(new Deletion(stream, loop.nanos())));
     cluster.onChange(this::record);
-    loop.every(client.settings().retryNanos(), this::record);
+    loop.every(
+        client.settings().retryNanos(),
+        () -> {
+          record();
+          unmarkOnceCopied(archive);
+        });
   }
 
   /** Those that the bucket may not know of yet, and whose grace cannot have ended. */
@@ -57,19 +63,35 @@ final class DeletedStreams {
   }
 
   /** {@link DeletedPartitions} removes the mark when the stream's grace is over. */
-  private void markAsUncopied(long firstPartitionId) {
+  private void markAsUncopied(long partitionId) {
     ValueFamily<Boolean> marks = ValueFamily.DELETED_UNCOPIED;
     cluster.submit(
         Actor.KEELSON,
-        new Command.PutValue(marks.key(firstPartitionId), marks.encode(true), true),
+        new Command.PutValue(marks.key(partitionId), marks.encode(true), true),
         result -> {
           if (!(result instanceof CommandResult.Decided)) {
-            loop.schedule(client.settings().retryNanos(), () -> markAsUncopied(firstPartitionId));
+            loop.schedule(client.settings().retryNanos(), () -> markAsUncopied(partitionId));
           }
         });
   }
 
-  /** The first partitions of the streams that were deleted before their history was copied. */
+  /** A mark names a partition that was uncopied, so its removal is right however late it comes. */
+  private void unmarkOnceCopied(Archive archive) {
+    for (long id : uncopiedIn(cluster.metadata())) {
+      if (cluster.metadata().placement(id) != null) {
+        archive.whenCopied(id, () -> loop.execute(() -> unmark(cluster, id)));
+      }
+    }
+  }
+
+  static void unmark(Cluster cluster, long partitionId) {
+    cluster.submit(
+        Actor.KEELSON,
+        new Command.DeleteValue(ValueFamily.DELETED_UNCOPIED.key(partitionId)),
+        _ -> {});
+  }
+
+  /** Partitions that were deleted before their history was copied: a few for each such stream. */
   static List<Long> uncopiedIn(Metadata metadata) {
     return ValueFamily.DELETED_UNCOPIED.names(metadata).stream().map(Long::valueOf).toList();
   }

@@ -169,7 +169,9 @@ record CommandOrder(MetadataDelta delta) {
               Stream.concat(limits.keySet().stream(), removed.stream())
                   .sorted()
                   .map(quota -> valueAt(quota.key(user))));
-      case Command.RestoreTopic restore -> Stream.of(restore.name(), restore.as().topic().name());
+      // A deleted stream is found by any name that it has had, so its restores conflict by its id.
+      case Command.RestoreTopic restore ->
+          Stream.of("stream/" + restore.as().topic().id(), restore.as().topic().name());
       case Command.RestoreBackup _ -> Stream.empty();
       case Command.SetFeatureLevel _ -> Stream.of("level/");
       // A recovery's orders name the placements for which they were planned.

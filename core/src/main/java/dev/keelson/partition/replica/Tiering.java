@@ -146,7 +146,11 @@ public final class Tiering {
       unsavedMillis = Math.max(ageMillis, Nanos.toMillis(settings.maxBehindNanos()) + 1);
     }
     reportBacklog(replica.raft().isLeader() ? Math.max(waitedMillis, unsavedMillis) : -1);
-    archive.setInheriting(replica.partitionId(), replica.awaitsSeed() || isInheriting());
+    boolean isUncopied = replica.awaitsSeed() || isInheriting();
+    archive.setInheriting(replica.partitionId(), isUncopied);
+    if (!isUncopied && replica.raft().isLeader()) {
+      archive.noteCopied(replica.partitionId());
+    }
     long history = assignment.recovery().version();
     archive.setSearching(
         replica.partitionId(), replica.raft().isLeader() && mayHaveGivenUpObjects(history));

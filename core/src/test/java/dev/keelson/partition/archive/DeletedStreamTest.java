@@ -336,9 +336,9 @@ class DeletedStreamTest {
         .anyMatch(key -> key.contains("/" + partitionId + "/copy-"));
   }
 
-  private static void orderRestoreOnce(SimNode node, String newName) {
+  private static void orderRestoreOnce(SimNode node, String name, String newName) {
     node.<RestoreResult>request(
-        (core, reply) -> core.restores().restoreDeleted(Actor.KEELSON, NAME, newName, reply),
+        (core, reply) -> core.restores().restoreDeleted(Actor.KEELSON, name, newName, reply),
         new RestoreResult.Refused("no answer"),
         _ -> {});
   }
@@ -349,7 +349,7 @@ class DeletedStreamTest {
     delete(stream);
     stream.cluster.runFor(seconds(20));
     stream.bucket.isFull = true;
-    orderRestoreOnce(stream.cluster.node(1), NAME);
+    orderRestoreOnce(stream.cluster.node(1), NAME, NAME);
     stream.cluster.runFor(seconds(60));
 
     stream.bucket.isFull = false;
@@ -359,12 +359,49 @@ class DeletedStreamTest {
   }
 
   @ParameterizedTest
-  @CsvSource({NAME, "other"})
-  void aPlanFromBeforeItsLastLifeIsNotCarriedOut(String newName) {
+  @CsvSource({NAME + "," + NAME, "other," + NAME, NAME + ",alias", "other,alias"})
+  void aPlanFromBeforeItsLastLifeIsNotCarriedOut(String newName, String rivalsName) {
     var stream = RestoreTest.withLongGrace().withHistory(5);
     Simulation cluster = stream.cluster;
     var deletion = new Command.DeleteTopics(List.of(stream.topicId()));
     cluster.submit(deletion);
+    if (!rivalsName.equals(NAME)) {
+      cluster.restore(
+          (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, NAME, rivalsName, reply));
+      cluster.runFor(seconds(5));
+      cluster.submit(deletion);
+    }
+    SimNode late = pausedAmidRestore(stream, newName);
+    orderRestoreOnce(cluster.node(1), rivalsName, rivalsName);
+    cluster.runFor(seconds(3));
+    assertThat(cluster.metadata().topic(rivalsName)).isNotNull();
+    cluster.await("a message", cluster.publish(rivalsName, "later")::isSaved);
+    cluster.submit(cluster.node(1), deletion);
+
+    late.resume();
+    cluster.runFor(seconds(20));
+
+    assertThat(cluster.metadata().topic(newName)).isNull();
+  }
+
+  @Test
+  void aNamesakeThatIsMadeMeanwhileDoesNotHinderARestoreUnderAnotherName() {
+    var stream = RestoreTest.withLongGrace().withHistory(5);
+    Simulation cluster = stream.cluster;
+    cluster.submit(new Command.DeleteTopics(List.of(stream.topicId())));
+    SimNode late = pausedAmidRestore(stream, "old");
+    cluster.submit(
+        cluster.node(1), new Command.CreateTopics(List.of(Command.NewTopic.named(NAME))));
+
+    late.resume();
+    cluster.runFor(seconds(20));
+
+    assertThat(cluster.metadata().topic("old")).isNotNull();
+  }
+
+  /** A new node that has planned a restore, and is paused as it writes the seed. */
+  private static SimNode pausedAmidRestore(TieredStream stream, String newName) {
+    Simulation cluster = stream.cluster;
     SimNode late = cluster.addNode();
     cluster.runFor(seconds(5));
     stream.bucket.beforePut =
@@ -373,7 +410,7 @@ class DeletedStreamTest {
             throw new IllegalStateException("the bucket is out of reach");
           }
         };
-    orderRestoreOnce(late, newName);
+    orderRestoreOnce(late, NAME, newName);
     cluster.runFor(seconds(1));
     stream.bucket.beforePut =
         key -> {
@@ -383,15 +420,7 @@ class DeletedStreamTest {
           }
         };
     cluster.runFor(seconds(3));
-    orderRestoreOnce(cluster.node(1), NAME);
-    cluster.runFor(seconds(3));
-    stream.publish(1);
-    cluster.submit(cluster.node(1), deletion);
-
-    late.resume();
-    cluster.runFor(seconds(20));
-
-    assertThat(cluster.metadata().topic(newName)).isNull();
+    return late;
   }
 
   /** On nodes 5, 6 and 7. */
@@ -425,7 +454,7 @@ class DeletedStreamTest {
           IntStream.of(5, 6, 7).forEach(id -> cluster.node(id).crash());
           stream.bucket.isFull = false;
         });
-    orderRestoreOnce(cluster.node(1), NAME);
+    orderRestoreOnce(cluster.node(1), NAME, NAME);
     cluster.runFor(seconds(10));
 
     assertThat(cluster.metadata().topic(NAME)).isNull();

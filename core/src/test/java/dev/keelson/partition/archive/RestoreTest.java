@@ -482,4 +482,28 @@ class RestoreTest {
     next.runFor(seconds(comesBack ? 15 : 200));
     assertThat(needsBackup(next)).isFalse();
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStreamThatIsDeletedAgainNeedsTheBackupOnlyIfItIsStillUncopied(boolean isCopied) {
+    var stream = withLongGrace().withHistory(100);
+    var deletion = new Command.DeleteTopics(List.of(stream.topicId()));
+    Simulation next = emptyNodesAfter(stream.cluster);
+    next.bucket().hidden.add(stream.keys().getFirst());
+    next.restore();
+    next.runFor(seconds(3));
+    next.submit(deletion);
+    next.runFor(seconds(10));
+    if (isCopied) {
+      next.bucket().hidden.clear();
+    }
+    next.restore((restores, reply) -> restores.restoreDeleted(Actor.KEELSON, NAME, NAME, reply));
+    next.runFor(seconds(15));
+    assertThat(next.metadata().topic(NAME)).isNotNull();
+
+    next.submit(deletion);
+    next.runFor(seconds(3));
+
+    assertThat(needsBackup(next)).isEqualTo(!isCopied);
+  }
 }
