@@ -1,0 +1,91 @@
+package dev.keelson.partition.archive;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.partition.archive.TieredStream.NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What it costs that a replica which has lost its slot guards what may be the only copy. */
+class LeavingReplicaTest {
+  private static void moveTo(TieredStream stream, Integer... nodes) {
+    stream.cluster.submit(
+        new Command.Reassign(
+            List.of(new Command.Reassignment(stream.partitionId, List.of(nodes)))));
+    stream.cluster.runFor(seconds(5));
+  }
+
+  /** Saves ten messages, which these nodes and the bucket then have. */
+  private static void saveOn(TieredStream stream, Integer... nodes) {
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    moveTo(stream, nodes);
+    stream.publish(10);
+    stream.cluster.runFor(3 * stream.bucket.intervalNanos);
+    assertThat(stream.keys()).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "UA3", failsWith = "the deleted messages on the full disk")
+  void aDeletedStreamLeavesAFullDiskThoughItsLastMessageFoundNoVotes() {
+    var stream = SoundBackupTest.atProductionPace();
+    Simulation cluster = stream.cluster;
+    saveOn(stream, 2, 3);
+    SimNode leader = stream.leader();
+    SimNode absent = cluster.followersOf(NAME).getFirst();
+    absent.crash();
+    cluster.publish(leader, NAME, "unacknowledged");
+    cluster.runFor(seconds(5));
+    cluster.submit(new Command.DeleteTopics(List.of(stream.topicId())));
+    cluster.runFor(seconds(30));
+    absent.start();
+    cluster.runFor(seconds(30));
+    assertThat(cluster.metadata().topic(NAME)).isNull();
+
+    leader.disk().setCapacityBytes(leader.disk().usedBytes());
+    cluster.runFor(seconds(60));
+
+    assertThat(Operator.setAsideOn(leader))
+        .as("the deleted messages on the full disk")
+        .doesNotContainAnyElementsOf(stream.texts);
+  }
+
+  @Test
+  @KnownBug(id = "UA1", failsWith = "the voters after the move back")
+  void aReplicaIsMovedAwayAndBackThoughTheBucketFails() {
+    var stream = SoundBackupTest.atProductionPace();
+    saveOn(stream, 1, 2);
+    stream.bucket.failures = 1;
+
+    moveTo(stream, 3, 2);
+    moveTo(stream, 1, 2);
+    stream.cluster.runFor(seconds(25));
+
+    assertThat(stream.cluster.votersOf(stream.partitionId).getFirst())
+        .as("the voters after the move back")
+        .containsExactlyInAnyOrder(1, 2);
+  }
+
+  @Test
+  @KnownBug(id = "UA4", failsWith = "the objects of deleted records")
+  void aReplicaThatWasCutOffAndMovedAwayUploadsNoDeletedRecords() {
+    var stream = new TieredStream(4);
+    Simulation cluster = stream.cluster;
+    saveOn(stream, 1, 2, 4);
+    cluster.cutOff(List.of(cluster.node(4)));
+    moveTo(stream, 1, 2, 3);
+    cluster.trimBefore(stream.partitionId, 10);
+    cluster.await("the sweep", () -> stream.keys().isEmpty());
+
+    cluster.network().heal();
+    cluster.runFor(5 * stream.bucket.graceNanos);
+
+    assertThat(stream.keys()).as("the objects of deleted records").isEmpty();
+  }
+}

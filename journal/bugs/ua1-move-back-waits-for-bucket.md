@@ -1,0 +1,11 @@
+# UA1: A replica that is moved away and back waits for a failing bucket
+
+**Found by** a tester, a model, after 0.4.0.
+
+**How it showed.** The bucket began to answer 503, and a replica was moved away and, 5 s later, back. It stayed `joining` for 85 s, against 2 s in 0.4.0. When only listings failed, it was still stuck after 110 s, and joined once they worked. By the code, it would wait for the whole grace period.
+
+**Cause.** Since b5c2e48b, a replica that is moved away [looks for holes](tv6-unnoticed-hole-is-not-mended.md) first. `Tiering.mayBeDeleted` asks only at the start whether the bucket is trusted, a failed listing does not end the look, and the old log blocks the node's new slot.
+
+**Fix.** Not fixed. The commit stays, because it ends losses. A replica that has found no hole could give up at the first failed listing.
+
+**Test.** `LeavingReplicaTest.aReplicaIsMovedAwayAndBackThoughTheBucketFails` is expected to fail.
