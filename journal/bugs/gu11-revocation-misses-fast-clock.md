@@ -10,6 +10,6 @@
 
 **Cost.** Tokens issued in the five minutes after a revocation are refused too. `revocationCoversOnlyWhatItNames` now waits that long before it renews.
 
-**What is left.** A certificate goes by its own start, since the guide promises that one made a second later works. One that its authority dated ahead must be revoked by its serial number. No fix is possible: a certificate has no time of issue, so this one has the same fields as an honest renewal. `DeviceTrustTest.revocationByTimeCoversACertificateThatIsDatedAhead` is expected to fail.
+**What is left.** A certificate goes by its own start, since the guide promises that one made a second later works. One that its authority dated ahead must be revoked by its serial number. A certificate has no time of issue, so by its dates this one is an honest renewal. A second reader, a model, saw two fixes, both untried. Each gives certificates the five minutes too. One exempts those that `keelson secure` marks, and still misses that command on a fast clock. The other has a renewal carry the id of the revocation. `DeviceTrustTest.revocationByTimeCoversACertificateThatIsDatedAhead` is expected to fail.
 
 **Test.** `TokenSignInTest.revocationByTimeCoversATokenWhoseIssuersClockIsAhead`.

@@ -322,8 +322,12 @@ public abstract class MessagePublication extends Publication {
         };
     Runnable askAgain = () -> survey().ask(List.of(piece.home()), () -> false, orPlan(judge));
     Runnable makeSure = () -> survey().askIfNoneIsMissing(orPlan(askAgain));
+    // Only a number that may be new is stored without every home's answer.
     Consumer<@Nullable Outcome> then =
-        survey().hasForgottenAny() ? ifAnswered(STALE, makeSure) : orPlan(makeSure);
+        failure -> {
+          boolean mayBeNew = !survey().hasForgottenAny() && survey().highestNext() <= number;
+          (mayBeNew ? orPlan(makeSure) : ifAnswered(STALE, makeSure)).accept(failure);
+        };
     // Only the home with the highest number is sure to vouch for a forgotten one.
     BooleanSupplier isEnough =
         () -> survey().highestNext() > number && !survey().mayHaveForgottenAny();

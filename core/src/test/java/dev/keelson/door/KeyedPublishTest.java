@@ -372,6 +372,25 @@ class KeyedPublishTest {
   }
 
   @Test
+  void aForgottenRetryIsNotStoredAgainWhileAnUnrelatedPartitionIsDown() {
+    var apart = List.of(List.of(1), List.of(2), List.of(3));
+    var scans = new Command.NewTopic("scans", 3, 1, TopicSettings.DEFAULT, apart);
+    stream = new KeyedStream(Simulation.ofNodes(3).withTopics(List.of(scans)));
+    String[] batch = {keyIn(0, 0) + "=a", keyIn(1, 0) + "=b"};
+    stream.connect(1).publish(0, batch);
+    stream.cluster.trimBefore(stream.topic().partitionId(0), 1);
+    dropADeviceFromMemory();
+    stream.cluster.node(3).crash();
+    stream.cluster.runFor(seconds(3));
+    var first = requireNonNull(stream.cluster.node(1).leadership(stream.topic().partitionId(0)));
+    long endBefore = first.endOffset();
+
+    stream.connect(2).publish(0, batch);
+
+    assertThat(first.endOffset()).isEqualTo(endBefore);
+  }
+
+  @Test
   void aResendInOrderIsNotStoredAgainWhereItsDeviceIsWhollyForgotten() {
     compactAwayTheSecondOfAPartitionAndDropItsDevice();
     stream.cluster.trimBefore(stream.topic().partitionId(1), 2);
