@@ -10,6 +10,14 @@
 
 **Cost.** Tokens issued in the five minutes after a revocation are refused too. `revocationCoversOnlyWhatItNames` now waits that long before it renews.
 
-**What is left.** A certificate goes by its own start, since the guide promises that one made a second later works. One that its authority dated ahead must be revoked by its serial number. A certificate has no time of issue, so by its dates this one is an honest renewal. A second reader, a model, saw two fixes, both untried. Each gives certificates the five minutes too. One exempts those that `keelson secure` marks, and still misses that command on a fast clock. The other has a renewal carry the id of the revocation. `DeviceTrustTest.revocationByTimeCoversACertificateThatIsDatedAhead` is expected to fail.
+**Given up: certificates that are dated ahead.** A certificate has a start, and no time of issue. One that was made before a revocation and dated a minute after it has the same bytes as an honest renewal of that minute, and neither can be shown to a node earlier. The guide promises that the renewal works. So no rule in a node can refuse the one and admit the other.
+
+| attempt | result |
+|---|---|
+| Give certificates the five minutes too. | Built. The stolen one was refused, and so was the renewal, for good: `DeviceTrustTest.revocationByTimeLeavesACertificateThatIsMadeAMinuteLater` failed. One that is dated six minutes ahead would still escape. Undone. |
+| The same, but exempt those that `keelson secure` marks. | Not built. It shuts out every other authority's renewals, and the mark is also on what that command makes on a fast clock. |
+| Have a renewal carry the revocation's id. | Not built. Every authority would have to change, and `keelson secure` runs without the cluster. |
+
+Such a certificate must be revoked by its serial number. `DeviceTrustTest.revocationByTimeCoversACertificateThatIsDatedAhead` is expected to fail.
 
 **Test.** `TokenSignInTest.revocationByTimeCoversATokenWhoseIssuersClockIsAhead`.

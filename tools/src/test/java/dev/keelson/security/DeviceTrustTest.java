@@ -3,6 +3,7 @@ package dev.keelson.security;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.KnownBug;
 import dev.keelson.access.Claim;
@@ -71,9 +72,23 @@ class DeviceTrustTest {
     cluster.submit(new Revocation("trucks:a", null, signIn.accounts().wallMillis()).put());
     cluster.runFor(seconds(70));
 
-    assertThat(decisionOn(connect(stolen)))
+    assertThat(catchThrowable(() -> connect(stolen)))
         .as("the revoked device")
-        .isNotInstanceOf(HttpAuthorizer.Forbidden.class);
+        .hasCauseInstanceOf(SSLHandshakeException.class);
+  }
+
+  @Test
+  void revocationByTimeLeavesACertificateThatIsMadeAMinuteLater() throws Exception {
+    Holder root = authority("CN=Root", null);
+    trust("trucks", root);
+    datedAheadSeconds = 0;
+
+    cluster.submit(new Revocation("trucks:a", null, signIn.accounts().wallMillis()).put());
+    cluster.runFor(seconds(60));
+    Holder renewed = device("CN=a", root);
+    cluster.runFor(seconds(10));
+
+    assertThat(userOf(renewed)).isEqualTo("trucks:a");
   }
 
   @Test
