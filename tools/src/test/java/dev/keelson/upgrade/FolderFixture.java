@@ -176,7 +176,9 @@ public final class FolderFixture {
       }
       if (isThisBuild) {
         LevelFiveContents.prepare(cluster, work);
+        LevelSixContents.prepare(cluster);
         LevelFiveContents.write(cluster, 0);
+        LevelSixContents.write(cluster, 0);
         packed.add(LevelFiveContents.TOKENS);
       }
 
@@ -194,6 +196,7 @@ public final class FolderFixture {
         strandExpiredMessages(cluster);
       } else if (isThisBuild) {
         LevelFiveContents.write(cluster, 1);
+        LevelSixContents.write(cluster, 1);
       }
       Files.write(work.resolve(FACTS), factsOf(cluster));
       cluster.nodes().nodes().forEach(LocalNode::kill);

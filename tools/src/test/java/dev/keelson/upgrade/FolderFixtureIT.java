@@ -169,6 +169,9 @@ class FolderFixtureIT {
       }
       assertThat(FolderFixture.publishAsDevice(cluster, 2))
           .containsPattern("\"offset\":" + (isCopy ? JUMPED : "2") + "\\b");
+      if (FolderFixture.levelOf(cluster) >= LevelSixContents.LEVEL) {
+        LevelSixContents.checkOnce(cluster);
+      }
       assertThat(cluster.nodes().logs()).doesNotContain("damage", "may have lost data");
       if (kept.stream().anyMatch(fact -> fact.startsWith("stream " + FolderFixture.EXPIRED))) {
         assertThat(cluster.nodes().node(3).log()).contains("is copying older messages");
