@@ -40,7 +40,7 @@ My first guess was that only a replica that has restarted can be unsure. The fol
 
 ## What it does not do
 
-An ordinary long absence can also end in a snapshot that has forgotten the epoch, and the whole log is then kept. So a file goes when its messages would have expired, after a week at most, or if it is large and the disk is full.
+An ordinary long absence can also end in a snapshot that has forgotten the epoch, and the whole log is then kept. So a file goes when its messages would have expired, and after a week at most.
 
 At first nothing waited for the copy, and a full disk kept none. [That could lose it](bugs/j7-discarded-copy-is-lost.md).
 

@@ -6,11 +6,9 @@
 
 **Cause.** The log was cut without waiting for the copy, and a full disk swept every such file.
 
-**Fix.** A follower drops the leader's entries or snapshot until the copy is durable, and then asks for them again. With no room for the copy it stays behind. A full disk keeps the smallest files, up to the size of its reserve.
-An uncommitted tail was in memory, and the reserve is more than twice the store's memory, so all the tails of one crash fit.
+**Fix.** A follower drops the leader's entries or snapshot until the copy is durable, and then asks for them again. With no room for the copy it stays behind. A file goes only when it expires. A full disk that has any says so in the log.
+At first a full disk kept only the smallest files, up to the size of its reserve. But a large file can be a last copy too, so that rule is gone.
 
-**Cost.** Such a follower rejoins two syncs later. A full disk frees up to one reserve less by itself.
+**Cost.** Such a follower rejoins two syncs later. A very long absence can leave a copy of a whole log. If that fills the disk, the node stays full for up to a week, or until an operator deletes the file.
 
-**What is left.** Copies of whole logs beyond that size still go when the disk fills. Any long absence can leave one, and to keep it would hold the disk full for a week.
-
-**Test.** `RestartRuleTest.lastCopyOfASavedMessageIsKeptOnAFullDisk`, and the one before it. As first written, that test failed only because a full follower is sent no entries, and still had the message in its log.
+**Test.** `RestartRuleTest.lastCopyOfASavedMessageIsKeptOnAFullDisk`, the one before it, and `lastCopyOfASavedMessageIsKeptOnAFullDiskThoughItsFileIsLarge`. As first written, the first of those failed only because a full follower is sent no entries, and still had the message in its log.

@@ -460,7 +460,6 @@ class RestartRuleTest extends OnePartition {
   }
 
   @Test
-  @KnownBug(id = "J7", failsWith = "the last copy")
   void lastCopyOfASavedMessageIsKeptOnAFullDiskThoughItsFileIsLarge() throws IOException {
     goOnWithoutTheParcelAfter(SimNode::cutPower);
     leader.start();

@@ -107,12 +107,7 @@ public final class DiskStore implements Store {
     this.flusher =
         new SegmentFlusher(loop, disk, settings, workers, wal, contents, space, checkpointer);
     this.setAside =
-        new SetAsideFolder(
-            loop,
-            disk,
-            workers.maintenance,
-            node.clock()::millis,
-            () -> space.isFull() ? settings.reserveBytes() : Long.MAX_VALUE);
+        new SetAsideFolder(loop, disk, workers.maintenance, node.clock()::millis, space::isFull);
     SegmentFiles files = new SegmentFiles(disk, settings);
     var cleanerThread = new CleanerThread(loop.loops(), disk, settings, workers);
     for (ShardLoop shard : loop.loops().shards()) {

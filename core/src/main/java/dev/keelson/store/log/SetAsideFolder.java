@@ -1,6 +1,5 @@
 package dev.keelson.store.log;
 
-import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.loop.Loop;
@@ -8,11 +7,11 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.store.SetAsideFiles;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
-import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.segment.SetAsideFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -27,8 +26,9 @@ public final class SetAsideFolder implements SetAsideFiles {
   private final Disk disk;
   private final DiskWorkers.Worker worker;
   private final LongSupplier serviceMillis;
-  private final LongSupplier maxDiscardedBytes;
+  private final BooleanSupplier isFull;
   private boolean isSweepDue;
+  private boolean hasWarned;
   private boolean hasAny;
   private Runnable listener = () -> {};
 
@@ -38,13 +38,13 @@ public final class SetAsideFolder implements SetAsideFiles {
       Disk disk,
       DiskWorkers.Worker worker,
       LongSupplier serviceMillis,
-      LongSupplier maxDiscardedBytes)
+      BooleanSupplier isFull)
       throws IOException {
     this.loop = loop;
     this.disk = disk;
     this.worker = worker;
     this.serviceMillis = serviceMillis;
-    this.maxDiscardedBytes = maxDiscardedBytes;
+    this.isFull = isFull;
     hasAny = !SetAsideFile.allOn(disk).isEmpty();
     if (!discarded().isEmpty()) {
       sweepLater();
@@ -66,36 +66,35 @@ public final class SetAsideFolder implements SetAsideFiles {
   private void sweep() {
     isSweepDue = false;
     long nowMillis = serviceMillis.getAsLong();
-    long maxBytes = maxDiscardedBytes.getAsLong();
-    worker.call(
-        () -> {
-          deleteDiscarded(nowMillis, maxBytes);
-          return discarded();
-        },
-        left -> left.stream().findAny().ifPresent(_ -> sweepLater()));
+    worker.call(() -> deleteExpired(nowMillis), this::onSwept);
   }
 
-  /** The largest files go first. They are whole logs, which any long absence can leave. */
-  private void deleteDiscarded(long nowMillis, long maxBytes) throws IOException {
-    long keptBytes = 0;
-    for (Sized file :
-        discarded().stream().map(this::sized).sorted(comparingLong(Sized::bytes)).toList()) {
-      if (SetAsideFile.expiryOf(file.name) <= nowMillis || keptBytes + file.bytes > maxBytes) {
-        LOG.info("Deleting {}, since it has expired or the disk is full", file.name);
-        disk.delete(file.name);
+  /** Returns how many are left. Any of them may be a last copy, so even a full disk keeps them. */
+  private int deleteExpired(long nowMillis) throws IOException {
+    int left = 0;
+    for (String name : discarded()) {
+      if (SetAsideFile.expiryOf(name) <= nowMillis) {
+        LOG.info("Deleting {}, since it has expired", name);
+        disk.delete(name);
       } else {
-        keptBytes += file.bytes;
+        left++;
       }
     }
+    return left;
   }
 
-  private record Sized(String name, long bytes) {}
-
-  private Sized sized(String name) {
-    try (Disk.File file = disk.open(name)) {
-      return new Sized(name, Math.max(file.size(), FreeSpace.BLOCK_BYTES));
-    } catch (IOException _) {
-      return new Sized(name, 0);
+  private void onSwept(int left) {
+    boolean takeNeededRoom = left > 0 && isFull.getAsBoolean();
+    if (takeNeededRoom && !hasWarned) {
+      LOG.warn(
+          "The disk is full, and keeps {} files as {}/*.discarded-*. Delete them, unless a machine"
+              + " was taken back together with its memory. If one was, move them elsewhere.",
+          left,
+          disk);
+    }
+    hasWarned = takeNeededRoom;
+    if (left > 0) {
+      sweepLater();
     }
   }
 
