@@ -452,6 +452,7 @@ Models found these, as testers.
 - [J61: After a fast clock, a merge overwrites audit records](j61-merge-overwrites-audit-records.md)
 - [J45: A starved consumer kept returning to a stuck node](j45-stuck-node-accepts.md)
 - [J62: A large batch is never copied or repaired over a link of under 100 KB/s](j62-large-batch-on-a-slow-link.md)
+- [A node in a minority said that it reached none of its peers](minority-reaches-no-peer.md)
 - [TM1: In a stream that was made again, HTTP's first page is always empty](tm1-namesakes-first-page-is-empty.md)
 - [TM6: A client that says DISCONNECT and returns at once has its will published](tm6-goodbye-then-return.md)
 - [TN3: A merge keeps a revoked key if its fleet has changed since the recovery](tn3-merge-keeps-a-dropped-key.md)

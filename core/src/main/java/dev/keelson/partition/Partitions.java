@@ -109,7 +109,7 @@ public interface Partitions {
   }
 
   /**
-   * True while this node can reach none of its peers, or one of its threads is stuck, so that
+   * True while this node can reach too few of its peers, or one of its threads is stuck, so that
    * clients should go elsewhere.
    */
   boolean isCutOff();

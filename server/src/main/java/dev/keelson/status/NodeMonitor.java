@@ -169,7 +169,7 @@ public final class NodeMonitor {
       return "This node is being upgraded: " + Migration.progress(cluster) + ".";
     }
     if (partitions.isCutOff()) {
-      return "This node can reach none of its peers.";
+      return "This node can reach too few of its peers.";
     }
     return cluster.isReady() ? null : "This node has not yet joined the cluster and caught up.";
   }

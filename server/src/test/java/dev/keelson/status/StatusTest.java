@@ -223,11 +223,25 @@ class StatusTest {
   }
 
   @Test
+  void aNodeThatReachesOnePeerOfFourSaysThatThoseAreTooFew() {
+    Simulation five = Simulation.ofNodes(5);
+    var fiveHttp = new SimHttp(five);
+    five.runFor(seconds(5));
+
+    five.nodes().subList(0, 3).forEach(SimNode::crash);
+    five.runFor(seconds(5));
+
+    assertThat(five.node(5).core().peers().up()).containsExactly(4);
+    assertThat(fiveHttp.connect(five.node(5)).get("/readyz").text("/detail"))
+        .isEqualTo("This node can reach too few of its peers.");
+  }
+
+  @Test
   void aNodeThatIsCutOffDoesNotJudgeTheOthers() {
     cluster.node(1).host().isolate();
     cluster.runFor(seconds(5));
 
-    assertThat(verdict()).isEqualTo("unknown: node 1 can reach none of its peers");
+    assertThat(verdict()).isEqualTo("unknown: node 1 can reach too few of its peers");
     assertThat(http.connect(cluster.node(1)).get("/readyz").status()).isEqualTo(503);
     assertThat(http.connect(cluster.node(1)).get("/healthz").status()).isEqualTo(200);
   }

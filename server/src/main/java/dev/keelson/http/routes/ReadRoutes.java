@@ -540,7 +540,7 @@ public final class ReadRoutes {
 
     private void retry(Runnable step) {
       if (partitions.isCutOff()) {
-        throw Problem.unavailable("This node can reach none of its peers. Try another.");
+        throw Problem.unavailable("This node can reach too few of its peers. Try another.");
       }
       failingSinceNanos = Math.min(failingSinceNanos, loop.nanos());
       if (loop.nanos() - failingSinceNanos > RETRY_TIMEOUT_NANOS) {
