@@ -21,3 +21,5 @@ It is now asked once any move has lasted 10 s while others wait. So leaders list
 ## A write that waits for room frees no files
 
 **Tried, and undone.** The waiting thread deleted the `discarded` files, which are the only ones that can go with no write. But those can be [last copies](j7-discarded-copy-is-lost.md), and a moment's filling by another program would have cost them. The wait loses nothing.
+
+`LastByteTest` shows it, and is expected to fail: a deleted log's files go only once the write has found room.
