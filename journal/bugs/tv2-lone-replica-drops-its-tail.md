@@ -6,8 +6,8 @@
 
 **Cause.** With [no majority of votes](tp1-unsaved-tail-takes-offsets.md) in 10 s, it saved only what it knew to be committed, and deleted its log.
 
-**Fix.** In part. It now sets the log aside, unless a final point has got as far. After the restore those messages come back in the returned stream, and not at their offsets. That would take a restore that counts the votes itself, which was not tried.
+**Fix.** In part. It now sets those messages aside, unless a final point has got as far. After the restore those messages come back in the returned stream, and not at their offsets. That would take a restore that counts the votes itself, which was not tried.
 
-**Cost.** That replica's whole log stays as `*.set-aside-*` files, which are never deleted ([UA3](ua3-deleted-stream-stays-on-disk.md)).
+**Cost.** A small `*.set-aside-*` file stays ([UA3](ua3-deleted-stream-stays-on-disk.md)).
 
 **Test.** `DeletedStreamTest.aReplicaThatFindsNoMajorityOfVotesKeepsItsLastMessages`. `aReplicaThatFindsNoMajorityOfVotesGetsItsLastMessagesIntoTheStream` is expected to fail.

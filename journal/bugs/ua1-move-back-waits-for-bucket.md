@@ -6,6 +6,8 @@
 
 **Cause.** Since b5c2e48b, a replica that is moved away [looks for holes](tv6-unnoticed-hole-is-not-mended.md) first. `Tiering.mayBeDeleted` asks only at the start whether the bucket is trusted, a failed listing does not end the look, and the old log blocks the node's new slot.
 
-**Fix.** Not fixed. The commit stays, because it ends losses. A replica that has found no hole could give up at the first failed listing.
+**Fix.** If its node has a new slot in the partition, a replica that knows of no hole goes once a call to the bucket has failed.
 
-**Test.** `LeavingReplicaTest.aReplicaIsMovedAwayAndBackThoughTheBucketFails` is expected to fail.
+**Cost.** It then does not look for holes. One that knows of a hole still waits.
+
+**Test.** `LeavingReplicaTest.aReplicaIsMovedAwayAndBackThoughTheBucketFails`.

@@ -6,6 +6,8 @@
 
 **Cause.** Since b5c2e48b, a replica whose [last messages find no votes](tv2-lone-replica-drops-its-tail.md) sets its whole log aside, in `Tiering.mayBeDeleted`. Set-aside files are never deleted.
 
-**Fix.** Not fixed. The commit stays, because it ends losses. The replica could set aside only its tail, and drop that after the grace period.
+**Fix.** It sets aside only the messages that its final point left out, and any open transaction before them. They are copied from memory, since a second name would keep a whole segment.
 
-**Test.** `LeavingReplicaTest.aDeletedStreamLeavesAFullDiskThoughItsLastMessageFoundNoVotes` is expected to fail.
+**Cost.** That small file stays until an operator deletes it. So do the segments of an open transaction that has left memory.
+
+**Test.** `LeavingReplicaTest.aDeletedStreamLeavesAFullDiskThoughItsLastMessageFoundNoVotes`.

@@ -6,6 +6,8 @@
 
 **Cause.** Since b5c2e48b and e7274877, a replica that is moved away [mends holes](tv6-unnoticed-hole-is-not-mended.md) at once. `FinalPoint.onlyMend` goes by the replica's stale start offset, so it takes swept objects for lost ones. By the code, only the leader's next whole sweep removes them, within 24 periods.
 
-**Fix.** Not fixed. The commits stay, because they end losses.
+**Fix.** A leaving replica first reads the newest restore point. If that is ahead of its own state, it mends nothing below the point's start. No leader sweeps above that. A deleted stream's replicas had the same mistake.
 
-**Test.** `LeavingReplicaTest.aReplicaThatWasCutOffAndMovedAwayUploadsNoDeletedRecords` is expected to fail.
+**Cost.** One more listing and one read.
+
+**Test.** `LeavingReplicaTest.aReplicaThatWasCutOffAndMovedAwayUploadsNoDeletedRecords`.

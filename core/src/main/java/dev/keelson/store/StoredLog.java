@@ -306,6 +306,12 @@ public interface StoredLog extends Log {
   void setAsideBetween(long fromOffset, long endOffset, Runnable done);
 
   /**
+   * As {@link #setAsideBetween}, up to the end. If those messages are in memory they are copied, so
+   * that the files keep no earlier ones on the disk.
+   */
+  void setAsideFrom(long offset, Runnable done);
+
+  /**
    * Copies the messages after {@code index} into files for an operator, which expire, and returns
    * whether there are any. The index is the commit index or later, or is below the base and stands
    * for the whole log. If there are any, {@code done} later hears whether the copy is durable, or

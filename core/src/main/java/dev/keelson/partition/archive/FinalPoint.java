@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Saves what the bucket lacks of a replica whose stream has been deleted, before its log goes. The
@@ -55,6 +54,8 @@ public final class FinalPoint {
   private final Runnable done;
   private final String folder;
   private final long beganNanos;
+  private final long failuresAtStart;
+  private final Reupload reupload;
 
   private final LastEntry last;
 
@@ -63,8 +64,10 @@ public final class FinalPoint {
 
   private long startOffset;
   private Stamp stamp;
-  private @Nullable Reupload reupload;
+
+  /** Whether its last messages were left out for want of votes, though they may have committed. */
   private boolean mayHaveOnlyCopy;
+
   private boolean isOver;
 
   /** {@code done} runs once, later, when the log may go. */
@@ -77,6 +80,8 @@ public final class FinalPoint {
     this.done = done;
     folder = archive.client.folderOf(source.log.id());
     beganNanos = loop.nanos();
+    failuresAtStart = archive.client.failures();
+    reupload = new Reupload(loop, archive, source.log, source::state, false);
     last = new LastEntry(source.log.termAt(source.log.lastIndex()), source.log.lastIndex());
     saved = source.state;
     // The replicas share a term, so each counts from a place of its own.
@@ -102,41 +107,51 @@ public final class FinalPoint {
 
   /** Writes no point, and only uploads again the objects that the bucket has lost. */
   public void onlyMend() {
-    Reupload objects = newReupload();
-    objects.hurry(); // A node that is drained may soon be stopped.
-    loop.execute(() -> mendWith(objects));
+    reupload.hurry(); // A node that is drained may soon be stopped.
+    loop.execute(this::findStart);
     loop.schedule(retryNanos(), this::watch);
   }
 
-  private Reupload newReupload() {
-    return new Reupload(loop, archive, source.log, source::state, false);
+  /** The replica may have missed a trim. No leader deletes an object that its last point needs. */
+  private void findStart() {
+    persist(
+        0,
+        bucket -> RestorePoint.newestOfAll(bucket, folder),
+        newest -> {
+          newest
+              .map(Stored::point)
+              .filter(point -> point.index() > source.state.appliedIndex())
+              .ifPresent(point -> reupload.ignoreBelow(point.startOffset()));
+          mend();
+        });
   }
 
-  private void mendWith(Reupload objects) {
-    reupload = objects;
-    if (isOver || objects.hasDoneAllItCan()) {
+  private void mend() {
+    if (isOver || reupload.hasDoneAllItCan()) {
       end();
     } else {
-      objects.review(Reupload.FOLLOWING, source.state.archive());
-      loop.schedule(retryNanos() / 4, () -> mendWith(objects));
+      reupload.review(Reupload.FOLLOWING, source.state.archive());
+      loop.schedule(retryNanos() / 4, this::mend);
     }
   }
 
   private void onSaved() {
     if (source.state.cleanup().compactBelow() <= source.state.startOffset()) {
-      mendWith(newReupload());
+      findStart();
     } else {
       end();
     }
   }
 
-  /** Whether its last messages were left out for want of votes, though they may have committed. */
-  public boolean mayHaveOnlyCopy() {
-    return mayHaveOnlyCopy;
+  /** Whether it knows of no hole, and the bucket has failed since it began. */
+  public boolean cannotLook() {
+    return !reupload.isMending()
+        && (!archive.client.isTrusted() || archive.client.failures() > failuresAtStart);
   }
 
-  public boolean isOver() {
-    return isOver;
+  /** Whether the log may go. */
+  public boolean isDone() {
+    return isOver && !mayHaveOnlyCopy;
   }
 
   private void watch() {
@@ -315,11 +330,19 @@ public final class FinalPoint {
   private void end() {
     if (!isOver) {
       isOver = true;
-      if (reupload != null) {
-        reupload.close();
+      reupload.close();
+      if (mayHaveOnlyCopy) {
+        // The entries that were left out may commit a transaction that began before them.
+        source.log.setAsideFrom(source.state.stableOffset(), this::release);
+      } else {
+        release();
       }
-      done.run();
     }
+  }
+
+  private void release() {
+    mayHaveOnlyCopy = false;
+    done.run();
   }
 
   private long retryNanos() {

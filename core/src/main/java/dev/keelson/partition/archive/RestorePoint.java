@@ -145,6 +145,16 @@ public record RestorePoint(
     return get(bucket, folder, name).filter(found -> found.term > recovery.restoredTerm());
   }
 
+  /** Blocks. The newest point that a leader has written in any history, unless it is damaged. */
+  static Optional<Stored> newestOfAll(Bucket bucket, String folder) throws IOException {
+    try {
+      return get(
+          bucket, folder, bucket.first(folder, Stamp.POINT).filter(name -> !name.equals(NONE_YET)));
+    } catch (Bucket.BadObjectException _) {
+      return Optional.empty();
+    }
+  }
+
   /**
    * Blocks. As {@link #newestSince}, unless that is damaged or has outlived its copies, which must
    * not keep the next point from being written.

@@ -46,6 +46,7 @@ public final class Reupload {
   private long retryAtNanos;
   private List<Hole> holes = List.of();
   private int checksWithoutChange;
+  private long ignoredOffset;
   private boolean isHurried;
   private boolean isBusy;
   private boolean isClosed;
@@ -94,12 +95,17 @@ public final class Reupload {
   /** Whether the last check still holds, and found no hole above the start. */
   public boolean isWhole() {
     return checkedLosses == client.losses()
-        && (holes.isEmpty() || holes.getLast().endOffset() <= state.get().startOffset());
+        && (holes.isEmpty() || holes.getLast().endOffset() <= startOffset());
   }
 
   /** Has it leave no hole to a leader. */
   void hurry() {
     isHurried = true;
+  }
+
+  /** Says that the partition starts at this offset, though the state has not heard so. */
+  void ignoreBelow(long offset) {
+    ignoredOffset = offset;
   }
 
   /** Ends what is under way. */
@@ -122,7 +128,7 @@ public final class Reupload {
     if (isBusy || loop.nanos() < retryAtNanos || !(isNews || isRoutine)) {
       return;
     }
-    long lowest = term == FOLLOWING ? heldOffset() : state.get().startOffset();
+    long lowest = term == FOLLOWING ? heldOffset() : startOffset();
     long from =
         isNews || holes.isEmpty() ? lowest : Math.max(lowest, holes.getFirst().firstOffset());
     Consumer<List<Hole>> onChecked =
@@ -197,7 +203,7 @@ public final class Reupload {
     run(
         bucket -> inventory(bucket, index).descendTo(offset),
         stop -> {
-          long neededOffset = Math.max(state.get().startOffset(), Inventory.endOf(stop.earlier()));
+          long neededOffset = Math.max(startOffset(), Inventory.endOf(stop.earlier()));
           if (stop.isMissing() && neededOffset >= log.startOffset()) {
             rewrite(
                 stop.object(),
@@ -263,7 +269,7 @@ public final class Reupload {
       client.forgetDamage(reportedKey);
       reportedKey = null;
     }
-    long startOffset = state.get().startOffset();
+    long startOffset = startOffset();
     Hole hole =
         left.stream().filter(each -> each.endOffset() > startOffset).findFirst().orElse(null);
     if (hole != null && term != FOLLOWING) {
@@ -275,8 +281,12 @@ public final class Reupload {
     }
   }
 
+  private long startOffset() {
+    return Math.max(state.get().startOffset(), ignoredOffset);
+  }
+
   private long heldOffset() {
-    return Math.max(state.get().startOffset(), log.startOffset());
+    return Math.max(startOffset(), log.startOffset());
   }
 
   private Inventory inventory(Bucket bucket, ArchiveIndex index) {

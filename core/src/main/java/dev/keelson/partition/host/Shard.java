@@ -267,6 +267,9 @@ final class Shard {
     if (replica.log().generation() < assignment.recovery().version()) {
       replica.keepThroughRecovery(assignment, generation, hosted::reportSetAside);
     }
+    if (hosted.tiering != null) {
+      hosted.tiering.noteSuccessor(replica.log().generation() != generation);
+    }
     if (replica.log().generation() == generation) {
       replica.assign(assignment);
       hosted.appender.onAssigned();

@@ -74,6 +74,7 @@ public final class Tiering {
   private PointWriter.@Nullable Written countedPoint;
 
   private @Nullable FinalPoint finalPoint;
+  private boolean hasSuccessor;
   private boolean isSeeding;
   private boolean hasSoughtSeed;
   private boolean isUntrimming;
@@ -186,13 +187,14 @@ public final class Tiering {
   public boolean mayBeDeleted(
       BooleanSupplier isStreamDeleted, DeletedReplicas.@Nullable Slot slot, Runnable retry) {
     if (finalPoint != null) {
-      return finalPoint.isOver()
-          && (!finalPoint.mayHaveOnlyCopy() || replica.isSetAsideWhole(retry));
+      return finalPoint.isDone();
     }
     boolean isMoved = !isStreamDeleted.getAsBoolean();
+    boolean knowsOfHole = reupload != null && reupload.isMending();
     BooleanSupplier mustGiveUp =
         () ->
             (isMoved ? archive.client().isHanging() : !isStreamDeleted.getAsBoolean())
+                || (hasSuccessor && !knowsOfHole && finalPoint != null && finalPoint.cannotLook())
                 || links.health().report().isFull();
     Assignment assignment = replica.assignment();
     boolean needsPoint = !isMoved && (assignment == null || assignment.policy().isBackedUp());
@@ -219,6 +221,11 @@ public final class Tiering {
       finalPoint.onlyMend();
     }
     return false;
+  }
+
+  /** Says whether this node has a newer slot in the partition, which waits for this log to go. */
+  public void noteSuccessor(boolean exists) {
+    hasSuccessor = exists;
   }
 
   /** A replica that knows of no hole does not wait for a failing bucket to look for one. */

@@ -538,6 +538,11 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
   }
 
   @Override
+  public void setAsideFrom(long offset, Runnable done) {
+    cutter.setAsideFrom(this, offset, done);
+  }
+
+  @Override
   public boolean keepCopyAfter(long index, Consumer<Boolean> done) {
     return cutter.keepCopyAfter(this, index, done);
   }

@@ -83,28 +83,28 @@ public final class LogCutter {
       long recoveryVersion,
       long savedOffset,
       Consumer<StoredLog.Cut> done) {
-    if (log.isDeleted()) {
-      return;
-    }
-    if (prepare(log)) {
-      setAside(log, new Cut(log, index, 0, recoveryVersion, savedOffset), done);
-    } else {
-      loop.schedule(
-          RETRY_NANOS, () -> setAsideAfter(log, index, recoveryVersion, savedOffset, done));
-    }
+    whenPrepared(
+        log, () -> setAside(log, new Cut(log, index, 0, recoveryVersion, savedOffset), done));
   }
 
   void setAsideBetween(DiskLog log, long fromOffset, long endOffset, Runnable done) {
-    if (log.isDeleted()) {
-      return;
-    }
-    if (prepare(log)) {
-      var cut = new Cut(log, -1, fromOffset, 0, 0);
-      cut.endAt(endOffset);
-      setAside(log, cut, _ -> done.run());
-    } else {
-      loop.schedule(RETRY_NANOS, () -> setAsideBetween(log, fromOffset, endOffset, done));
-    }
+    whenPrepared(
+        log,
+        () -> {
+          var cut = new Cut(log, -1, fromOffset, 0, 0);
+          cut.endAt(endOffset);
+          setAside(log, cut, _ -> done.run());
+        });
+  }
+
+  void setAsideFrom(DiskLog log, long offset, Runnable done) {
+    whenPrepared(
+        log,
+        () -> {
+          var cut = new Cut(log, -1, offset, 0, 0);
+          cut.copyIfInMemory();
+          setAside(log, cut, _ -> done.run());
+        });
   }
 
   boolean keepCopyAfter(DiskLog log, long index, Consumer<Boolean> done) {
@@ -142,9 +142,16 @@ public final class LogCutter {
     return true;
   }
 
-  private boolean prepare(DiskLog log) {
+  private void whenPrepared(DiskLog log, Runnable then) {
+    if (log.isDeleted()) {
+      return;
+    }
     LogState state = log.state();
-    return state.seal() && space.claim(state.unflushedBytes() + 2 * FreeSpace.BLOCK_BYTES);
+    if (state.seal() && space.claim(state.unflushedBytes() + 2 * FreeSpace.BLOCK_BYTES)) {
+      then.run();
+    } else {
+      loop.schedule(RETRY_NANOS, () -> whenPrepared(log, then));
+    }
   }
 
   private void setAside(DiskLog log, Cut cut, Consumer<StoredLog.Cut> done) {
@@ -205,7 +212,7 @@ public final class LogCutter {
     private final @Nullable Segment divided;
 
     /** Where the entries that are only in memory are written, and those entries. */
-    private final Segment unflushed;
+    private Segment unflushed;
 
     private final List<ByteBuffer> bodies = new ArrayList<>();
 
@@ -223,16 +230,37 @@ public final class LogCutter {
       retained = state.retained().segments();
       cleanedOffset = Math.min(state.marks().cleanedOffset(), savedOffset);
       divided = index < log.baseIndex() ? null : state.segmentAt(index + 1);
-      long first = Math.max(index, state.flushedIndex()) + 1;
-      long offset = first > log.lastIndex() ? log.endOffset() : state.tail().offset(first);
-      var start = new Point(0, first, offset, Long.MIN_VALUE);
-      unflushed = new Segment(log.id(), contents.takeSegmentSerial(), start, start, 0, 0);
+      unflushed = encodeFrom(Math.max(index, state.flushedIndex()) + 1);
+      long offset = index < log.baseIndex() ? fromOffset : unflushed.firstOffset();
+      point = new Point(0, index + 1, offset, Long.MIN_VALUE);
+    }
+
+    /** Fills {@link #bodies} from memory, and returns an empty segment for them. */
+    private Segment encodeFrom(long first) {
+      Tail tail = log.state().tail();
+      long offset = first > log.lastIndex() ? log.endOffset() : tail.offset(first);
+      bodies.clear();
       for (long at = first; at <= log.lastIndex() && offset < log.endOffset(); at++) {
-        bodies.add(
-            EntryBody.encode(Objects.requireNonNull(log.cached(at)), state.tail().offset(at)));
+        bodies.add(EntryBody.encode(Objects.requireNonNull(log.cached(at)), tail.offset(at)));
       }
-      point =
-          new Point(0, index + 1, index < log.baseIndex() ? fromOffset : offset, Long.MIN_VALUE);
+      var start = new Point(0, first, offset, Long.MIN_VALUE);
+      return new Segment(log.id(), contents.takeSegmentSerial(), start, start, 0, 0);
+    }
+
+    /** Keeps no segment, if memory has all that follows the cut and the disk has room for that. */
+    void copyIfInMemory() {
+      Tail tail = log.state().tail();
+      long bytes = 0;
+      for (long index = tail.lastIndex(); index >= tail.firstIndex(); index--) {
+        bytes += Segment.RECORD_HEADER_BYTES + tail.length(index);
+        if (tail.offset(index) <= point.offset()) {
+          if (space.claim(bytes)) {
+            segments.clear();
+            unflushed = encodeFrom(index);
+          }
+          return;
+        }
+      }
     }
 
     /** Leaves out the segments that begin at this offset or later. */
@@ -275,7 +303,7 @@ public final class LogCutter {
             "{} has given up this node's messages of partition {} from offset {} on. They"
                 + " are set aside as {}/stream{}-*.set-aside-{}-*, and may be the only copy. Those"
                 + " that its stream lacks will appear in STREAM.returned.",
-            recoveryVersion > 0 ? "A recovery" : "A migration, or a recovery of a deleted stream,",
+            recoveryVersion > 0 ? "A recovery" : "A migration, or the deletion of a stream,",
             unflushed.log(),
             at.offset(),
             disk,

@@ -2,9 +2,9 @@ package dev.keelson.partition.archive;
 
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.TieredStream.NAME;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -32,7 +32,6 @@ class LeavingReplicaTest {
   }
 
   @Test
-  @KnownBug(id = "UA3", failsWith = "the deleted messages on the full disk")
   void aDeletedStreamLeavesAFullDiskThoughItsLastMessageFoundNoVotes() {
     var stream = SoundBackupTest.atProductionPace();
     Simulation cluster = stream.cluster;
@@ -53,11 +52,17 @@ class LeavingReplicaTest {
 
     assertThat(Operator.setAsideOn(leader))
         .as("the deleted messages on the full disk")
-        .doesNotContainAnyElementsOf(stream.texts);
+        .containsExactly("unacknowledged");
+    assertThat(leader.disk().contents())
+        .as("files that hide deleted messages before their first offset")
+        .noneSatisfy(
+            (name, contents) -> {
+              assertThat(name).contains(".set-aside-");
+              assertThat(ISO_8859_1.decode(contents).toString()).contains(stream.texts.getLast());
+            });
   }
 
   @Test
-  @KnownBug(id = "UA1", failsWith = "the voters after the move back")
   void aReplicaIsMovedAwayAndBackThoughTheBucketFails() {
     var stream = SoundBackupTest.atProductionPace();
     saveOn(stream, 1, 2);
@@ -73,7 +78,6 @@ class LeavingReplicaTest {
   }
 
   @Test
-  @KnownBug(id = "UA4", failsWith = "the objects of deleted records")
   void aReplicaThatWasCutOffAndMovedAwayUploadsNoDeletedRecords() {
     var stream = new TieredStream(4);
     Simulation cluster = stream.cluster;

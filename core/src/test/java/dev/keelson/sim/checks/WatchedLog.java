@@ -180,6 +180,12 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
+  public void setAsideFrom(long offset, Runnable done) {
+    node.trace(() -> history + " sets aside its last messages, from " + offset);
+    log.setAsideFrom(offset, done);
+  }
+
+  @Override
   public boolean keepCopyAfter(long index, Consumer<Boolean> done) {
     return log.keepCopyAfter(index, done);
   }
