@@ -76,3 +76,4 @@ One run of 0d34b177 had 100,000 partitions. A classic group was assigned them in
 That has not been traced. Both groups' offsets passed their check. The run was stopped at 170 s, before its five million offsets were in.
 
 The simulator does not show it (J43), so it has no test. There, ten scripted members with 100,000 partitions on three nodes took an eleventh in 3.0 s, which is one heartbeat. They made no commits, and their own work took no time.
+Nor did one later run of real processes, on four cores: with `keelson bench groups --nodes 3 --replicas 1 --total 0 -- --memory 1g`, the eleventh member took 5.2 s.

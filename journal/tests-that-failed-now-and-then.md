@@ -14,6 +14,9 @@ It is deterministic, but any change to the code deals its dice anew. Of 24 other
 
 Now 1 of 60 seeds fails while the cluster forms, and none of 30 when it comes back. In that one a seed's queue stayed at 0.7 s for ten seconds. Its new links were given up as silent before the first heartbeat could come, and a suspicion was believed before its refutation arrived. A longer silence for a link whose handshake was slow might cure that, but would also delay failover on a link that loses packets. It was not tried.
 
+After the fixes of [J54](bugs/j54-swamped-node-taken-for-dead.md), none of 98 seeds failed while the cluster formed, and one when it came back. In that one all nodes were ready after 9.75 s, and none was taken for dead. But a seed had 606 connections, and the limit is 600.
+It had started first, and after 2.6 s with no link it dialled 128 nodes at once in search of a relay (`Relays.TRIED_WHILE_ALONE`). That search is what lets a node find the only peer that it can reach (J49), so it was left as it is.
+
 ## `LoopTouchesNoFileIT`
 
 The EOFException in `SecureCluster.settle` came twice in about 20 runs on an overloaded machine. Both times the node had just stood still for over 330 ms. Its peers had dropped their links, so it found itself in a minority and closed its Kafka connections, as it should. Kafka's clients connect again, and the tests' barrier did not. Now it does.

@@ -16,3 +16,10 @@ The leader's own meetings are not enough: it may have been out while the clone c
 
 **Test.** `RestartRuleTest.originalDoesNotMisleadReplicasThatWereAddedAfterItsCloneRan`. The model no longer leaves the case out, and loses a message without either half of the rule.
 `originalDoesNotMisleadNewReplicasOnTheEarlierRelease` is expected to fail. No test hits those milliseconds.
+
+## Given up: nodes of 0.4.0
+
+A node of 0.4.0 cannot save what it would be told, so the only defence is to give it no vote. That was tried. The test's partition then never got its new voters, so in a rolling upgrade no replica could be rebuilt on a node that is not yet upgraded.
+To withhold the vote only when there is a run to pass on would be no better, since every upgraded node has restarted. And no change can make a leader of 0.4.0 ask.
+
+The milliseconds between the question and the change are not given up. To close them, the voters would have to name their runs again as they accept the change. That has not been tried.

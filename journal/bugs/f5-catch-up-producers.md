@@ -53,7 +53,7 @@ A node that keeps its disk and is given less memory still loads all that it had,
 
 **Still open.** A repair, a recovery or a replaced disk may still take a node to twice its room, though no longer beyond its heap. `repairKeepsANodeWithinItsRoom` and `recoveryKeepsANodeWithinItsRoom` show it, and are marked as expected to fail.
 That is kept by choice. Producers may fill the room of every node, and none is forgotten for a day. Held to the room, such a cluster could not rebuild a dead node's replicas, and a lone survivor would take no messages,
-though the heaps could hold them. The first of those tests and `repairMayTakeANodeBeyondItsRoom` ask for opposite things. A node over its room has less heap for clients, and refuses new producers.
+though the heaps could hold them. The first of those tests and `repairMayTakeANodeBeyondItsRoom` ask for opposite things. Holding repairs to the room was tried, and undone: both expected failures then passed, but that test failed. A node over its room has less heap for clients, and refuses new producers.
 
 ## A relative: the answer about room comes too late
 

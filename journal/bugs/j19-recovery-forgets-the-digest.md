@@ -13,3 +13,9 @@
 **What is left.** A digest that began at the upgrade from 0.3.0 is still adopted once. A replica that is sent a snapshot is judged by leader epochs alone, since its leader no longer has the entries to compare.
 
 **Test.** `PartitionStateTest.replicaThatARecoveryCutsBackStillHasItsEarlierBatchesCompared`. The one after it shows what is left.
+
+## Given up: a replica that gets a snapshot
+
+Its leader has dropped the entries, and has only one sum over all of them. Nothing that the leader holds gives the sum at the follower's last index. That would take a sum for every expired index, kept for good.
+
+The first probe after an upgrade from 0.3.0 is not given up. Both replicas could read and sum the entries that they both still hold. That needs a new request and a read of every log, and has not been tried.

@@ -114,7 +114,7 @@ A node that reboots before it has saved its last record needs a second write. On
 
 ## Still open
 
-Two cases cannot be prevented. Both need every peer that remembers better to be out of reach. In each, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
+**Given up**, since no fix is possible. Two cases cannot be prevented. Both need every peer that remembers better to be out of reach. In each, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
 
 - **A virtual machine goes back with its memory** (its messages are now [returned](../returned-streams.md#a-diverged-replica)). Node 3 is cut off, and node 2 stands still at some moment. In one run node 1 then dies, and node 2 goes on from that moment. In the other, node 2 first goes on, saves a message with node 1,
   and is put back to that moment as node 1 dies. Node 3 returns. Only node 1 saw the difference. To wait for it in the second run is to wait in the first, where one node of three has died.

@@ -22,8 +22,8 @@ That is well within the 512 MiB beyond `--memory` that the launcher demands, so 
 
 **Narrowed** since by [one account for direct memory](../one-account-for-direct-memory.md), which also replaced the test below.
 
-**Still open.** A lower cap on each link's queue was considered, and not tried. At 384m the store, the cleaner's map and what clients may overdraw take 179 of the direct half's 192 MiB, so even one message of 8 MB on each of two links is too much.
-And entries that waited for a short queue would starve behind forwarded publishes, which share it. A fix needs entries that travel in pieces.
+**Still open.** A lower cap on each link's queue was tried, and undone. With 6 MiB, which is what fits, no read of a message of 8 MB got through a slow link (`ForwardedFetchTest.largeRepliesDoNotPileUpInASlowLink`). At 384m the store, the cleaner's map and what clients may overdraw take 179 of the direct half's 192 MiB, so even one message of 8 MB on each of two links is too much.
+And entries that waited for a short queue would starve behind forwarded publishes, which share it. A fix needs entries that travel in pieces, which has not been tried.
 
 **Left open then.** What is in use has a limit in each budget, but none for their sum. Floods that fill all budgets at once, with two links backed up, can still pass the promise, as [the guarantees](../../docs/guarantees.md) say.
 At 256m the store and the map leave 48 MiB for direct buffers, and one message of 8 MB on each of four links, each way, is more. One account for all of them would need a store that gives memory back, and was not built.
