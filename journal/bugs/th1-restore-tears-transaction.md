@@ -8,10 +8,14 @@
 
 **Fix.** From level 6, open transactions stay open in a restored stream. A commit's marker for a deleted partition goes to the bucket, as an empty object. The restored partition looks for that before it aborts a transaction that its coordinator no longer knows.
 
-**Cost.** If the bucket fails, such a marker stays owed for up to 90 s. It is then given up, like the stream's last messages.
+That marker was at first given up once the bucket had failed for 90 s. It now stays owed for two periods of grace, which is as long as a deleted stream is kept.
+A deleted partition has no readers, so after 20 s its marker holds up neither the producer nor a successor.
 
-**What is left.** Both cases stay. Below level 6, a node of 0.4.0 aborts a seed's open transactions, and replicas must not differ.
-To keep the marker owed for longer was not tried. Its producer would wait for the bucket, and the transaction would still be torn wherever [its messages were given up](th5-final-point-lacks-saved.md).
-`aCommitReachesADeletedStreamThoughTheBucketFailsForLong` is expected to fail.
+**Cost.** While the marker is owed, no cut is made.
+
+**Given up** below level 6. There a node of 0.4.0 aborts a seed's open transactions, and replicas must not differ, so no newer node may keep them open.
+At any level, the transaction is torn where [its messages were given up](th5-final-point-lacks-saved.md).
+`aCommitReachesADeletedStreamAtLevelFive` is expected to fail.
 
 **Test.** `TransactionsTest.aTransactionThatIsOpenWhileItsStreamIsDeletedAndRestoredCommitsThere` and `aTransactionThatCommitsWhileItsStreamIsDeletedIsThereAfterTheRestore`.
+For a failing bucket, `aCommitReachesADeletedStreamThoughTheBucketFailsForLong` and `aCommitThatWaitsForTheBucketHoldsUpNoSuccessorAndSurvivesRestarts`.

@@ -1,5 +1,6 @@
 package dev.keelson.transaction;
 
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.loop.Loop;
@@ -21,6 +22,7 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.MutableInteger;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -168,7 +170,7 @@ final class TransactionCoordinator {
           init.holder().id(),
           asker,
           reply,
-          isNewHolder ? TransactionalId::hidesCommit : this::delaysCommit,
+          id -> delaysCommit(id) || (isNewHolder && hidesCommit(id)),
           Errors.CONCURRENT_TRANSACTIONS);
     } else if (isGranted && request instanceof TransactionRequest.End end && end.commits()) {
       answerAfterMarkers(
@@ -202,6 +204,26 @@ final class TransactionCoordinator {
                 each.commits()
                     && loop.nanos()
                         < commitDueNanos.getOrDefault(each.transaction(), Long.MAX_VALUE));
+  }
+
+  /** Whether readers may still lack a transaction that has committed. */
+  private boolean hidesCommit(TransactionalId id) {
+    return id.decisions.stream().anyMatch(each -> each.commits() && holdsReadersBack(each));
+  }
+
+  private boolean holdsReadersBack(TransactionalId id) {
+    return id.isOpen() || id.decisions.stream().anyMatch(this::holdsReadersBack);
+  }
+
+  /** A partition that is gone has no readers, though its marker may wait for the bucket. */
+  private boolean holdsReadersBack(Decision decision) {
+    Metadata metadata = markers.cluster().metadata();
+    return Stream.concat(
+            decision.participants().partitions().stream()
+                .filter(partitionId -> !metadata.isGone(partitionId))
+                .map(partitionId -> Participants.ofPartitions(List.of(partitionId))),
+            decision.participants().groups().stream().map(Participants::ofGroup))
+        .anyMatch(one -> !rules.isMarked(decision.transaction(), one));
   }
 
   private void sendHeldAnswers(TransactionalId id) {
@@ -329,7 +351,8 @@ final class TransactionCoordinator {
     }
     lasting =
         active.stream()
-            .filter(id -> !id.isIdle() && nowMillis - id.beganMillis > Transactions.LASTING_MILLIS)
+            .filter(id -> nowMillis - id.beganMillis > Transactions.LASTING_MILLIS)
+            .filter(this::holdsReadersBack)
             .map(id -> id.describe(true))
             .toList();
   }

@@ -285,13 +285,17 @@ final class TransactionRules {
     }
     boolean isOwed =
         id != null
-            && !marked.getOrDefault(transaction, Set.of()).contains(asker)
+            && !isMarked(transaction, asker)
             && id.decisions.stream()
                 .anyMatch(
                     each ->
                         each.transaction().equals(transaction)
                             && each.participants().include(asker));
     return TransactionReply.of(isOwed ? Errors.NONE : Errors.INVALID_TXN_STATE);
+  }
+
+  boolean isMarked(Transaction transaction, Participants one) {
+    return marked.getOrDefault(transaction, Set.of()).contains(one);
   }
 
   void onMarked(Decision decision, Participants one) {

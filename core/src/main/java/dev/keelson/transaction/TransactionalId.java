@@ -120,11 +120,6 @@ final class TransactionalId {
     return !isOpen() && decisions.isEmpty();
   }
 
-  /** Whether readers may still lack a transaction that has committed. */
-  boolean hidesCommit() {
-    return decisions.stream().anyMatch(Decision::commits);
-  }
-
   /** The producer IDs that a participant may ask about. */
   List<Long> producerIds() {
     return Stream.concat(Stream.of(current), decisions.stream().map(Decision::transaction))

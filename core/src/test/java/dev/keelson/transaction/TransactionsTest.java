@@ -17,6 +17,9 @@ import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.Transaction;
 import dev.keelson.record.RecordBatches;
+import dev.keelson.schema.Range;
+import dev.keelson.schema.Release;
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -1007,13 +1010,44 @@ class TransactionsTest {
   }
 
   @Test
-  @KnownBug(id = "TH1", failsWith = "the committed message")
   void aCommitReachesADeletedStreamThoughTheBucketFailsForLong() {
     Holder holder = writeAndDeleteTheStream();
     cluster.bucket().failures = 1;
     end(holder, true);
     cluster.runFor(seconds(10));
     cluster.bucket().heal();
+    restoreTheStream();
+    cluster.runFor(seconds(90));
+
+    assertThat(read()).as("the committed message").containsExactly("credit");
+  }
+
+  @Test
+  void aCommitThatWaitsForTheBucketHoldsUpNoSuccessorAndSurvivesRestarts() {
+    Holder holder = writeAndDeleteTheStream();
+    cluster.bucket().failures = 1;
+    end(holder, true);
+    cluster.runFor(seconds(100));
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(100));
+    via = nodes.connect(cluster.node(1));
+
+    assertThat(cluster.nodes()).allMatch(node -> nodes.on(node).lasting().isEmpty());
+    after(end(init("a", TIMEOUT_MILLIS), true));
+
+    cluster.bucket().heal();
+    restoreTheStream();
+    cluster.runFor(seconds(90));
+    assertThat(read()).containsExactly("credit");
+  }
+
+  @Test
+  @KnownBug(id = "TH1", failsWith = "the committed message")
+  void aCommitReachesADeletedStreamAtLevelFive() {
+    var range = new Range(4, 5);
+    var setup = Simulation.setup(3).releases(_ -> new Release("any", range, range));
+    after(end(writeAndDeleteTheStream(setup), true));
     restoreTheStream();
     cluster.runFor(seconds(90));
 
@@ -1054,7 +1088,11 @@ class TransactionsTest {
   }
 
   private Holder writeAndDeleteTheStream() {
-    use(Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(600)).start());
+    return writeAndDeleteTheStream(Simulation.setup(3));
+  }
+
+  private Holder writeAndDeleteTheStream(Setup setup) {
+    use(setup.archive(bucket -> bucket.graceNanos = seconds(600)).start());
     Holder holder = init("a", TIMEOUT_MILLIS);
     write(holder, 0, "credit");
     cluster.submit(

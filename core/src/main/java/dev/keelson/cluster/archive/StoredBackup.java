@@ -89,10 +89,10 @@ public final class StoredBackup implements BackupView {
         });
   }
 
-  /** As with a deleted stream's last messages, a bucket that keeps failing is done without. */
+  /** A failing bucket is awaited for as long as the deleted stream could be restored. */
   @Override
   public void keepCommit(long partitionId, String transaction, Consumer<Boolean> isSettled) {
-    long patienceNanos = 2 * client.settings().intervalNanos();
+    long patienceNanos = 2 * Math.max(client.settings().graceNanos(), client.settings().intervalNanos());
     if (!client.isTrusted()) {
       isSettled.accept(
           client.isDistrustedFor(patienceNanos)
