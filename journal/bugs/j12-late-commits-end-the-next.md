@@ -12,4 +12,7 @@
 
 **What is left.** It takes both nodes to be newer than 0.4.0. A proxy that connects late defeats it if the client sends EndTxn twice on a connection that has never answered; Java and librdkafka wait for ApiVersions first. `TransactionApisTest.twoLateCommitsOnALateConnectionDoNotEndTheNextTransaction` shows that, and is expected to fail.
 
+**Given up,** since no rule can be right. A living kafka-python whose connection broke sends just those bytes: a new connection, no ApiVersions, EndTxn, and after the refusal EndTxn again.
+The request does not name its transaction, and a proxy may deliver the late copies at the same pace. To ask for more repeats only raises the number of copies that it takes.
+
 **Test.** `TransactionApisTest.twoLateCommitsOnOneConnectionDoNotEndTheNextTransaction`, and `TransactionsTest.aLateRequestToJoinDoesNotLetTheLateCommitBehindItEndTheNextTransaction`.

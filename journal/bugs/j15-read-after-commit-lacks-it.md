@@ -10,7 +10,7 @@
 
 **Cost.** A committed transaction takes four rounds instead of three. A commit also waits for a backup's cut, and for a participant that is down.
 
-**What is left.** After 20 s the commit is acknowledged without them, since a longer wait made Spring double messages ([TT4](tt4-spring-doubles-after-outage.md)). That participant's readers lack it until its marker comes.
+**Given up** for longer outages. After 20 s the commit is acknowledged without them, since a longer wait made Spring double messages ([TT4](tt4-spring-doubles-after-outage.md)). That participant's readers lack it until its marker comes.
 To make them wait instead breaks another promise. A participant that is cut off sees the same whether its coordinator has died or has acknowledged the commit, and in the first case it must serve its readers.
 `TransactionsTest.aParticipantThatIsCutOffForLongShowsNoReaderLessThanWasAcknowledged` is expected to fail.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The decision was only in set-aside files of `__transaction_state`, which nothing read.
 
-**Tried, and undone** (152202d1). Each node went through those files, and sent each lost commit's aborted batches to the returned stream. After a recovery of the coordinator, an abort no longer settled a set-aside batch.
+**Given up** after a fix that was undone (152202d1). Each node went through those files, and sent each lost commit's aborted batches to the returned stream. After a recovery of the coordinator, an abort no longer settled a set-aside batch.
 A tester, a model, then showed three new bugs on real processes:
 
 - TR1: unsettled batches between plain ones overflowed the ledger's 120 ranges, so 839 messages returned for 300.

@@ -12,4 +12,7 @@ To trust every connection that is newer than the transaction would let one late 
 
 **Cost.** Each lookup by such a client asks the coordinator, and its EndTxn is often forwarded.
 
+**What is left.** Below level 6, a commit after a broken connection works only if kafkajs happens to ask the coordinator's own node (`aClientThatAsksItsCoordinatorCommitsAtOnceOnANewerConnectionAtLevelFive`).
+To have every node name itself there was tried, and [failed most commits beside 0.4.0](ty1-kafkajs-fails-during-upgrade.md).
+
 **Test.** `TransactionApisTest.aClientThatLooksUpItsMovedCoordinatorCommitsAtOnceOnAnOldConnection`, `theOlderProtocolCommitsAtOnceOnAConnectionThatIsNewerThanTheTransaction`, `oneLateCommitOnALateConnectionDoesNotEndTheNextTransaction` and `aCommitGetsNoErrorWhileMostDisksAreFrozenForTenSeconds`.

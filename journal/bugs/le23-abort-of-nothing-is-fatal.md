@@ -9,6 +9,6 @@
 **Fix.** The two requests have the same bytes, and to grant both acknowledged the abort of a committed transaction ([TD4](td4-abort-granted-after-commit.md)).
 But from release 2.0, librdkafka goes on with a commit that has timed out, and sends no abort meanwhile (`rdkafka_txnmgr.c` of 2.0.2). So the abort of a client that names such a release in ApiVersions succeeds, [with a new epoch](ts2-second-abort-hangs.md).
 
-**What is left.** librdkafka 1.x is refused, as in Kafka. It sends the same request after a commit whose answer it has missed, so no answer is right for both cases.
+**Given up** for librdkafka 1.x, which is refused, as in Kafka. It sends the same request after a commit whose answer it has missed, so no answer is right for both cases.
 
 **Test.** `TransactionApisTest.anAbortBehindACommitIsGrantedOnlyIfItCannotMeanThatTransaction`. `TransactionsTest.theOlderProtocolMayAbortATransactionThatNeverReachedItsCoordinator` is expected to fail.

@@ -12,7 +12,7 @@ To put off the fence instead would have left the producer's pause between retrie
 
 **Cost.** An ignorable field of about 30 bytes for each commit in such an ID's record.
 
-**What is left.** A repeat is still fenced where the coordinator cannot know the answer:
+**Given up** for the rest. A repeat is still fenced where the coordinator cannot know the answer:
 
 - after nine successors have committed in turn. Any record of bounded size has such a number.
 - after a coordinator of 0.4.0 has saved the ID, which drops the field.

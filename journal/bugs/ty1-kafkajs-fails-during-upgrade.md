@@ -6,6 +6,6 @@
 
 **Cause.** Any new node named itself for an open transaction, which took the client off the only connection that an old node trusts.
 
-**Fix.** Below level 6 a node names itself only if the coordinator has moved. So until then a broken connection still fails the commit, as in 0.4.0.
+**Fix.** Below level 6 a node names itself only if the coordinator has moved. So until then a broken connection can still fail the commit, as in 0.4.0.
 
 **Test.** `TransactionApisTest.duringAnUpgradeEveryNodeNamesTheCoordinatorOfAnOpenTransaction`. `theOlderProtocolCommitsAtOnceOnANewerConnectionAtLevelFive` is expected to fail.

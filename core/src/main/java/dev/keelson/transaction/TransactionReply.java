@@ -4,6 +4,7 @@ import dev.keelson.partition.Transaction;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -83,6 +84,14 @@ public record TransactionReply(
 
   static TransactionReply doubting(Transaction open, long openMillis) {
     return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, open, List.of(), 0, openMillis);
+  }
+
+  /** The described ID's transaction, if that is open. */
+  public Optional<Transaction> openTransaction() {
+    return descriptions.stream()
+        .filter(Description::isOpen)
+        .map(Description::transaction)
+        .findAny();
   }
 
   boolean namesTransaction() {

@@ -37,7 +37,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -193,21 +192,20 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   /**
-   * The described transaction, if it is open and its client may go on with it at this node. A node
-   * of 0.4.0 trusts only a transaction's first connection, so beside one a client leaves that only
-   * once its coordinator has moved.
+   * Where a client that repeats no request should go on with the described ID, or null if it should
+   * ask again. That is this node if a transaction is open. But a node of 0.4.0 trusts only a
+   * transaction's first connection, so beside one a client leaves that only once its coordinator
+   * has moved.
    */
-  public Optional<Transaction> resumableIn(TransactionReply described) {
+  public @Nullable Node nodeFor(String id, TransactionReply described) {
     boolean mayMove =
         described.namesTransaction() || cluster.metadata().isOn(Feature.COMMITS_AT_ANY_NODE);
-    return described.descriptions().stream()
-        .filter(id -> mayMove && id.isOpen())
-        .map(Description::transaction)
-        .findAny();
-  }
-
-  public @Nullable Node thisNode() {
-    return cluster.metadata().node(cluster.self());
+    Node node =
+        mayMove && described.openTransaction().isPresent()
+            ? cluster.metadata().node(cluster.self())
+            : nodeFor(id);
+    boolean closesSoon = node != null && node.id() == cluster.self() && partitions.isStopping();
+    return described.error() != Errors.NONE || closesSoon ? null : node;
   }
 
   /**

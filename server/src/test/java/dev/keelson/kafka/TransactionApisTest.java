@@ -350,7 +350,6 @@ class TransactionApisTest {
    * It names its software only on its first connection, and these requests' client ID is "test".
    */
   @Test
-  @KnownBug(id = "TT2", failsWith = "its first offsets.*UNKNOWN_TOPIC_OR_PARTITION")
   void kafkaPythonsOffsetsGetNoErrorAfterAnAbortWhateverItsClientId() {
     new Client(client.node).introduce("kafka-python", "2.3.0");
     client = new Client(client.node);
@@ -362,6 +361,35 @@ class TransactionApisTest {
     assertThat(client.errorsOf(2, offsetCommit(7)))
         .as("its first offsets")
         .containsOnly(Errors.NONE);
+  }
+
+  /** Its request then has the version of kafkajs's, which asks for no versions either. */
+  @Test
+  @KnownBug(id = "TT2", failsWith = "its first offsets.*UNKNOWN_TOPIC_OR_PARTITION")
+  void kafkaPythonsOffsetsGetNoErrorAfterAnAbortThoughItIsSetToAnOldVersion() {
+    addPartition(1);
+    end(1, false);
+
+    client.ask(1, addingGroup());
+
+    assertThat(client.errorsOf(1, offsetCommit(7)))
+        .as("its first offsets")
+        .containsOnly(Errors.NONE);
+  }
+
+  /** Java 2.1 gives no name either, but asks for versions on each connection. */
+  @Test
+  void anotherClientsLateOffsetsStayOutThoughTheyHaveKafkaPythonsVersion() {
+    var late = new Client(client.node);
+    late.ask(2, new ApiVersionsRequestData());
+    client.ask(1, addingGroup());
+    end(1, false);
+    client.ask(1, addingGroup());
+
+    late.ask(2, offsetCommit(7));
+    end(1, true);
+
+    assertThat(fetchOffset(true).committedOffset()).isEqualTo(-1);
   }
 
   @Test
@@ -474,6 +502,8 @@ class TransactionApisTest {
   @CsvSource({
     "librdkafka, 2.0.2, UNKNOWN_PRODUCER_ID",
     "confluent-kafka-python, 1.7.0-rdkafka-2.0.2, UNKNOWN_PRODUCER_ID",
+    "billing, 1.7.0-rdkafka-2.0.2, UNKNOWN_PRODUCER_ID",
+    "billing, 2.1.0-rdkafka-1.9.2, INVALID_TXN_STATE",
     "librdkafka, 1.9.2, INVALID_TXN_STATE",
     "node-rdkafka, 2.14.0-librdkafka-1.9.2, INVALID_TXN_STATE",
     "other, 2.0.2, INVALID_TXN_STATE"
@@ -507,6 +537,18 @@ class TransactionApisTest {
     assertThat(commitOnANewConnection()).containsOnly(Errors.NONE);
   }
 
+  @Test
+  void aClientThatAsksItsCoordinatorCommitsAtOnceOnANewerConnectionAtLevelFive() {
+    useLevel(5);
+    SimNode coordinator = cluster.node(client.findCoordinator());
+    commitOneAndWriteTwo();
+    cluster.runFor(millis(300));
+    var renewed = new Client(coordinator);
+
+    assertThat(renewed.findCoordinator()).isEqualTo(coordinator.id());
+    assertThat(renewed.errorsOf(1, ending(true))).containsOnly(Errors.NONE);
+  }
+
   private Set<Errors> commitOnANewConnection() {
     commitOneAndWriteTwo();
     cluster.runFor(millis(300));
@@ -520,7 +562,6 @@ class TransactionApisTest {
    * The node stops by the steps of {@code ControlledShutdown}, between the lookup and the commit.
    */
   @Test
-  @KnownBug(id = "TY2", failsWith = "the connection for the commit is open")
   void aStoppingNodeDoesNotDrawACommitToAConnectionThatItCloses() {
     List<Client> all = cluster.nodes().stream().map(Client::new).toList();
     client = all.get(client.findCoordinator() - 1);

@@ -92,7 +92,8 @@ public final class StoredBackup implements BackupView {
   /** A failing bucket is awaited for as long as the deleted stream could be restored. */
   @Override
   public void keepCommit(long partitionId, String transaction, Consumer<Boolean> isSettled) {
-    long patienceNanos = 2 * Math.max(client.settings().graceNanos(), client.settings().intervalNanos());
+    long patienceNanos =
+        2 * Math.max(client.settings().graceNanos(), client.settings().intervalNanos());
     if (!client.isTrusted()) {
       isSettled.accept(
           client.isDistrustedFor(patienceNanos)

@@ -98,8 +98,14 @@ public final class Dialect {
         .orElse(UNNAMED);
   }
 
+  /** A program may replace librdkafka's name, and leave a version such as 1.7.0-rdkafka-2.0.2. */
+  public static Dialect of(String softwareName, String softwareVersion) {
+    return of(softwareVersion.contains("rdkafka-") ? "librdkafka" : softwareName)
+        .at(softwareVersion);
+  }
+
   /** With the quirks that depend on the version that the client gives beside its name. */
-  public Dialect at(String softwareVersion) {
+  private Dialect at(String softwareVersion) {
     if (!softwareNames.pattern().equals(LIBRDKAFKA)
         || !NEWER_LIBRDKAFKA.matcher(softwareVersion).matches()) {
       return this;

@@ -24,6 +24,7 @@ public final class ClientContext {
   private final String host;
   private volatile String user = ANONYMOUS;
   private volatile Dialect dialect = Dialect.UNNAMED;
+  private volatile boolean hasAskedForVersions;
   private volatile Use use = Use.UNKNOWN;
   private @Nullable Runnable onClose;
 
@@ -173,7 +174,13 @@ public final class ClientContext {
         || Dialect.of(clientId.substring(0, Math.min(clientId.length(), 32))).has(quirk);
   }
 
+  /** Whether the client has sent ApiVersions on this connection. */
+  public boolean hasAskedForVersions() {
+    return hasAskedForVersions;
+  }
+
   void introduce(String softwareName, String softwareVersion) {
-    dialect = Dialect.of(softwareName).at(softwareVersion);
+    hasAskedForVersions = true;
+    dialect = Dialect.of(softwareName, softwareVersion);
   }
 }

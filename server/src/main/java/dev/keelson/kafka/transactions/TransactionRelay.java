@@ -44,7 +44,7 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
    * and be refused as perhaps late. So such a client is told to stay on this connection, whose next
    * requests are known to have been sent after the transaction began.
    *
-   * @param done gets the node to name, or null if the coordinator cannot be reached
+   * @param done gets the node to name, or null if the client should ask again
    */
   public static void lookUp(
       Transactions transactions, Call call, String id, Consumer<@Nullable Node> done) {
@@ -54,10 +54,8 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
         reply ->
             call.attempt(
                 () -> {
-                  var open = transactions.resumableIn(reply);
-                  open.ifPresent(lookedUpBy(call)::set);
-                  Node node = open.isPresent() ? transactions.thisNode() : transactions.nodeFor(id);
-                  done.accept(reply.error() == Errors.NONE ? node : null);
+                  reply.openTransaction().ifPresent(lookedUpBy(call)::set);
+                  done.accept(transactions.nodeFor(id, reply));
                 }));
   }
 

@@ -38,6 +38,8 @@ record TxnOffsetCommitApi(
   /** The only error of this call that kafkajs retries too. */
   private static final Errors TRY_AGAIN = Errors.UNKNOWN_TOPIC_OR_PARTITION;
 
+  private static final short VERSION_OF_KAFKA_PYTHON = 2;
+
   private static final AttributeKey<LateWrites> LATE_WRITES =
       AttributeKey.valueOf("keelson.lateOffsets");
 
@@ -87,13 +89,19 @@ record TxnOffsetCommitApi(
 
   private static boolean mayBeLate(
       Call call, TxnOffsetCommitRequestData request, TransactionReply reply) {
-    return !call.clientHas(Quirk.HANGS_AT_OFFSET_ERROR)
+    return !hangsAtError(call)
         && !call.client()
             .state(LATE_WRITES, _ -> new LateWrites())
             .admit(
                 reply.current().serial(),
                 reply.abortedBelow(),
                 List.of((long) request.topics().hashCode()));
+  }
+
+  /** kafka-python sends ApiVersions, and so its name, only on its first connection. */
+  private static boolean hangsAtError(Call call) {
+    return call.clientHas(Quirk.HANGS_AT_OFFSET_ERROR)
+        || (call.version() == VERSION_OF_KAFKA_PYTHON && !call.client().hasAskedForVersions());
   }
 
   private void commit(Call call, TxnOffsetCommitRequestData request, Transaction transaction) {
