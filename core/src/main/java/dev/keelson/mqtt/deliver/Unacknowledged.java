@@ -92,25 +92,35 @@ final class Unacknowledged {
   }
 
   /**
-   * A client that got a suspended message counts it against its window until the PUBREL. One place
-   * can always be {@linkplain #freeAPlace freed}.
+   * A client that got a suspended message counts it against its capacity until the PUBREL. One
+   * place can always be {@linkplain #freeAPlace freed}.
    */
   boolean hasRoom() {
-    int kept = Math.min(suspended, window() - 1);
-    return Math.min(onThisConnection + kept, byPacketId.size()) < window();
+    int kept = Math.min(suspended, capacity() - 1);
+    return onThisConnection < window()
+        && Math.min(onThisConnection + kept, byPacketId.size()) < capacity();
   }
 
+  /** How many unfinished exchanges the client can hold. */
+  private int capacity() {
+    int unstated = usesQos2 ? UNSTATED_QOS_2_WINDOW : MAX_PACKET_ID;
+    return clientsWindow == 0 ? unstated : clientsWindow;
+  }
+
+  /**
+   * How many one connection has under way. Unless the client has asked for just so many, they leave
+   * a place for other streams, in case they all come to be suspended.
+   */
   private int window() {
-    int unstated = usesQos2 ? UNSTATED_QOS_2_WINDOW : MAX_WINDOW;
-    return clientsWindow == 0 ? unstated : Math.min(clientsWindow, MAX_WINDOW);
+    return Math.min(MAX_WINDOW, clientsWindow == 0 ? capacity() - 1 : clientsWindow);
   }
 
-  /** Ends the last suspended exchanges if they fill the window, and returns whether they did. */
+  /** Ends the last suspended exchanges if they leave no place, and returns whether it did. */
   boolean freeAPlace() {
-    if (suspended < window()) {
+    if (suspended < capacity()) {
       return false;
     }
-    suspended = window() - 1;
+    suspended = capacity() - 1;
     suspendedOnes().skip(suspended).toList().forEach(each -> release(each.packetId));
     return true;
   }

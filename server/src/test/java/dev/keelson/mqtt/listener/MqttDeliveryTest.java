@@ -224,13 +224,13 @@ class MqttDeliveryTest {
   }
 
   @Test
-  void aClientThatCannotStateItsWindowHasTwentyMessagesAtQos2UnderWay() {
+  void aClientThatCannotStateItsWindowHasNineteenMessagesAtQos2UnderWay() {
     SimMqttClient bridge =
         mqtt.connect(2, Packets.connect(MQTT_3_1_1, "bridge").build()).subscribe(2, "orders");
 
     IntStream.range(0, 50).forEach(_ -> cluster.publish("orders", "m"));
 
-    assertThat(bridge.soon()).hasSize(20);
+    assertThat(bridge.soon()).hasSize(19);
   }
 
   @Test

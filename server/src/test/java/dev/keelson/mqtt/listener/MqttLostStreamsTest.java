@@ -2,6 +2,7 @@ package dev.keelson.mqtt.listener;
 
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.mqtt.listener.Packets.reply;
+import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_3_1_1;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +23,7 @@ import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -330,9 +332,13 @@ class MqttLostStreamsTest {
 
   /** A dead link swallows so many messages at QoS 2, and their stream is then deleted. */
   private static SimMqtt withSwallowed(int count) {
+    return withSwallowed(count, mqtt -> truck(mqtt, 1));
+  }
+
+  private static SimMqtt withSwallowed(int count, Function<SimMqtt, SimMqttClient> connect) {
     SimMqtt mqtt = withBackup();
     mqtt.cluster.withStream("other");
-    SimMqttClient deaf = truck(mqtt, 1).subscribe(2, "orders", "other");
+    SimMqttClient deaf = connect.apply(mqtt).subscribe(2, "orders", "other");
     IntStream.range(0, count).forEach(i -> mqtt.cluster.publish("orders", "order " + i));
     deleteOrders(mqtt.cluster);
     deaf.hangUp();
@@ -388,13 +394,29 @@ class MqttLostStreamsTest {
   @Test
   @KnownBug(id = "TM3", failsWith = "but was: 19")
   void aWholeWindowAtQos2ComesAfterARestoreThoughAnotherStreamNeededAPlace() {
-    SimMqtt mqtt = withSwallowed(20);
+    assertAllComeAfterARestore(20, mqtt -> truck(mqtt, 2));
+  }
+
+  @Test
+  void aClientWithALargerWindowThanTheNodesLosesNoSuspendedDelivery() {
+    assertAllComeAfterARestore(128, mqtt -> mqtt.resume(2, "truck", 0xffff));
+  }
+
+  @Test
+  void aClientThatCannotStateItsWindowLosesNoSuspendedDelivery() {
+    assertAllComeAfterARestore(
+        20, mqtt -> mqtt.connect(2, Packets.resume(MQTT_3_1_1, "truck").build()));
+  }
+
+  private static void assertAllComeAfterARestore(
+      int count, Function<SimMqtt, SimMqttClient> connect) {
+    SimMqtt mqtt = withSwallowed(count, connect);
     mqtt.publish("other", "m");
-    SimMqttClient truck = truck(mqtt, 2);
-    truck.takeAll();
+    SimMqttClient truck = connect.apply(mqtt);
+    assertThat(truck.takeAll()).containsExactly("PUBLISH other m");
     restoreOrders(mqtt.cluster, "orders");
 
-    assertThat(truck.takeAll()).hasSize(20);
+    assertThat(truck.takeAll()).hasSize(count).doesNotHaveDuplicates();
   }
 
   @Test
