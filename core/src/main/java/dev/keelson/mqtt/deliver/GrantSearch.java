@@ -25,7 +25,7 @@ record GrantSearch(
   }
 
   private void onEnd(PartitionEnd end) {
-    long backAt = denial.offsetOfReturn(sources.cluster().metadata(), partitionId);
+    long backAt = sources.settled().offsetOfReturn(partitionId, denial);
     long latest = backAt == Reading.UNKNOWN ? end.offset() : Math.min(backAt, end.offset());
     if (denial.untilMillis() == Long.MAX_VALUE) {
       finish(latest);

@@ -415,7 +415,7 @@ public final class Subscriber {
       cursor.awaitsRestore = outflow.unacknowledged.mayAwaitRestoreOf(cursor);
     } else if (bookmarks.has(cursor.partitionId)
         && sources.cluster().metadata().topicOf(cursor.partitionId) != null) {
-      long backAt = denial.offsetOfReturn(sources.cluster().metadata(), cursor.partitionId);
+      long backAt = sources.settled().offsetOfReturn(cursor.partitionId, denial);
       bookmarks.resume(own, cursor.partitionId, cursor.stream, backAt);
     }
   }
@@ -424,7 +424,7 @@ public final class Subscriber {
     var added = new ArrayList<Long>();
     partitions.forEach(
         (id, stream) -> {
-          long backAt = denial.offsetOfReturn(sources.cluster().metadata(), id);
+          long backAt = sources.settled().offsetOfReturn(id, denial);
           bookmarks.resume(reading, id, stream, backAt);
           long firstOffset = id >= nextPartitionId || backAt == 0 ? 0 : Reading.UNKNOWN;
           if (reading.cursorAt(id, stream, firstOffset).hasOffset()) {

@@ -121,8 +121,53 @@ class MqttMergeTest {
         .containsExactly("PUBLISH orders/limit 50");
   }
 
-  /** The survivor has 80, and lacks the later 50. */
+  @Test
+  void retainedMessageThatReturnsLateUndoesNoRemoval() {
+    SimMqtt broker = recovered("orders/limit", false, List.of(""));
+    broker.cluster.runFor(seconds(700));
+
+    assertThat(retainedAfterTheReturn(broker)).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "TO4", failsWith = "orders/limit 80")
+  void retainedMessageReturnsThoughItIsAppendedWhileItsKeeperIsDown() {
+    SimMqtt broker = recovered("orders/limit", false, List.of());
+    Simulation site = broker.cluster;
+    site.useSeedsFrom(3);
+    SimNode keeper = site.addNode();
+    site.addNode();
+    site.runFor(seconds(30));
+    site.submit(
+        site.node(3),
+        new Command.Reassign(
+            requireNonNull(site.metadata().topic(Topic.MQTT)).partitionIds().stream()
+                .map(id -> new Command.Reassignment(id, List.of(keeper.id())))
+                .toList()));
+    site.runFor(seconds(30));
+    keeper.crash();
+
+    site.nodes().subList(0, 2).forEach(SimNode::start);
+    site.runFor(seconds(30));
+    site.submit(ReturnedStreams.append(ReturnedStreams.allIn(site.metadata()).getFirst()));
+    site.await("the append", () -> ReturnedStreams.allIn(site.metadata()).isEmpty());
+
+    assertThat(retainedAfterTheReturn(broker)).containsExactly("PUBLISH orders/limit 50");
+  }
+
   private static List<String> retainedAfterTheReturn(
+      String firstTopic, boolean isCopied, List<String> valuesMeanwhile) {
+    return retainedAfterTheReturn(recovered(firstTopic, isCopied, valuesMeanwhile));
+  }
+
+  private static List<String> retainedAfterTheReturn(SimMqtt broker) {
+    broker.cluster.nodes().forEach(SimNode::start);
+    broker.cluster.runFor(seconds(30));
+    return broker.connect(1).subscribe(1, "orders/limit").soon();
+  }
+
+  /** The survivor has 80, and lacks the later 50. */
+  private static SimMqtt recovered(
       String firstTopic, boolean isCopied, List<String> valuesMeanwhile) {
     Simulation three = Simulation.ofNodes(3).withStream("orders");
     var broker = new SimMqtt(three);
@@ -156,10 +201,7 @@ class MqttMergeTest {
                   .next())
           .isEqualTo("PUBACK 1");
     }
-    three.nodes().forEach(SimNode::start);
-    three.runFor(seconds(30));
-
-    return broker.connect(1).subscribe(1, "orders/limit").soon();
+    return broker;
   }
 
   @Test

@@ -667,6 +667,57 @@ class MqttRightsTest {
   }
 
   @Test
+  void aGrantBringsNothingOldFromAStreamThatIsMovedLongAfterARecovery() {
+    assertThat(afterAMoveAndAGrantInARecoveredCluster(() -> {})).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "TO8", failsWith = "payroll/7 old")
+  void aGrantBringsNothingOldAfterARecoveryAndAMoveThoughTheNodesHaveRestarted() {
+    assertThat(
+            afterAMoveAndAGrantInARecoveredCluster(() -> cluster.nodes().forEach(SimNode::restart)))
+        .isEmpty();
+  }
+
+  private void movePayroll(List<Integer> nodes) {
+    long partitionId = requireNonNull(cluster.metadata().topic("payroll")).partitionId(0);
+    cluster.submit(new Command.Reassign(List.of(new Command.Reassignment(partitionId, nodes))));
+    cluster.runFor(Nanos.seconds(10));
+  }
+
+  private List<String> afterAMoveAndAGrantInARecoveredCluster(Runnable beforeTheReturn) {
+    movePayroll(List.of(3));
+    cluster.nodes().subList(0, 2).forEach(SimNode::crash);
+    cluster.runFor(Nanos.seconds(10));
+    new Operator(cluster).recover(cluster.node(3));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(Nanos.seconds(30));
+    producePayroll("old", 0);
+    cluster.runFor(Nanos.seconds(5));
+    mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
+
+    movePayroll(List.of(1, 2, 3));
+    change(StoredAccounts.put(readingPayroll()));
+    beforeTheReturn.run();
+    cluster.runFor(Nanos.seconds(10));
+    return mqtt.connect(2, as("seven").build()).takeAll();
+  }
+
+  @Test
+  @KnownBug(id = "TO1", failsWith = "payroll/7 old")
+  void aGrantReplaysNoOldCommandsThoughOneIsDatedOnlySecondsAhead() {
+    producePayroll("ahead", 30_000);
+    producePayroll("old", 0);
+    cluster.runFor(Nanos.seconds(5));
+    SimMqttClient client = mqtt.connect(2, as("seven").build()).subscribe(1, "+/7");
+
+    change(StoredAccounts.put(readingPayroll()));
+    producePayroll("new", 0);
+
+    assertThat(client.takeAll()).containsExactly("PUBLISH payroll/7 new");
+  }
+
+  @Test
   @KnownBug(id = "TW3", failsWith = "payroll/7 old")
   void aWorkerThatJoinsAfterAGrantAndARecoveryGetsNoOldJobs() {
     openOldJobsToAShare();
