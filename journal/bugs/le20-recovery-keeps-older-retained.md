@@ -10,6 +10,9 @@
 
 **Cost.** Each such leader reads each returned stream once.
 
-**What is left.** A topic with no value is left alone, since it may have been cleared after the recovery, and that is remembered for only ten minutes. A message that its stream never lost is in no returned stream.
+**Given up.** A topic with no value is left alone, since it may have been cleared after the recovery, and that is remembered for only ten minutes.
+To retain the message there anyway was tried, and brought back a value that a client had cleared 12 minutes before (`retainedMessageThatReturnsLateUndoesNoRemoval`). Disks may return at any time, so every cleared topic would have to be kept for good.
+
+**What is left.** A message that its stream never lost is in no returned stream. [TO3](to3-returned-copy-replaces-newer.md) has the design that would reach it.
 
 **Test.** `MqttMergeTest.retainedMessageThatARecoveryGaveUpReturnsWithItsDisks` and `retainedMessageThatReturnsUndoesNoNewerValueOrRemoval`. `topicsFirstRetainedMessage…` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Mosquitto drops what exceeds its window of 20, which MQTT 3.1.1 cannot state. Keelson sent 128.
 
-**Fix.** A client of MQTT 3.1.1 with a subscription at QoS 2 has a window of 20.
+**Fix.** A client of MQTT 3.1.1 with a subscription at QoS 2 has at most 20 messages under way.
 
 **Cost.** Such a client catches up more slowly over a long link.
 

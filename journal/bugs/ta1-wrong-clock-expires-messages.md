@@ -10,7 +10,7 @@
 
 **Cost.** About eight bytes in a heartbeat.
 
-**What is left.** Most clocks jumping ahead together. No fix is possible: machines that were frozen for an hour see just the same, a wall clock that leaps while the monotonic one does not.
+**Given up.** Most clocks jumping ahead together. No fix is possible: machines that were frozen for an hour see just the same, a wall clock that leaps while the monotonic one does not.
 There the hour has passed, and a command must not arrive. `aJumpOfMostClocksExpiresNothing` is expected to fail.
 
 **Test.** `MqttDeliveryTest.oneNodesWrongClockChangesNoMessagesExpiry`.

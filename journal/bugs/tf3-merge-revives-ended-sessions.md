@@ -8,7 +8,7 @@
 
 **Fix.** The leader also reads its own log, and adopts no key that has a record or a tombstone there.
 
-**What is left.** A tombstone goes ten minutes after its segment of 2 MiB is compacted. A later merge does not see it. That takes an operator who has resumed cleanup, and so has given the lost nodes up.
+**Given up.** A tombstone goes ten minutes after its segment of 2 MiB is compacted. A later merge does not see it. That takes an operator who has resumed cleanup, and so has given the lost nodes up.
 No fix is possible in bounded room. Those nodes may return at any time, and until then nobody knows which names they have, so every client id that has ended would have to be kept for good, random ones too.
 To adopt nothing after cleanup is resumed would lose the sessions of all clients that have not come since. `sessionThatEndedLongBeforeTheMergeDoesNotReturn` is expected to fail.
 

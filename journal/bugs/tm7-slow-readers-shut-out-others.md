@@ -12,4 +12,4 @@
 
 **Cost.** A crowd of readers that are far behind gets shorter pages. Slow readers of messages that are large in themselves still hold up others, as in TG1.
 
-**Test.** `MemoryTest.slowReadersOfABacklogKeepNoOtherReaderWaiting`, which fails without the fix.
+**Test.** `MemoryTest.slowReadersOfABacklogKeepNoOtherReaderWaiting`, which fails without the fix. `MqttAnswersTest.slowReadersHoldUpNoFastOneOfTheirSize` is expected to fail.

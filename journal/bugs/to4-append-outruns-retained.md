@@ -8,4 +8,7 @@
 
 **Fix.** All are read in one go, whenever the metadata changes. The append still does not wait for that.
 
-**Test.** None of its own. The tester's script shows it on real processes.
+**Tried, and not kept.** Two prototypes passed the test below. To read the origin once it has been appended to has every keeper read that whole stream at each election, for good.
+To return `__mqtt`'s own records makes the append irrelevant, but is unfinished: see [TO3](to3-returned-copy-replaces-newer.md).
+
+**Test.** `MqttMergeTest.retainedMessageReturnsThoughItIsAppendedWhileItsKeeperIsDown` is expected to fail.

@@ -236,6 +236,19 @@ class MqttAnswersTest {
   }
 
   @Test
+  @KnownBug(id = "TM7", failsWith = "the fast reader")
+  void slowReadersHoldUpNoFastOneOfTheirSize() {
+    SimMqttClient office = mqtt.connect(2).subscribe(0, "scans/depot");
+    IntStream.range(0, 8).forEach(_ -> mqtt.connect(2).subscribe(0, "scans/7").readSlowly());
+    mqtt.publish("scans/7", "x".repeat(900_000));
+    cluster.runFor(Nanos.millis(500));
+
+    mqtt.publish("scans/depot", "x".repeat(900_000));
+
+    assertThat(office.soon()).as("the fast reader").hasSize(1);
+  }
+
+  @Test
   @KnownBug(id = "TG6", failsWith = "the steady reader")
   void aSlowReaderStaysThoughItsKernelTakesBytesOnlyInBursts() {
     SimMqttClient office = mqtt.connect(1).subscribe(0, "scans/depot");
