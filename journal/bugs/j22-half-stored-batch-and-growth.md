@@ -6,8 +6,17 @@
 
 **Cause.** The rest goes to its keys' present partitions.
 
-**Fix.** None is built. The rest could go to its former partitions, if each number below the highest of the former spread belonged there. But every node would have to decide alike, however the retry is cut, or it would be stored twice. So each device's first publish through a node would need every former partition, for good, and one that is down would stop them all. Each key's order holds, and each message is stored once.
+**Fix.** None. The rest could go to its former partitions, if each number below the highest of the former spread belonged there. But every node would have to decide alike, however the retry is cut, or it would be stored twice. So each device's first publish through a node would need every former partition, for good, and one that is down would stop them all. Each key's order holds, and each message is stored once.
 
-A second design needs only one more partition: a message goes back if its new partition has a later number from the former spread. It fails on paper. That message raises its former partition's number, so the retry of a lower one, which was rightly stored there under the new spread, would go back too and be stored twice.
+A second design needs only one more partition: a message goes back if its new partition has a later number from the former spread. It is stored there under the present spread's key, so the closed homes' numbers stand, and every node decides alike.
+
+**Given up.** The second design was built in `Survey.place`, in two versions, and undone. Each traded the order between keys for something worse, in the simulator.
+
+| version | result |
+|---|---|
+| As above | J22's test passed, and so did `RandomKeyedPublishTest` with the order across keys. But a message's home now depends on another partition's log. If a restore cuts that, a resend goes to the key's own partition and is stored twice, as it was for four of six partitions. |
+| After a loss, also search each of the key's former partitions | Nothing was doubled. But a former partition whose messages have expired cannot say that it never had the number. So each lost message got `sequence-used`, and could not be sent again, though no batch had been half stored. |
+
+The first is held off by `aBatchThatWasFinishedAfterAGrowthIsStoredOnceThoughItIsSentAgainAfterARestore`, and the second by the test after it.
 
 **Test.** `KeyedPublishTest.aBatchThatIsSavedInPartKeepsItsOrderThoughPartitionsAreAdded` is expected to fail.

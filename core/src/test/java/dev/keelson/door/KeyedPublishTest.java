@@ -171,6 +171,45 @@ class KeyedPublishTest {
     }
   }
 
+  @ParameterizedTest(name = "partition {0} is lost")
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aBatchThatWasFinishedAfterAGrowthIsStoredOnceThoughItIsSentAgainAfterARestore(int lost) {
+    startWithABucket(6);
+    stream.cluster.runFor(seconds(2));
+    Set<String> early = Set.copyOf(stream.cluster.bucket().objects.keySet());
+    savePartOfTheScans();
+    stream.cluster.node(1).start();
+    stream.cluster.awaitReady();
+    stream.growTo(7);
+    assertThat(stream.connect(2).publish(0, SCANS)).isInstanceOf(Saved.class);
+    stream.cluster.runFor(seconds(10));
+    restoreWithOnly(early, lost);
+
+    IntStream.range(0, 40).forEach(i -> stream.connect(2).publish(i, SCANS[i]));
+
+    assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
+  }
+
+  @Test
+  void lostMessagesOfAGrownStreamAreTakenAgainThoughTheOtherPartitionsHaveExpiredTheirs() {
+    startWithABucket(6);
+    stream.growTo(7);
+    stream.cluster.runFor(seconds(10));
+    Set<String> early = Set.copyOf(stream.cluster.bucket().objects.keySet());
+    IntStream.range(0, 40).forEach(i -> stream.connect(2).publish(i, SCANS[i]));
+    List<String> lost = stream.read(6);
+    stream.cluster.runFor(seconds(10));
+    restoreWithOnly(early, 6);
+    for (int partition = 0; partition < 6; partition++) {
+      stream.cluster.trimBefore(
+          stream.topic().partitionId(partition), stream.read(partition).size());
+    }
+
+    lost.forEach(scan -> stream.connect(2).publish(List.of(SCANS).indexOf(scan), scan));
+
+    assertThat(stream.read(6)).isNotEmpty().isEqualTo(lost);
+  }
+
   @Test
   void aRetryIsToldTheOffsetOfItsOriginalWithinABatch() {
     stream.connect(1).publish(0, SCANS);
@@ -259,19 +298,23 @@ class KeyedPublishTest {
     assertThat(stream.readAll()).hasSizeBetween(1, 39);
   }
 
-  /** Of the 40 scans, the partition loses those from number 20 on. */
-  private void restoreWithOnePartitionBehind(int partition) {
-    restoreWithOnePartitionBehind(partition, () -> {});
-  }
-
-  private void restoreWithOnePartitionBehind(int partition, Runnable beforeTheScans) {
-    var scans = new Command.NewTopic("scans", 3, 3, TopicSettings.DEFAULT);
+  private void startWithABucket(int partitions) {
+    var scans = new Command.NewTopic("scans", partitions, 3, TopicSettings.DEFAULT);
     stream =
         new KeyedStream(
             Simulation.setup(3)
                 .archive(bucket -> bucket.graceNanos = seconds(60))
                 .start()
                 .withTopics(List.of(scans)));
+  }
+
+  /** Of the 40 scans, the partition loses those from number 20 on. */
+  private void restoreWithOnePartitionBehind(int partition) {
+    restoreWithOnePartitionBehind(partition, () -> {});
+  }
+
+  private void restoreWithOnePartitionBehind(int partition, Runnable beforeTheScans) {
+    startWithABucket(3);
     beforeTheScans.run();
     Client client = stream.connect(1);
     IntStream.range(0, 20).forEach(i -> client.publish(i, sentBeforeRestore[i]));
@@ -279,6 +322,11 @@ class KeyedPublishTest {
     Set<String> early = Set.copyOf(stream.cluster.bucket().objects.keySet());
     IntStream.range(20, 40).forEach(i -> client.publish(i, sentBeforeRestore[i]));
     stream.cluster.runFor(seconds(2));
+    restoreWithOnly(early, partition);
+  }
+
+  /** Restores the cluster from a bucket in which the partition has only its early objects. */
+  private void restoreWithOnly(Set<String> early, int partition) {
     String behind = "/" + stream.topic().partitionId(partition) + "/";
     stream
         .cluster
