@@ -15,7 +15,7 @@
 | The device has written since the loss. | It may have given the lost numbers to new messages. Its next one, if equal to a returned one, would be dropped as a retry. |
 | The stream has several partitions. | An append to one would pass for the device's own write, and [hide a hole](n71-keyed-device-is-not-told.md) in another. |
 | A Kafka client, or a device that lost everything | A returned batch lacks its producer's key. To carry it takes a new format, which is not built. |
-| A retry during the append | It is stored after the append has read the stream. Not tried. |
+| A retry during the append | To read the stream's new messages before each chunk was built and undone. A simulated device that resent during an append of 1,600 messages had about 100 of 170 doubled, with that or without: it falls behind the append, and the first row then applies. |
 | Over 120 ranges, or a lost ledger | Not tried. |
 
 **Test.** `PublishAfterLossTest.deviceThatRetriesAfterTheAppendIsToldOfDuplicatesAndGoesOn`. `ReturnedMessagesTest.retryThatComesAfterAnAppendIsStoredOnce` is expected to fail.
