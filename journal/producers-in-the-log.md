@@ -36,7 +36,7 @@ Positions are not stored, since losing one costs only a failed batch. Any other 
 - No count tells a withdrawn batch from one that keeps going to another node. A race that repeats 33 times fails a batch, and can cause [N49](bugs/n49-librdkafka-renumbers.md)'s second copy.
 - The search has been run only in the simulator, since on real nodes it takes a day to reach. A device that returns after it was dropped is told to try again until a pass has ended. So is a new device for which [the partition's filter](bugs/j44-new-device-waits-for-a-search.md) errs, once after each election.
   A pass has one read of 256 KiB under way. That was not measured: at an assumed 2 ms a read it takes 8 s for each GB, or 13 minutes for 100 GB.
-- The search for a Kafka producer needs nodes' clocks to agree within half a day, and with `LogAppendTime` the client's too.
+- With `LogAppendTime`, the search for a Kafka producer needs [its clock and the leader's](bugs/j21-wrong-clock-hides-a-retry.md) to agree within half a day.
 
 ## Who leaves memory, and how the room is shared
 

@@ -104,6 +104,18 @@ class KeyedPublishTest {
   }
 
   @Test
+  void aRetryOfAnExpiredBatchIsADuplicateThoughEveryNodeHasRestarted() {
+    stream.connect(1).publish(0, "parcel-7=left");
+    stream.cluster.trimBefore(stream.topic().partitionId(5), 1);
+    stream.cluster.runFor(seconds(60));
+    stream.cluster.nodes().forEach(SimNode::restart);
+    stream.cluster.awaitReady().runFor(seconds(5));
+
+    assertThat(stream.connect(2).publish(0, "parcel-7=left")).isInstanceOf(Duplicate.class);
+    assertThat(stream.connect(2).publish(0, "parcel-7=other")).isEqualTo(new Outcome.Used(1));
+  }
+
+  @Test
   @KnownBug(id = "J13", failsWith = "the answer to a true retry")
   void aRetryOfAnEarlierBatchIsADuplicateThoughItsOriginalHasExpired() {
     String[] batch = {"parcel-7=left", "parcel-7=arrived"};

@@ -377,7 +377,9 @@ public final class LeaderAppender {
     boolean isSelfNamed = Payload.isSelfNamed(payload);
     if (state.producersForgottenBelow().of(isSelfNamed) <= state.startOffset()
         || !state.isBeyondMemory(payload)
-        || (!isSelfNamed && producers.isRecent(Payload.producerId(payload)))) {
+        || (!isSelfNamed
+            && producers.isRecent(Payload.producerId(payload))
+            && !state.hasDroppedFromPeriodOf(Payload.producerId(payload)))) {
       return Finding.NOTHING;
     } else if (!knowsAllCommitted()) {
       return null;

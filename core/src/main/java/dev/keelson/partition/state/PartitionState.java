@@ -18,6 +18,7 @@ import dev.keelson.store.CleanupOffsets;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,8 @@ public final class PartitionState {
   private static final int DIGEST = 10;
   private static final int APPEND_MARK = 15;
   private static final int DROPPED_DEVICES = 16;
+  private static final int DROPPED_PERIODS = 17;
+  private static final int PRODUCER_NOTES = 18;
   private static final int FENCES = 20;
   private static final int EARLIER_SPREADS = 21;
   private static final int MILESTONES = 25;
@@ -384,6 +387,11 @@ public final class PartitionState {
   /** See {@link ProducerStates#mayHaveDropped}. */
   public boolean mayHaveDroppedDevice(long key) {
     return producers().mayHaveDropped(key);
+  }
+
+  /** Whether a Kafka producer has left memory that got its ID at about the same time as this. */
+  public boolean hasDroppedFromPeriodOf(long producerId) {
+    return producers().hasDroppedFromPeriodOf(producerId);
   }
 
   public ForgottenBelow producersForgottenBelow() {
@@ -801,7 +809,7 @@ public final class PartitionState {
       all.record(
           key,
           batches.isSelfNamed(batch),
-          batches.checksumOfContent(batch),
+          batches.note(batch),
           batches.epoch(batch),
           batches.sequence(batch),
           batches.records(batch),
@@ -1032,6 +1040,16 @@ public final class PartitionState {
       sections.tagged(DIGEST, digest, null, each -> each.write(sections));
       sections.tagged(APPEND_MARK, appendMark, AppendMark.NONE, mark -> mark.write(sections));
       sections.ignorable(DROPPED_DEVICES, producers().dropped(), null, all -> all.write(sections));
+      sections.ignorable(
+          DROPPED_PERIODS,
+          producers().droppedPeriods(),
+          null,
+          all -> sections.bytes(ByteBuffer.wrap(all.toByteArray())));
+      sections.ignorable(
+          PRODUCER_NOTES,
+          producers().encodesNotes(),
+          false,
+          _ -> producers().encodeNotes(sections));
       sections.tagged(FENCES, fences, Fences.NONE, all -> all.write(sections));
       List<Integer> earlier = spreads.subList(0, Math.max(1, spreads.size() - 1));
       sections.ignorable(
@@ -1083,6 +1101,11 @@ public final class PartitionState {
       state
           .producers()
           .setDropped(sections.tagged(DROPPED_DEVICES, () -> DroppedDevices.read(sections)));
+      state
+          .producers()
+          .setDroppedPeriods(
+              sections.tagged(DROPPED_PERIODS, () -> BitSet.valueOf(sections.bytes())));
+      sections.tagged(PRODUCER_NOTES, () -> state.producers().decodeNotes(sections));
       state.fences = sections.tagged(FENCES, () -> Fences.read(sections), Fences.NONE);
       List<Integer> earlier =
           sections.tagged(EARLIER_SPREADS, () -> sections.list(sections::integer), UNSPREAD);

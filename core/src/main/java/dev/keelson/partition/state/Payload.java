@@ -99,7 +99,8 @@ public final class Payload {
 
   /**
    * A checksum of the keys, values and headers of a batch's records, which a retry has unchanged.
-   * It is 0 if they are compressed, which would be too much work for every replica.
+   * It is 0 if they are compressed, which would be too much work for every replica. Snapshots have
+   * it, so it must never change.
    */
   public static int checksumOfContent(ByteBuffer payload) {
     if ((payload.getShort(payload.position() + ATTRIBUTES) & CODEC) != 0) {

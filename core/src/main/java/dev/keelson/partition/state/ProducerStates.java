@@ -3,11 +3,13 @@ package dev.keelson.partition.state;
 import static dev.keelson.schema.Decoder.require;
 
 import dev.keelson.partition.BatchSender;
+import dev.keelson.partition.ProducerIds;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +66,7 @@ final class ProducerStates {
   private static final int RECORDS = 6;
   private static final int OFFSET = 7;
   private static final int SPAN = 9;
-  private static final int CHECKSUM = 10;
+  private static final int NOTE = 10;
   private static final int ROW_INTS = 11;
   private static final int BATCH_INTS = 3;
 
@@ -153,6 +155,10 @@ final class ProducerStates {
 
   private ForgottenBelow forgottenBelow = ForgottenBelow.NOBODY;
   private @Nullable DroppedDevices dropped;
+
+  /** When the Kafka producers that have left memory got their IDs: see {@link ProducerIds}. */
+  private @Nullable BitSet droppedPeriods;
+
   private long startOffset;
   private boolean encodesAges;
   private int nowSeconds;
@@ -183,6 +189,18 @@ final class ProducerStates {
 
   void setDropped(@Nullable DroppedDevices decoded) {
     dropped = decoded;
+  }
+
+  boolean hasDroppedFromPeriodOf(long producerId) {
+    return droppedPeriods != null && droppedPeriods.get(ProducerIds.periodOf(producerId));
+  }
+
+  @Nullable BitSet droppedPeriods() {
+    return droppedPeriods;
+  }
+
+  void setDroppedPeriods(@Nullable BitSet decoded) {
+    droppedPeriods = decoded;
   }
 
   /** Says where the partition starts. */
@@ -262,13 +280,24 @@ final class ProducerStates {
       latest.add(new ProducerTrail.Batch(batches[i], longAt(batches, i + 1)));
     }
     long firstOffset = knowsSpan(row) ? lastOffset(row) - cell(row, SPAN) : -1;
-    return new ProducerTrail(cell(row, NEXT), firstOffset, latest, cell(row, CHECKSUM));
+    int checksum = cell(row, SPAN) == SPAN_OF_ISSUED ? 0 : cell(row, NOTE);
+    return new ProducerTrail(cell(row, NEXT), firstOffset, latest, checksum);
+  }
+
+  /**
+   * What a row notes of its last batch, where 0 is nothing. For a self-named producer that is the
+   * checksum of its content. For another it is 1 plus the period of its ID, which its key hides.
+   */
+  static int noteOf(ByteBuffer payload, boolean isSelfNamed) {
+    return isSelfNamed
+        ? Payload.checksumOfContent(payload)
+        : 1 + ProducerIds.periodOf(Payload.producerId(payload));
   }
 
   void record(
       long key,
       boolean isSelfNamed,
-      int checksum,
+      int note,
       short epoch,
       int sequence,
       int records,
@@ -296,7 +325,7 @@ final class ProducerStates {
         Producer.knownAfter(known, records),
         records,
         offset);
-    rows[row * ROW_INTS + CHECKSUM] = checksum;
+    rows[row * ROW_INTS + NOTE] = note;
     if (!isSelfNamed) {
       rows[row * ROW_INTS + SPAN] = SPAN_OF_ISSUED;
     } else if (!followsOn) {
@@ -319,7 +348,7 @@ final class ProducerStates {
     rows[at + KNOWN] = known;
     rows[at + EPOCH_AND_USER] = userAt(row) << 16 | Short.toUnsignedInt(epoch);
     rows[at + RECORDS] = records;
-    rows[at + CHECKSUM] = 0;
+    rows[at + NOTE] = 0;
     putLong(rows, at + OFFSET, offset);
   }
 
@@ -393,9 +422,19 @@ final class ProducerStates {
 
   void forgetBelow(ForgottenBelow below) {
     if (countKeptBy(below) < count) {
+      notePeriodsDroppedBy(below);
       retain(row -> isKeptBy(below, row));
     }
     forgottenBelow = forgottenBelow.max(below);
+  }
+
+  private void notePeriodsDroppedBy(ForgottenBelow below) {
+    for (int row = 0; row < count; row++) {
+      if (cell(row, SPAN) == SPAN_OF_ISSUED && cell(row, NOTE) > 0 && !isKeptBy(below, row)) {
+        droppedPeriods = droppedPeriods == null ? new BitSet() : droppedPeriods;
+        ProducerIds.addPeriod(cell(row, NOTE) - 1, droppedPeriods);
+      }
+    }
   }
 
   private boolean isKeptBy(ForgottenBelow below, int row) {
@@ -650,22 +689,45 @@ final class ProducerStates {
 
   /** The section of a snapshot that tells the two kinds of producer apart. */
   void encodeKinds(Encoder out) {
-    var spans = ByteBuffer.allocate(4 * count);
-    for (int place = 0; place < count; place++) {
-      spans.putInt(cell(byKey[place], SPAN));
-    }
-    out.number(forgottenBelow.selfNamed()).bytes(spans.flip()).end();
+    out.number(forgottenBelow.selfNamed()).bytes(columnOf(SPAN)).end();
   }
 
   /** Reads what {@link #encodeKinds} wrote, after {@link #decode}. */
   ProducerStates decodeKinds(Decoder in) {
     forgottenBelow = new ForgottenBelow(forgottenBelow.issued(), in.number());
-    ByteBuffer spans = in.bytes();
-    require(spans.remaining() == 4 * count, "each producer has one span");
-    for (int place = 0; place < count; place++) {
-      rows[byKey[place] * ROW_INTS + SPAN] = spans.getInt();
-    }
+    setColumn(SPAN, in.bytes());
     return in.end(this);
+  }
+
+  /** Whether there are notes, and a snapshot has room for them. */
+  boolean encodesNotes() {
+    return count > 0 && rowBytes() + 8 * count <= MAX_ENCODED_BYTES;
+  }
+
+  /** The section of a snapshot that has each row's {@link #noteOf note}. */
+  void encodeNotes(Encoder out) {
+    out.bytes(columnOf(NOTE)).end();
+  }
+
+  /** Reads what {@link #encodeNotes} wrote, after {@link #decode}. */
+  ProducerStates decodeNotes(Decoder in) {
+    setColumn(NOTE, in.bytes());
+    return in.end(this);
+  }
+
+  private ByteBuffer columnOf(int column) {
+    var cells = ByteBuffer.allocate(4 * count);
+    for (int place = 0; place < count; place++) {
+      cells.putInt(cell(byKey[place], column));
+    }
+    return cells.flip();
+  }
+
+  private void setColumn(int column, ByteBuffer cells) {
+    require(cells.remaining() == 4 * count, "a column has one cell for each producer");
+    for (int place = 0; place < count; place++) {
+      rows[byKey[place] * ROW_INTS + column] = cells.getInt();
+    }
   }
 
   /** That format counts sequence numbers in 64 bits, and has each batch's first. */

@@ -9,7 +9,7 @@ import java.util.List;
  * @param next the producer's next sequence number
  * @param firstOffset that of its number 0, or -1 if that is not known
  * @param latest its last few batches, the newest first
- * @param lastChecksum its last batch's {@link Payload#checksumOfContent}, or 0. No snapshot has it.
+ * @param lastChecksum its last batch's {@link Payload#checksumOfContent}, or 0.
  */
 public record ProducerTrail(int next, long firstOffset, List<Batch> latest, int lastChecksum) {
   public record Batch(int records, long offset) {}

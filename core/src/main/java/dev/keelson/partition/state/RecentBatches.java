@@ -46,7 +46,7 @@ final class RecentBatches {
     rows[at + KEY] = Payload.producerKey(payload);
     rows[at + RECORDS_AND_BYTES] = pair(entry.records(), payload.remaining());
     rows[at + CHECKSUMS] =
-        pair(Payload.batchChecksum(payload), isSelfNamed ? Payload.checksumOfContent(payload) : 0);
+        pair(Payload.batchChecksum(payload), ProducerStates.noteOf(payload, isSelfNamed));
     rows[at + NUMBERING] =
         pair(
                 Payload.sequence(payload) & ProducerStates.SEQUENCE_MASK,
@@ -105,7 +105,8 @@ final class RecentBatches {
     return LogDigest.of(index(batch), (int) (rows[at(batch) + CHECKSUMS] >> 32));
   }
 
-  int checksumOfContent(long batch) {
+  /** See {@link ProducerStates#noteOf}. */
+  int note(long batch) {
     return (int) rows[at(batch) + CHECKSUMS];
   }
 

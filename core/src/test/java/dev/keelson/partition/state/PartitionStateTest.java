@@ -335,6 +335,20 @@ class PartitionStateTest {
   }
 
   @Test
+  void snapshotSaysFromWhichPeriodsProducersHaveLeftMemory() {
+    long dropped = 7L << 51;
+    long kept = 8L << 51;
+    state.allowSections();
+    save(Payload.of(1, Headers.batch(dropped, 0, 0, 1)));
+    save(Payload.of(2, Headers.batch(kept, 0, 0, 1)));
+    PartitionState restarted = copyOf(state);
+    apply(restarted, new PartitionCommand.ForgetIdle(ForgottenBelow.both(1)));
+
+    assertThat(copyOf(restarted).hasDroppedFromPeriodOf(dropped)).isTrue();
+    assertThat(copyOf(restarted).hasDroppedFromPeriodOf(kept)).isFalse();
+  }
+
+  @Test
   void snapshotSectionOfALaterReleaseIsSkippedOnlyIfItIsIgnorable() {
     state.allowSections();
     save(devicesBatch(9, 0));
