@@ -139,8 +139,9 @@ class MqttLostStreamsTest {
     assertThat(auditor.takeAll()).containsExactly("PUBLISH old/7 for old");
   }
 
-  @Test
-  void aSessionThatConnectedWhileTheControllerLackedAStreamGetsItAfterTheMerge() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void aSessionThatConnectedWhileTheControllerLackedAStreamGetsItAfterTheMerge(int staySeconds) {
     Simulation cluster = Simulation.setup(6).start().awaitReady();
     var mqtt = new SimMqtt(cluster);
     var operator = new Operator(cluster);
@@ -160,7 +161,9 @@ class MqttLostStreamsTest {
     cluster.runFor(seconds(5));
     operator.recoverWithoutResuming(cluster.node(4), Scope.ALL);
     cluster.runFor(seconds(10));
-    truck(mqtt, 4).leave();
+    SimMqttClient visit = truck(mqtt, 4);
+    cluster.runFor(seconds(staySeconds));
+    visit.leave();
 
     voters.forEach(SimNode::start);
     cluster.await("the merge", () -> cluster.node(4).metadata().topic("orders") != null);
