@@ -543,6 +543,8 @@ Models found these, as testers.
 - [TY1: kafkajs cannot commit during a rolling upgrade](ty1-kafkajs-fails-during-upgrade.md)
 - [TW2: Two nodes that were declared dead let a deleted user in](tw2-dead-pair-lets-deleted-user-in.md)
 - [TY2: An orderly restart can leave kafkajs's producer stuck](ty2-kafkajs-stuck-at-restart.md)
+- [UC1: kafkajs's send succeeds without some of its messages](uc1-kafkajs-drops-a-retry.md)
+- [UC2: After an abort, kafkajs's next commit lacks messages](uc2-kafkajs-commit-torn-after-abort.md)
 - [TV1: Replicas that stop while `stream restore` waits count as up](tv1-replicas-stop-during-restore.md)
 - [TV2: A replica whose peers are away drops a deleted stream's last messages](tv2-lone-replica-drops-its-tail.md)
 - [TV3: A young replica that restarts does not know its voters](tv3-restarted-replica-knows-no-voters.md)

@@ -4,7 +4,7 @@
 
 **Cause.** Before KIP-890, a producer's transactions share one epoch, and librdkafka uses an aborted batch's numbers again. So the late batch has just the bytes that the next transaction's own first batch could have.
 
-**Fixed in part,** with [KA5](ka5-cut-swaps-committed-message.md). A batch of the next transaction that has the same numbers is compared with it, and a difference aborts that transaction. After an abort every connection is refused until it repeats a write, which costs the client one back-off. Two late copies on one connection still pass for such a repeat. That takes a client that sends again after a timeout without closing its connection. librdkafka 2 gets [a new epoch](ts2-second-abort-hangs.md) instead, which keeps out every copy. kafka-python's offsets are [not doubted](tt2-kafka-python-hangs-after-abort.md).
+**Fixed in part,** with [KA5](ka5-cut-swaps-committed-message.md). A batch of the next transaction that has the same numbers is compared with it, and a difference aborts that transaction. After an abort every connection is refused until it repeats a write, which costs the client one back-off. Two late copies on one connection still pass for such a repeat. That takes a client that sends again after a timeout without closing its connection. librdkafka 2 gets [a new epoch](ts2-second-abort-hangs.md) instead, which keeps out every copy. kafka-python's offsets are [not doubted](tt2-kafka-python-hangs-after-abort.md), nor are [kafkajs's batches](uc2-kafkajs-commit-torn-after-abort.md).
 
 **Given up** for the rest, since no rule can be right. A living client's retry carries nothing from the node's refusal, so any run of requests that admits it can also be a run of late copies.
 Only a new epoch tells them apart. The answer that makes librdkafka 2 ask for one [fails the abort of 1.9.2](ts2-second-abort-hangs.md), and is fatal in kafka-python 2.3.0's code.

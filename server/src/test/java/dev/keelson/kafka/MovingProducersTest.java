@@ -9,6 +9,7 @@ import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.kafka.TestKafkaListener.Wire;
 import dev.keelson.partition.Outcome;
@@ -17,6 +18,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which producers a node sends to the leader after a hand-off, and when. */
 class MovingProducersTest {
@@ -71,6 +76,35 @@ class MovingProducersTest {
       assertThat(errorOf(ask(client, version, request))).isEqualTo(NONE);
       node.runMillis(1_000);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sickOrStoppingNodeForwardsForKafkajsAndSendsOthersToTheLeader(boolean isSick) {
+    node.memoryPartitions.sick = isSick;
+    if (!isSick) {
+      node.listener.redirectProducers();
+    }
+
+    assertThat(publish(node.connect(), 7)).isEqualTo(NONE);
+    assertThat(publish(node.connect(), 8)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
+    assertThat(publish(connect("librdkafka"), 7)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
+  }
+
+  /** Node 2 has answered its share of the send, so kafkajs's retry skips whatever that leads. */
+  @Test
+  @KnownBug(id = "UC1", failsWith = "is saved or retried")
+  void kafkajsLosesNoShareOfASendInANodesLastMoments() {
+    Wire kafkajs = node.connect();
+    node.listener.refusePublishes();
+
+    boolean isSaved = publish(kafkajs, 7) == NONE;
+    var refresh =
+        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("scans")));
+    var scans = kafkajs.ask(6, refresh, MetadataResponseData.class).topics().find("scans");
+    boolean isRetried = scans.partitions().getFirst().leaderId() != 2;
+
+    assertThat(isSaved || isRetried).as("this node's share is saved or retried").isTrue();
   }
 
   @Test
@@ -131,7 +165,11 @@ class MovingProducersTest {
   }
 
   private Errors publish(Wire client) {
-    return errorOf(ask(client, 12, produce("scans", idempotent())));
+    return publish(client, 12);
+  }
+
+  private Errors publish(Wire client, int version) {
+    return errorOf(ask(client, version, produce("scans", idempotent())));
   }
 
   /** The leader saves whatever is forwarded. */

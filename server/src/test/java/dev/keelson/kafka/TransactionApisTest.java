@@ -335,6 +335,32 @@ class TransactionApisTest {
     assertThat(produce(7, "next")).containsOnly(Errors.NONE);
   }
 
+  /** Its retry would leave out a partition that has moved to a node which has answered. */
+  @Test
+  void kafkajsGetsNoErrorAfterAnAbort() {
+    addPartition(1);
+    end(1, false);
+    addPartition(1);
+
+    assertThat(produce(7, "next")).containsOnly(Errors.NONE);
+    end(1, true);
+    assertThat(committedValues()).contains("next");
+  }
+
+  @Test
+  @KnownBug(id = "TX4", failsWith = "one late batch")
+  void aLateBatchOfKafkajsStaysOutOfTheNextTransaction() {
+    var late = new Client(client.node);
+    addPartition(1);
+    end(1, false);
+    addPartition(1);
+
+    late.ask(7, request("aborted").setTransactionalId("a"));
+    end(1, true);
+
+    assertThat(committedValues()).as("one late batch").doesNotContain("aborted");
+  }
+
   @Test
   void kafkaPythonsOffsetsGetNoErrorAfterAnAbort() {
     client.introduce("kafka-python", "2.3.0");

@@ -174,6 +174,10 @@ public final class ClientContext {
         || Dialect.of(clientId.substring(0, Math.min(clientId.length(), 32))).has(quirk);
   }
 
+  public boolean hasNamedItsSoftware() {
+    return !dialect.equals(Dialect.UNNAMED);
+  }
+
   /** Whether the client has sent ApiVersions on this connection. */
   public boolean hasAskedForVersions() {
     return hasAskedForVersions;

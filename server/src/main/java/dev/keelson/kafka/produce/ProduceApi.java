@@ -53,6 +53,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProduceApi implements Api<ProduceRequest> {
   private static final int FIRST_VERSION_WITH_HINTS = 10;
+  private static final int VERSION_OF_KAFKAJS = 7;
 
   /** From this version on, a batch adds its partition to its transaction (KIP-890). */
   private static final int FIRST_VERSION_THAT_JOINS = 12;
@@ -158,6 +159,14 @@ public final class ProduceApi implements Api<ProduceRequest> {
       }
     }
 
+    /**
+     * When kafkajs retries a send, it skips the nodes that have answered, and so silently drops a
+     * partition that has moved to one of them. It is known only by its version and lack of a name.
+     */
+    private boolean mayDropItsRetry() {
+      return call.version() == VERSION_OF_KAFKAJS && !call.client().hasNamedItsSoftware();
+    }
+
     private @Nullable Refusal refusalOfTransaction(String id) {
       if (transactions == null) {
         return RecordBatches.NO_TRANSACTIONS;
@@ -222,7 +231,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
         } else if (verdict.error() != Errors.NONE) {
           refuse(verdict.error());
           return;
-        } else if (!joins() && mayBeLate(verdict)) {
+        } else if (!joins() && !mayDropItsRetry() && mayBeLate(verdict)) {
           refuse(Errors.CONCURRENT_TRANSACTIONS);
           return;
         }
@@ -463,10 +472,11 @@ public final class ProduceApi implements Api<ProduceRequest> {
        * is sick, is stopping, was to be relieved of the partition or has forwarded for long enough.
        * Only an idempotent producer is sure to retry, and in order. With a leader hint it retries
        * at once, whereas a closed connection would make it back off. A sick node cannot serve
-       * anyone well, so it sends on every producer that reads its answers.
+       * anyone well, so it sends on every producer that reads its answers and retries in full.
        */
       private boolean shouldGoElsewhere(DefaultRecordBatch batch) {
         return (batch.hasProducerId() || (partitions.isSick() && acks != 0))
+            && !mayDropItsRetry()
             && partitions.leadership(partitionId()) == null
             && routing.otherLeaderOf(partitionId()) != null
             && (redirecting
