@@ -553,6 +553,7 @@ Models found these, as testers.
 - [UA1: A replica that is moved away and back waits for a failing bucket](ua1-move-back-waits-for-bucket.md)
 - [UA3: Deleting a stream does not always free the disk](ua3-deleted-stream-stays-on-disk.md)
 - [UA4: Deleted records return to the bucket](ua4-deleted-records-return-to-bucket.md)
+- [UD1: After the grace, `stream restore` brings back an empty stream](ud1-empty-restore-after-grace.md)
 - [J60: A recovery of the controller holds up a large cluster](j60-recovery-stalls-large-cluster.md)
 - [TV5: A resend in order is stored again where its device is forgotten](tv5-resend-in-order-is-stored-again.md)
 - [TW3: After a recovery, a new worker gets the jobs from before a grant](tw3-recovery-replays-to-new-worker.md)

@@ -11,9 +11,11 @@
 A node that restarted meanwhile used to drop its log, since its metadata no longer described the stream. It now notes the little that a final point needs, before its checkpoint (`DeletedReplicas`).
 The restore also did without nodes that were down. It is now refused while a partition's old replicas have no majority up, unless the others are dead or removed.
 
-**What is left.** A replica gives up if its disk is full or the bucket has failed for 90 s. That is by design, and no change was tried: a failing bucket fills the disks, and a deletion is how an operator frees them.
-`itHasItsLastMessagesThoughTheBucketFailedForMinutes` is expected to fail.
+A replica also used to give up once the bucket had failed for 90 s. It now waits for the grace. A restore does without a node that has lacked the bucket for 90 s as it does without one that is down, and waits if there are too many.
 
-**Cost.** Messages whose outcome was unknown at the deletion can come back too, as after an election.
+**Given up.** A replica whose disk is full goes at once. With a failing bucket there is no other place for its messages, and a deletion is how an operator frees the disk. To keep them would stop all other streams for one that was deleted.
+`itHasItsLastMessagesThoughTheDisksWereFull` is expected to fail.
 
-**Test.** `DeletedStreamTest.itsFollowersSaveEvenTheMessageWhoseCommitTheyHadNotHeardOf`, `itIsNotRestoredWithoutTheNodesThatHaveItsLastMessagesUnlessTheyAreDead` and `itsReplicasSaveItThoughAllRestartBeforeTheirUploads`.
+**Cost.** Messages whose outcome was unknown at the deletion can come back too, as after an election. While the bucket fails, a deleted stream's replicas keep their files and their memory.
+
+**Test.** `DeletedStreamTest.itsFollowersSaveEvenTheMessageWhoseCommitTheyHadNotHeardOf`, `itHasItsLastMessagesThoughTheBucketFailedForMinutes`, `itsRestoreWaitsOnlyForAMajorityThatLacksTheBucket`, `itIsNotRestoredWithoutTheNodesThatHaveItsLastMessagesUnlessTheyAreDead` and `itsReplicasSaveItThoughAllRestartBeforeTheirUploads`.

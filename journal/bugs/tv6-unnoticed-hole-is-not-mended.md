@@ -6,10 +6,10 @@
 
 **Cause.** [BU23's fix](bu23-replica-leaves-with-the-only-copy.md) covered those cases only if the hole was known.
 
-**Fix.** Every replica that has archived messages looks for holes before it goes, unless the bucket is failing or its log has been compacted.
+**Fix.** Every replica that has archived messages looks for holes before it goes, unless its log has been compacted. It does so after a restart too, and waits for a failing bucket.
 
-**What is left.** A replica that is moved away mends at once, but forgets that at a restart. `aReplicaThatIsMovedAwayMendsAHoleThoughItRestartsFirst` is expected to fail. No fix was tried.
+**Given up.** The wait has bounds: a full disk, the grace, and a [move back](ua1-move-back-waits-for-bucket.md). While the bucket fails, no replica can tell whether there is a hole. Without those bounds, every move would keep its files or its slot for as long as that lasts. `aReplicaThatIsMovedAwayMendsAHoleThoughTheBucketFailsForTheWholeGrace` is expected to fail.
 
 **Cost.** A listing for each replica that is moved away, whose files stay until that has ended.
 
-**Test.** `LostBucketTest.aReplicaThatIsMovedAwayLooksForHolesThatNobodyHasNoticed` and `aDeletedStreamsReplicasMendItsHolesBeforeTheyGo`.
+**Test.** `LostBucketTest.aReplicaThatIsMovedAwayLooksForHolesThatNobodyHasNoticed`, `aReplicaThatIsMovedAwayMendsAHoleThoughItRestartsFirst`, `aReplicaThatIsMovedAwayMendsAHoleThoughTheBucketFailsForMinutes` and `aDeletedStreamsReplicasMendItsHolesBeforeTheyGo`.

@@ -8,6 +8,8 @@
 
 **Fix.** A restore's targets are the stream's id and its new name. Receipts keep their format.
 
-**Cost.** None. The receipts that a controller of 0.4.0 writes lack the id, so the guard is whole only once every node is upgraded.
+**Cost.** None.
+
+**Given up.** The guard is whole only once every node is upgraded. A node of 0.4.0 sends its command with no condition, and a controller of 0.4.0 writes receipts without the id. If both run 0.4.0, no newer code takes part, so no fix is possible. `aStalePlanOfTheEarlierReleaseIsNotCarriedOut` is expected to fail.
 
 **Test.** `DeletedStreamTest.aPlanFromBeforeItsLastLifeIsNotCarriedOut`.

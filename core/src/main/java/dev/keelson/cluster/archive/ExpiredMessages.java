@@ -12,7 +12,6 @@ import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +20,8 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,24 @@ final class ExpiredMessages {
     }
   }
 
+  /** Of a deleted stream, a node's entries are the replicas that it still has. */
+  private record Answer(List<Map.Entry<Integer, Long>> entries, int node, boolean lacksBucket) {
+    static Answer decode(ByteBuffer bytes) {
+      var in = new Decoder(bytes);
+      return in.end(
+          new Answer(
+              in.list(() -> Map.entry(in.integer(), in.number())),
+              in.tagged(1, in::integer, UNNAMED),
+              in.tagged(2, in::flag, false)));
+    }
+
+    boolean isDone() {
+      return entries.isEmpty();
+    }
+  }
+
+  private final Loop loop;
+  private final long startedNanos;
   private final Cluster cluster;
   private final Partitions partitions;
   private final @Nullable Archive archive;
@@ -56,6 +75,8 @@ final class ExpiredMessages {
 
   ExpiredMessages(
       Loop loop, Peers peers, Cluster cluster, Partitions partitions, @Nullable Archive archive) {
+    this.loop = loop;
+    startedNanos = loop.nanos();
     this.cluster = cluster;
     this.partitions = partitions;
     this.archive = archive;
@@ -100,46 +121,59 @@ final class ExpiredMessages {
     var out = new Encoder();
     return out.list(starts.entrySet(), each -> out.number(each.getKey()).number(each.getValue()))
         .ignorable(1, cluster.self(), UNNAMED, node -> out.number(node))
+        .ignorable(2, hasLongLackedBucket(), false, out::flag)
         .end()
         .written();
+  }
+
+  private boolean hasLongLackedBucket() {
+    if (archive == null) {
+      return false;
+    }
+    long longNanos = 2 * archive.client().settings().intervalNanos();
+    return loop.nanos() - startedNanos > longNanos && archive.client().isDistrustedFor(longNanos);
   }
 
   /**
    * Runs {@code then} once no node within reach is still saving the deleted stream, and tells it
    * which nodes have said so.
+   *
+   * @param suffice whether those are enough to do without nodes that have long lacked the bucket
    */
-  void awaitFinalPoints(RestoreOrder run, Topic topic, Consumer<IntPredicate> then) {
+  void awaitFinalPoints(
+      RestoreOrder run, Topic topic, Predicate<IntPredicate> suffice, Consumer<IntPredicate> then) {
     run.report("Waiting for the nodes to upload its last messages");
     query.ask(
         new Question(0, Long.MAX_VALUE, topic.id(), topic.partitionIds()).encode(),
         () -> false,
-        answers -> {
-          if (entriesIn(answers.duplicate()).isEmpty()
+        bytes -> {
+          List<Answer> answers = answersIn(bytes);
+          Set<Integer> done =
+              answers.stream().filter(Answer::isDone).map(Answer::node).collect(Collectors.toSet());
+          IntPredicate isDone =
+              node ->
+                  done.contains(node)
+                      || (done.contains(UNNAMED)
+                          && cluster.isUp(node)
+                          && answers.stream().noneMatch(each -> each.node == node));
+          if (answers.stream()
+                  .allMatch(each -> each.isDone() || (each.lacksBucket && suffice.test(isDone)))
               || cluster.metadata().topic(topic.id()) != null) {
-            Set<Integer> nodes = nodesIn(answers);
-            then.accept(nodes.contains(UNNAMED) ? cluster::isUp : nodes::contains);
+            then.accept(isDone);
           } else {
-            run.later(PAUSE_NANOS, () -> awaitFinalPoints(run, topic, then));
+            run.later(PAUSE_NANOS, () -> awaitFinalPoints(run, topic, suffice, then));
           }
         });
   }
 
-  private static Set<Integer> nodesIn(ByteBuffer answers) {
-    var nodes = new HashSet<Integer>();
-    for (ByteBuffer answer : ClusterQuery.split(answers)) {
-      var in = new Decoder(answer);
-      in.list(() -> Map.entry(in.integer(), in.number()));
-      nodes.add(in.tagged(1, in::integer, UNNAMED));
-    }
-    return nodes;
+  private static List<Answer> answersIn(ByteBuffer answers) {
+    return ClusterQuery.split(answers).stream().map(Answer::decode).toList();
   }
 
   private static Map<Integer, Long> entriesIn(ByteBuffer answers) {
     var entries = new TreeMap<Integer, Long>();
-    for (ByteBuffer answer : ClusterQuery.split(answers)) {
-      var in = new Decoder(answer);
-      in.list(() -> Map.entry(in.integer(), in.number()))
-          .forEach(each -> entries.put(each.getKey(), each.getValue()));
+    for (Answer answer : answersIn(answers)) {
+      answer.entries.forEach(each -> entries.put(each.getKey(), each.getValue()));
     }
     return entries;
   }

@@ -196,20 +196,32 @@ record MetadataFolder(Bucket bucket, String clusterFolder) {
         .max(Comparator.comparingLong(Metadata::version));
   }
 
-  /** From now on, the deleted streams with these partitions cannot be restored. */
+  /** From now on, the deleted streams with any of these partitions cannot be restored. */
   void forgetDeleted(Set<Long> partitionIds) throws IOException {
     for (List<String> page = bucket.list(deletedFolder(), "");
         !page.isEmpty();
         page = bucket.list(deletedFolder(), page.getLast())) {
-      delete(
-          page.stream()
-              .map(DELETED::matcher)
-              .filter(
-                  name ->
-                      name.matches()
-                          && partitionIds.contains(Long.parseUnsignedLong(name.group(1))))
-              .map(name -> deletedFolder() + name.group())
-              .toList());
+      var keys = new ArrayList<String>();
+      for (String name : page) {
+        Matcher parts = DELETED.matcher(name);
+        if (parts.matches()
+            && (partitionIds.contains(Long.parseUnsignedLong(parts.group(1)))
+                || hasAnyOf(partitionIds, deletedFolder() + name))) {
+          keys.add(deletedFolder() + name);
+        }
+      }
+      delete(keys);
+    }
+  }
+
+  /** A record's name has only its first partition, which has no folder if it was always empty. */
+  private boolean hasAnyOf(Set<Long> partitionIds, String key) throws IOException {
+    try {
+      return topicsIn(read(key))
+          .flatMap(topic -> topic.partitionIds().stream())
+          .anyMatch(partitionIds::contains);
+    } catch (Bucket.BadObjectException _) {
+      return false; // No restore can use it either.
     }
   }
 

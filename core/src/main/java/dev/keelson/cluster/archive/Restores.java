@@ -22,6 +22,7 @@ import dev.keelson.schema.Feature;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -137,13 +138,13 @@ public final class Restores {
           expired.awaitFinalPoints(
               run,
               topic,
+              hasAnswered -> neededNodes(topic, old, hasAnswered).isEmpty(),
               hasAnswered -> startUnlessReplicasAreDown(run, topic, old, plan, hasAnswered));
         });
   }
 
-  /** Once the stream is back, its old replicas drop whatever they have yet to upload. */
-  private void startUnlessReplicasAreDown(
-      RestoreOrder run, Topic topic, Metadata old, RestorePlan plan, IntPredicate hasAnswered) {
+  /** The nodes that have not answered, and may have the only copy of the stream's last messages. */
+  private Set<Integer> neededNodes(Topic topic, Metadata old, IntPredicate hasAnswered) {
     var awaited = new TreeSet<Integer>();
     for (long id : topic.partitionIds()) {
       List<ReplicaSlot> slots = requireNonNull(old.placement(id)).slots();
@@ -156,7 +157,14 @@ public final class Restores {
     Metadata present = cluster.metadata();
     awaited.removeIf(
         node -> present.node(node) == null || ValueFamily.DEAD_NODES.has(present, node));
-    if (awaited.isEmpty() || !topic.settings().cleanupPolicy().isBackedUp()) {
+    return topic.settings().cleanupPolicy().isBackedUp() ? awaited : Set.of();
+  }
+
+  /** Once the stream is back, its old replicas drop whatever they have yet to upload. */
+  private void startUnlessReplicasAreDown(
+      RestoreOrder run, Topic topic, Metadata old, RestorePlan plan, IntPredicate hasAnswered) {
+    Set<Integer> awaited = neededNodes(topic, old, hasAnswered);
+    if (awaited.isEmpty()) {
       plan.start();
     } else {
       run.refuse(

@@ -2,6 +2,7 @@ package dev.keelson.partition.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.loop.Loop;
@@ -146,7 +147,7 @@ public final class FinalPoint {
   /** Whether it knows of no hole, and the bucket has failed since it began. */
   public boolean cannotLook() {
     return !reupload.isMending()
-        && (!archive.client.isTrusted() || archive.client.failures() > failuresAtStart);
+        && (!archive.client.isTrusted() || archive.client.isHanging() || archive.client.failures() > failuresAtStart);
   }
 
   /** Whether the log may go. */
@@ -155,12 +156,9 @@ public final class FinalPoint {
   }
 
   private void watch() {
-    long waitedNanos = loop.nanos() - beganNanos;
-    long patienceNanos = 2 * archive.client.settings().intervalNanos();
-    if (mustGiveUp.getAsBoolean()
-        || (waitedNanos > patienceNanos
-            && (archive.client.isDistrustedFor(patienceNanos)
-                || waitedNanos > archive.client.settings().graceNanos()))) {
+    ArchiveSettings settings = archive.client.settings();
+    long patienceNanos = Math.max(2 * settings.intervalNanos(), settings.graceNanos());
+    if (mustGiveUp.getAsBoolean() || loop.nanos() - beganNanos > patienceNanos) {
       end();
     } else if (!isOver) {
       loop.schedule(retryNanos(), this::watch);
@@ -327,10 +325,15 @@ public final class FinalPoint {
         });
   }
 
+  /** Leaves the log alone from now on. */
+  public void cancel() {
+    isOver = true;
+    reupload.close();
+  }
+
   private void end() {
     if (!isOver) {
-      isOver = true;
-      reupload.close();
+      cancel();
       if (mayHaveOnlyCopy) {
         // The entries that were left out may commit a transaction that began before them.
         source.log.setAsideFrom(source.state.stableOffset(), this::release);

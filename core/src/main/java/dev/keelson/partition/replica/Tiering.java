@@ -113,6 +113,10 @@ public final class Tiering {
   /** Called a few times a second, even while the replica sleeps, and once when it is deleted. */
   public void review() {
     noteEndOfTerm();
+    if (finalPoint != null && !replica.isFenced()) {
+      finalPoint.cancel(); // The replica is gone, or a recovery has given it a slot again.
+      finalPoint = null;
+    }
     Assignment assignment = replica.assignment();
     if (assignment == null || replica.isDeleted() || replica.isFenced()) {
       keepReupload(false, false);
@@ -193,7 +197,7 @@ public final class Tiering {
     boolean knowsOfHole = reupload != null && reupload.isMending();
     BooleanSupplier mustGiveUp =
         () ->
-            (isMoved ? archive.client().isHanging() : !isStreamDeleted.getAsBoolean())
+            !(isMoved || isStreamDeleted.getAsBoolean())
                 || (hasSuccessor && !knowsOfHole && finalPoint != null && finalPoint.cannotLook())
                 || links.health().report().isFull();
     Assignment assignment = replica.assignment();
@@ -202,9 +206,10 @@ public final class Tiering {
       // It may have what a recovery gave up, which returns if the deletion is undone.
       return replica.isSetAsideWhole(retry);
     }
-    FinalPoint.Source source = asSource(slot);
+    // To mend takes only the log and the state, so it needs no assignment and outlives a restart.
+    FinalPoint.Source source = isMoved ? asSource(RecoveryPoint.NONE, true, List.of()) : asSource(slot);
     if (source == null
-        || !(needsPoint || mayMendHoles())
+        || !(needsPoint || knowsOfHole || hasArchivedMessages())
         || replica.isFenced()
         || replica.state().logEndOffset() == 0
         || log.lacksRetainedData()
@@ -228,13 +233,8 @@ public final class Tiering {
     hasSuccessor = exists;
   }
 
-  /** A replica that knows of no hole does not wait for a failing bucket to look for one. */
-  private boolean mayMendHoles() {
-    return (reupload != null && reupload.isMending())
-        || (archive.client().isTrusted()
-            && !archive.client().isHanging()
-            && !hasCompactedMessages()
-            && replica.state().archive().endOffset() > log.startOffset());
+  private boolean hasArchivedMessages() {
+    return !hasCompactedMessages() && replica.state().archive().endOffset() > log.startOffset();
   }
 
   private FinalPoint.@Nullable Source asSource(DeletedReplicas.@Nullable Slot slot) {

@@ -13,9 +13,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
+import dev.keelson.archive.SimBucket;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.RestoredTopic;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.ValueFamily;
@@ -127,6 +129,22 @@ class DeletedStreamTest {
   }
 
   @Test
+  void itIsForgottenAfterItsGraceThoughItsFirstPartitionWasEmpty() {
+    var stream = new TieredStream(3);
+    Simulation cluster = stream.cluster;
+    cluster.submit(new Command.AddPartitions(stream.topicId(), 2));
+    long second = requireNonNull(cluster.metadata().topic(NAME)).partitionId(1);
+    cluster.runFor(seconds(2));
+    SimProducer producer = cluster.producer(second).sendSteadily(10, 10);
+    cluster.runFor(seconds(2));
+    producer.stop();
+    delete(stream);
+    cluster.runFor(5 * stream.bucket.graceNanos);
+
+    assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Refused.class);
+  }
+
+  @Test
   void jumpsOfTheClocksDoNotEndItsGrace() {
     var stream =
         new TieredStream(Simulation.setup(1).archive(bucket -> bucket.graceNanos = seconds(100)))
@@ -234,7 +252,9 @@ class DeletedStreamTest {
       others.forEach(SimNode::restart); // They go on trying to save their messages.
       stream.cluster.runFor(seconds(5));
     } else {
+      others.forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes()));
       stream.cluster.runFor(seconds(100)); // The others give up.
+      others.forEach(node -> node.disk().setCapacityBytes(1L << 40));
     }
     stream.bucket.heal();
     stream.cluster.network().heal();
@@ -267,7 +287,6 @@ class DeletedStreamTest {
   }
 
   @Test
-  @KnownBug(id = "TH5", failsWith = "all that was saved")
   void itHasItsLastMessagesThoughTheBucketFailedForMinutes() {
     var stream = atProductionPace();
     stream.cluster.runFor(seconds(20));
@@ -280,6 +299,67 @@ class DeletedStreamTest {
     undelete(stream, NAME);
 
     assertThat(stream.cluster.readAll(NAME)).as("all that was saved").isEqualTo(stream.texts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false"})
+  void itsRestoreWaitsOnlyForAMajorityThatLacksTheBucket(int lacking, boolean isBackAtOnce) {
+    var stream = awayFromTheController();
+    Simulation cluster = stream.cluster;
+    List<SimNode> nodes = List.of(cluster.node(5), cluster.node(6)).subList(0, lacking);
+    var unmounted = new SimBucket(cluster.scheduler);
+    unmounted.graceNanos = stream.bucket.graceNanos;
+    for (SimNode node : nodes) {
+      node.useBucket(unmounted);
+      node.restart();
+    }
+    cluster.runFor(seconds(20));
+    stream.publish(1);
+    delete(stream);
+    cluster.runFor(seconds(1));
+
+    orderRestoreOnce(cluster.node(1), NAME, NAME);
+    cluster.runFor(seconds(10));
+    assertThat(cluster.metadata().topic(NAME) != null).isEqualTo(isBackAtOnce);
+
+    for (SimNode node : nodes) {
+      node.useBucket(stream.bucket);
+      node.restart();
+    }
+    cluster.runFor(seconds(20));
+    stream.assertWhole();
+  }
+
+  @Test
+  void aFullDiskDoesNotWaitForAFailingBucket() {
+    TieredStream stream = deletedFromFullDisks();
+
+    assertThat(stream.cluster.nodes()).allMatch(node -> node.log(stream.partitionId) == null);
+  }
+
+  @Test
+  @KnownBug(id = "TH5", failsWith = "all that was saved")
+  void itHasItsLastMessagesThoughTheDisksWereFull() {
+    TieredStream stream = deletedFromFullDisks();
+    stream.cluster.nodes().forEach(node -> node.disk().setCapacityBytes(1L << 40));
+    stream.bucket.heal();
+    stream.cluster.runFor(seconds(60));
+
+    undelete(stream, NAME);
+
+    assertThat(stream.cluster.readAll(NAME)).as("all that was saved").isEqualTo(stream.texts);
+  }
+
+  private static TieredStream deletedFromFullDisks() {
+    var stream = atProductionPace();
+    stream.cluster.runFor(seconds(20));
+    stream.bucket.failures = 1;
+    stream.publish(1);
+    delete(stream);
+    stream.cluster.runFor(seconds(120));
+    stream.cluster.nodes().forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes()));
+    stream.cluster.runFor(seconds(20));
+    return stream;
   }
 
   @ParameterizedTest
@@ -382,6 +462,27 @@ class DeletedStreamTest {
     cluster.runFor(seconds(20));
 
     assertThat(cluster.metadata().topic(newName)).isNull();
+  }
+
+  @Test
+  @KnownBug(id = "TZ4", failsWith = "the stream after the stale command")
+  void aStalePlanOfTheEarlierReleaseIsNotCarriedOut() {
+    var stream = RestoreTest.withLongGrace().withHistory(5);
+    Simulation cluster = stream.cluster;
+    delete(stream);
+    undelete(stream, NAME);
+    var plan =
+        new RestoredTopic(
+            requireNonNull(cluster.metadata().topic(NAME)),
+            List.of(3),
+            List.of(requireNonNull(cluster.metadata().placement(stream.partitionId)).recovery()));
+    stream.publish(1);
+    delete(stream);
+    cluster.runFor(seconds(2));
+
+    cluster.submit(new Command.RestoreTopic(NAME, plan)); // As 0.4.0 does, with no condition.
+
+    assertThat(cluster.metadata().topic(NAME)).as("the stream after the stale command").isNull();
   }
 
   @Test

@@ -24,6 +24,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import dev.keelson.archive.SimBucket;
+import java.util.function.Consumer;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -551,17 +553,47 @@ class LostBucketTest {
 
   @Test
   void aReplicaThatIsMovedAwayWaitsForNoLeaderToMendAHole() {
-    assertThat(moveAndRestart(false)).isNotEmpty();
+    assertThat(moveAndRestart(_ -> {}, 8)).isNotEmpty();
+  }
+
+  @Test
+  void aReplicaThatIsMovedAwayMendsAHoleThoughItRestartsFirst() {
+    assertThat(moveAndRestart(SimBucket::stall, 8)).as("the lost object").isNotEmpty();
+  }
+
+  @Test
+  void aReplicaThatIsMovedAwayMendsAHoleThoughTheBucketFailsForMinutes() {
+    assertThat(moveAndRestart(bucket -> bucket.failures = 1, 120)).isNotEmpty();
   }
 
   @Test
   @KnownBug(id = "TV6", failsWith = "the lost object")
-  void aReplicaThatIsMovedAwayMendsAHoleThoughItRestartsFirst() {
-    assertThat(moveAndRestart(true)).as("the lost object").isNotEmpty();
+  void aReplicaThatIsMovedAwayMendsAHoleThoughTheBucketFailsForTheWholeGrace() {
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(300);
+    cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(stream.partitionId, List.of(1)))));
+    cluster.runFor(seconds(5));
+    cluster.history.of(stream.partitionId).mayLoseCommits = true;
+    String lost = stream.keys().get(3);
+    stream.bucket.objects.remove(lost);
+    stream.bucket.beforePut =
+        key -> {
+          if (key.equals(lost)) {
+            throw new IllegalStateException("the bucket is out of reach");
+          }
+        };
+    cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(stream.partitionId, List.of(2)))));
+    cluster.runFor(5 * stream.bucket.graceNanos);
+    stream.bucket.beforePut = _ -> {};
+    cluster.runFor(seconds(10));
+
+    assertThat(stream.keys()).as("the lost object").contains(lost);
   }
 
   /** Returns the stream's objects, of which the bucket had lost the only one before the move. */
-  private static List<String> moveAndRestart(boolean bucketIsSlow) {
+  private static List<String> moveAndRestart(Consumer<SimBucket> fault, int faultSeconds) {
     var moved = SoundBackupTest.atProductionPace();
     moved.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     moved.cluster.submit(
@@ -574,12 +606,10 @@ class LostBucketTest {
     moved.cluster.runFor(seconds(20));
     moved.cluster.history.of(moved.partitionId).mayLoseCommits = true;
     moved.keys().forEach(moved.bucket.objects::remove);
-    if (bucketIsSlow) {
-      moved.bucket.stall();
-    }
+    fault.accept(moved.bucket);
     moved.cluster.submit(
         new Command.Reassign(List.of(new Command.Reassignment(moved.partitionId, List.of(2)))));
-    moved.cluster.runFor(seconds(8));
+    moved.cluster.runFor(seconds(faultSeconds));
     leaving.restart();
     moved.bucket.heal();
     moved.cluster.runFor(seconds(120));
