@@ -176,24 +176,44 @@ record MetadataFolder(Bucket bucket, String clusterFolder) {
     return HexFormat.of().toHexDigits(Hash.of(streamName)) + "-";
   }
 
+  /** A stream that is gone, and metadata that still has it. */
+  record Deleted(Topic topic, Metadata metadata) {}
+
   /**
-   * Metadata with the last stream of that name that is gone. The newest snapshot may still have it.
+   * The last stream of that name that is gone, as it was at its last deletion, which may have been
+   * under another name. The newest snapshot may still have it.
    */
-  Optional<Metadata> findDeleted(
+  Optional<Deleted> findDeleted(
       String streamName, List<Snapshot> unrecorded, Predicate<Topic> isGone) throws IOException {
-    var found = new ArrayList<Metadata>();
-    unrecorded.stream()
-        .filter(stream -> topicsIn(stream).anyMatch(topic -> topic.name().equals(streamName)))
-        .forEach(stream -> found.add(stream.toMetadata()));
+    var known = new ArrayList<>(unrecorded);
     for (Mark snapshot : newest().stream().toList()) {
-      found.add(read(snapshot).toMetadata());
+      known.add(read(snapshot));
     }
     for (String name : bucket.listAll(deletedFolder(), prefixOf(streamName))) {
-      found.add(read(deletedFolder() + name).toMetadata());
+      known.add(read(deletedFolder() + name));
     }
-    return found.stream()
-        .filter(each -> Optional.ofNullable(each.topic(streamName)).filter(isGone).isPresent())
-        .max(Comparator.comparingLong(Metadata::version));
+    Optional<Deleted> named = newestOf(known, isGone.and(each -> each.name().equals(streamName)));
+    if (named.isEmpty()) {
+      return named;
+    }
+    Topic topic = named.get().topic;
+    for (String name : bucket.listAll(deletedFolder(), "")) {
+      if (name.endsWith("-" + topic.partitionId(0)) && DELETED.matcher(name).matches()) {
+        known.add(read(deletedFolder() + name));
+      }
+    }
+    return newestOf(known, each -> each.id().equals(topic.id()));
+  }
+
+  private static Optional<Deleted> newestOf(List<Snapshot> snapshots, Predicate<Topic> isSought) {
+    return snapshots.stream()
+        .filter(each -> topicsIn(each).anyMatch(isSought))
+        .max(Comparator.comparingLong(Snapshot::version))
+        .map(
+            newest ->
+                new Deleted(
+                    topicsIn(newest).filter(isSought).findFirst().orElseThrow(),
+                    newest.toMetadata()));
   }
 
   /** From now on, the deleted streams with any of these partitions cannot be restored. */

@@ -113,18 +113,19 @@ public final class Restores {
             findDeleted(
                 run,
                 name,
-                _ ->
+                last ->
                     submit(
                         run,
                         actor,
                         requester,
-                        new Command.RestoreTopic(name, plan.topics().getFirst()),
+                        new Command.RestoreTopic(last.topic().name(), plan.topics().getFirst()),
                         plan.growths()));
     findDeleted(
         run,
         name,
-        old -> {
-          Topic topic = requireNonNull(old.topic(name)).withName(newName);
+        last -> {
+          Metadata old = last.metadata();
+          Topic topic = last.topic().withName(newName);
           var plan =
               new RestorePlan(
                   run,
@@ -173,7 +174,7 @@ public final class Restores {
     }
   }
 
-  private void findDeleted(RestoreOrder run, String name, Consumer<Metadata> ifFound) {
+  private void findDeleted(RestoreOrder run, String name, Consumer<MetadataFolder.Deleted> ifFound) {
     Metadata present = cluster.metadata();
     List<Snapshot> unrecorded = requireNonNull(deleted).recent();
     run.attempt(

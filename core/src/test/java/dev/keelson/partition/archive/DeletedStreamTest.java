@@ -92,6 +92,26 @@ class DeletedStreamTest {
         .isEqualTo(settings);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "300"})
+  void anEarlierNameBringsItBackAsItWasLast(int afterSeconds) {
+    var stream = atProductionPace();
+    Simulation cluster = stream.cluster;
+    var id = stream.topicId();
+    stream.publish(1);
+    delete(stream);
+    cluster.restore((restores, reply) -> restores.restoreDeleted(Actor.KEELSON, NAME, "u", reply));
+    cluster.submit(new Command.AddPartitions(id, 2));
+    var partitionIds = requireNonNull(cluster.metadata().topic(id)).partitionIds();
+    cluster.submit(new Command.DeleteTopics(List.of(id)));
+    cluster.runFor(seconds(afterSeconds));
+
+    undelete(stream, NAME);
+
+    assertThat(requireNonNull(cluster.metadata().topic(NAME)).partitionIds())
+        .isEqualTo(partitionIds);
+  }
+
   @Test
   void aTrimThatWasUndoneStaysUndone() {
     var stream = atProductionPace().withHistory(10);
