@@ -10,7 +10,8 @@
 
 **Cost.** None that was seen.
 
-**What is left.** Objects that expire later stay, since the last point names them and no newer one can be written. To delete them all the same would leave a backup whose readers wait at its start, and a restore could not tell such a hole from a loss.
-So that was not tried. A node that has started since the bucket filled up cannot sign, and deletes nothing. Nor does a leader that has written no point.
+**What is left.** Objects that expire later stay, since the last point names them and no newer one can be written. A node that has started since the bucket filled up cannot sign, and deletes nothing. Nor does a leader that has written no point.
+
+**Given up.** An attempt swept them all the same. The bucket emptied, but a cluster that was restored from it had a hole at its start (`EVERY_MESSAGE_HAS_A_PLACE`). A restore cannot tell that from a loss, and a full bucket takes no note that would say so.
 
 **Test.** `LostBucketTest.deletingAStreamEmptiesAFullBucket` and `objectsThatHadExpiredBeforeTheBucketFilledUpLeaveIt`. `expiredObjectsLeaveAFullBucket` is expected to fail.

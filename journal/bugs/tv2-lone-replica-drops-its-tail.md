@@ -6,7 +6,9 @@
 
 **Cause.** With [no majority of votes](tp1-unsaved-tail-takes-offsets.md) in 10 s, it saved only what it knew to be committed, and deleted its log.
 
-**Fix.** In part. It now sets those messages aside, unless a final point has got as far. After the restore those messages come back in the returned stream, and not at their offsets. That would take a restore that counts the votes itself, which was not tried.
+**Fix.** In part. It now sets those messages aside, unless a final point has got as far. After the restore those messages come back in the returned stream, and not at their offsets.
+
+**Given up.** Two attempts got them to their offsets, and both failed `aDeposedLeadersUnsavedMessagesTakeNoOffsetsOfSavedOnes`. To save them when no vote was ahead let a deposed leader's messages take saved ones' offsets. To wait for votes through the grace kept the restore from ending, once the others had gone without voting. A restore that counts the votes itself would need a new kind of point, and was not tried.
 
 **Cost.** A small `*.set-aside-*` file stays ([UA3](ua3-deleted-stream-stays-on-disk.md)).
 

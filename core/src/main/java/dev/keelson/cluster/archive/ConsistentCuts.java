@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a {@link ConsistentCut} a little more often than partitions write points by themselves, so
@@ -44,6 +45,12 @@ public final class ConsistentCuts {
 
   /** False while {@link #lastCutNanos} only says when this node began to lead. */
   private boolean knowsLastCut;
+
+  /** The last cut that this leader has stored, and whether the bucket has since lost it. */
+  private @Nullable ConsistentCut ownCut;
+
+  private boolean isLost;
+  private long checkedLosses;
 
   public ConsistentCuts(
       Loop loop,
@@ -92,13 +99,40 @@ public final class ConsistentCuts {
     if (leadership == null || coordinatorsIn(cluster.metadata()) == 0) {
       lastCutNanos = loop.nanos();
       knowsLastCut = false;
+      ownCut = null;
+      isLost = false;
       dueAtNanos = loop.nanos();
     } else if (!isBusy && loop.nanos() >= dueAtNanos && archive.client().isTrusted()) {
       isBusy = true;
       new Attempt(leadership.epoch()).begin();
     }
-    long ageNanos = loop.nanos() - lastCutNanos;
+    checkOwnCut();
+    long ageNanos =
+        loop.nanos() - lastCutNanos + (isLost ? archive.client().settings().maxBehindNanos() : 0);
     archive.setBacklogAge(Archive.CUTS, ageNanos > intervalNanos ? Nanos.toMillis(ageNanos) : -1);
+  }
+
+  /** Without its cut, a restore would have none of the messages that are uploaded again. */
+  private void checkOwnCut() {
+    BucketClient client = archive.client();
+    ConsistentCut own = ownCut;
+    if (own == null || own.points().isEmpty() || isLost || checkedLosses == client.losses()) {
+      return;
+    }
+    checkedLosses = client.losses();
+    client.call(
+        bucket -> {
+          ConsistentCut found = new MetadataFolder(bucket, client.clusterFolder()).newestCut();
+          return found == null || found.points().isEmpty() || found.wallMillis() < own.wallMillis();
+        },
+        isGone -> {
+          if (isGone == null) {
+            checkedLosses = -1;
+          } else if (isGone && own.equals(ownCut)) {
+            isLost = true;
+            dueAtNanos = loop.nanos();
+          }
+        });
   }
 
   private Optional<ConsistentCut> newestIn(Bucket bucket) throws IOException {
@@ -212,6 +246,8 @@ public final class ConsistentCuts {
                   stored != null,
                   () -> {
                     isBusy = false;
+                    ownCut = cut;
+                    isLost = false;
                     lastCutNanos = beganNanos;
                     knowsLastCut = true;
                     dueAtNanos = beganNanos + intervalNanos * 8 / 9;

@@ -174,7 +174,8 @@ public final class Restores {
     }
   }
 
-  private void findDeleted(RestoreOrder run, String name, Consumer<MetadataFolder.Deleted> ifFound) {
+  private void findDeleted(
+      RestoreOrder run, String name, Consumer<MetadataFolder.Deleted> ifFound) {
     Metadata present = cluster.metadata();
     List<Snapshot> unrecorded = requireNonNull(deleted).recent();
     run.attempt(

@@ -147,7 +147,9 @@ public final class FinalPoint {
   /** Whether it knows of no hole, and the bucket has failed since it began. */
   public boolean cannotLook() {
     return !reupload.isMending()
-        && (!archive.client.isTrusted() || archive.client.isHanging() || archive.client.failures() > failuresAtStart);
+        && (!archive.client.isTrusted()
+            || archive.client.isHanging()
+            || archive.client.failures() > failuresAtStart);
   }
 
   /** Whether the log may go. */

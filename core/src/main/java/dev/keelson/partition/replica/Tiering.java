@@ -207,7 +207,8 @@ public final class Tiering {
       return replica.isSetAsideWhole(retry);
     }
     // To mend takes only the log and the state, so it needs no assignment and outlives a restart.
-    FinalPoint.Source source = isMoved ? asSource(RecoveryPoint.NONE, true, List.of()) : asSource(slot);
+    FinalPoint.Source source =
+        isMoved ? asSource(RecoveryPoint.NONE, true, List.of()) : asSource(slot);
     if (source == null
         || !(needsPoint || knowsOfHole || hasArchivedMessages())
         || replica.isFenced()

@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
+import dev.keelson.archive.Sealed;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.archive.RestoreResult;
@@ -365,6 +366,59 @@ class SoundBackupTest {
     cluster.runFor(seconds(5));
 
     assertThat(written).as("cuts").anyMatch(key -> key.contains("/cut-"));
+  }
+
+  @Test
+  void aLostBucketIsNotHealthyAgainBeforeItHasACut() {
+    Simulation cluster = withTransactionsAtProductionPace();
+    var written = new ArrayList<String>();
+    cluster.bucket().beforePut = written::add;
+    while (written.stream().noneMatch(key -> key.contains("/cut-"))) {
+      cluster.runFor(seconds(1));
+    }
+    var marker = new TreeMap<>(cluster.bucket().objects);
+    marker.keySet().removeIf(key -> !key.contains("/marker-"));
+    cluster.runFor(seconds(1));
+    cluster.bucket().objects.clear();
+    cluster.nodes().forEach(node -> requireNonNull(node.core().archive()).client().distrust("404"));
+    cluster.runFor(seconds(7));
+    cluster.bucket().objects.putAll(marker);
+
+    assertHasACutOnceHealthy(cluster);
+  }
+
+  @Test
+  @KnownBug(id = "UD3", failsWith = "a cut after the empty first one")
+  void aNewBucketIsNotHealthyBeforeItHasACut() {
+    Simulation cluster = withTransactionsAtProductionPace();
+    cluster.bucket().objects.keySet().removeIf(key -> !key.contains("/marker-"));
+    cluster.nodes().forEach(SimNode::restart);
+
+    assertHasACutOnceHealthy(cluster);
+  }
+
+  private static Simulation withTransactionsAtProductionPace() {
+    Simulation cluster = forTransactions();
+    var workload = new TransactionWorkload(cluster, TransactionWorkload.Plant.NONE);
+    cluster.runFor(seconds(1));
+    workload.finish();
+    cluster.bucket().intervalNanos = ArchiveSettings.INTERVAL_NANOS;
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.runFor(seconds(70));
+    return cluster;
+  }
+
+  private static void assertHasACutOnceHealthy(Simulation cluster) {
+    var written = new ArrayList<String>();
+    cluster.bucket().beforePut = written::add;
+    cluster.await("a point", () -> written.stream().anyMatch(key -> key.contains("/point-")));
+    for (int step = 0; step < 600 && !isHealthy(cluster); step++) {
+      cluster.runFor(millis(100));
+    }
+    assertThat(isHealthy(cluster)).isTrue();
+    assertThat(written.stream().filter(key -> key.contains("/cut-")))
+        .as("a cut after the empty first one")
+        .anyMatch(key -> !key.endsWith(Sealed.newestFirst(0)));
   }
 
   @Test
