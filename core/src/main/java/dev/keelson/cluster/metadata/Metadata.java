@@ -564,6 +564,11 @@ public final class Metadata implements ValueFamily.Values {
     if (appliedVersion == 0 || topicsById.containsKey(topic.id())) {
       settingsVersion = version;
     }
+    // A shard that finds the topic goes on to look up its partitions, so those come first.
+    for (long partitionId : topic.partitionIds()) {
+      topicsByPartition.put(partitionId, topic);
+    }
+    topicsById.put(topic.id(), topic);
     topicsInOrder.put(topic.name(), topic);
     topicList = null;
     nameHashes.add(Hash.of(topic.name()));
@@ -573,10 +578,6 @@ public final class Metadata implements ValueFamily.Values {
     sizeBytes += sizeBytesOfTopic(topic.name(), topic.settings());
     if (before != null) {
       sizeBytes -= sizeBytesOfTopic(before.name(), before.settings());
-    }
-    topicsById.put(topic.id(), topic);
-    for (long partitionId : topic.partitionIds()) {
-      topicsByPartition.put(partitionId, topic);
     }
   }
 
