@@ -9,6 +9,8 @@ import static dev.keelson.sim.checks.Invariant.MEMBERSHIP_CHANGES_SINGLY;
 import static dev.keelson.sim.checks.Invariant.ONE_LEADER_PER_TERM;
 import static dev.keelson.sim.checks.Invariant.VOTES_STAY_UNDER_CEILINGS;
 
+import dev.keelson.record.RecordBatches;
+import dev.keelson.store.StoredLog;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.Assignment.ReplicaSlot;
@@ -384,6 +386,24 @@ public final class PartitionHistory {
         giveUpLastCommitted();
       }
     }
+  }
+
+  /**
+   * Checks a compacted batch of a log with this base, and returns the offset after it. This history
+   * follows one of two rivals at a time, so it cannot judge the other's batches beyond their fork.
+   */
+  long checkRetained(StoredLog.Base base, long fromOffset, ByteBuffer batch) {
+    WrittenEntry shared = find(base.index(), base.term());
+    long endOffset = RecordBatches.offsetAfter(batch);
+    if (shared != null && sideOf(shared) != sideOf(lastCommitted())) {
+      while (!lastCommitted().includes(shared)) {
+        shared = shared.previous();
+      }
+      if (endOffset > Math.max(fromOffset, shared.endOffset) && endOffset <= base.offset()) {
+        return endOffset;
+      }
+    }
+    return compaction.checkBatch(fromOffset, batch);
   }
 
   /** True also if a recovery has since given that entry up. */

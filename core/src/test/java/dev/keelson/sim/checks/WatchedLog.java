@@ -292,7 +292,7 @@ public final class WatchedLog implements StoredLog {
         long offset = firstOffset;
         for (Entry entry : entries) {
           if (entry.term() == 0) {
-            offset = history.compaction.checkBatch(offset, Payload.batch(entry.payload()));
+            offset = history.checkRetained(log.base(), offset, Payload.batch(entry.payload()));
           } else {
             requireSound(
                 entry,
