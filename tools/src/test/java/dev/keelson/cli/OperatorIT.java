@@ -184,7 +184,7 @@ class OperatorIT {
     cluster.node(1).kill();
     assertThat(statusOnceItSays("degraded: node 1 is down").exitCode()).isEqualTo(3);
     cluster.node(3).kill();
-    assertThat(statusOnceItSays("unknown: node 2 can reach none").exitCode()).isEqualTo(1);
+    assertThat(statusOnceItSays("unknown: node 2 can reach too few").exitCode()).isEqualTo(1);
     assertThat(keelson("node list").exitCode()).as("a list that may be wrong").isEqualTo(1);
 
     cluster.close();
