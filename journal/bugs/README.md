@@ -562,3 +562,4 @@ Models found these, as testers.
 - [TZ3: A cluster that had given up its archive never finished a revocation](tz3-archive-given-up.md)
 - [UA2: A forgotten device's retry was stored again while another partition was down](ua2-retry-beside-a-dead-partition.md)
 - [UB1: A read got 404 for a stream that was being restored](ub1-stream-found-before-its-partitions.md)
+- [UF1: A restored cluster never finishes copying its backup](uf1-copying-never-ends.md)

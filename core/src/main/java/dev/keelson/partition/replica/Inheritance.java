@@ -46,14 +46,17 @@ final class Inheritance {
    * Copies the next object, and now and then gives the progress to put in the log.
    *
    * @param hasOwnPoint whether the cluster's own folder has what is not tiered
+   * @param collectedOffset nothing needs the objects below this, and the later ones through which
+   *     they are found may be gone
    */
-  PartitionCommand.@Nullable Copied review(boolean hasOwnPoint) {
+  PartitionCommand.@Nullable Copied review(boolean hasOwnPoint, long collectedOffset) {
     if (isBusy || loop.nanos() < retryAtNanos) {
       return null;
     }
     ArchiveIndex index = replica.state().archive();
     ArchiveIndex.Inherited left = index.inherited();
-    long neededOffset = Math.min(goneBelowOffset, replica.state().startOffset());
+    long neededOffset =
+        Math.min(Math.max(goneBelowOffset, collectedOffset), replica.state().startOffset());
     long startOffset = Math.max(left.fromOffset(), neededOffset);
     long endOffset = Math.min(left.endOffset(), index.endOffset());
     nextOffset = Math.max(nextOffset, startOffset);

@@ -93,6 +93,9 @@ public final class Tiering {
   private boolean isSweepDue;
   private boolean isSweeping;
 
+  /** Below this, this replica has begun to delete objects that nothing needs. */
+  private long collectedOffset;
+
   /** The sum of the two offsets that the last sweep went by. */
   private long sweptOffsets;
 
@@ -335,7 +338,7 @@ public final class Tiering {
       if (inheritance == null) {
         inheritance = new Inheritance(loop, archive, replica, this::review);
       }
-      PartitionCommand progress = inheritance.review(lastPoint != null);
+      PartitionCommand progress = inheritance.review(lastPoint != null, collectedOffset);
       if (progress != null) {
         propose(progress);
       }
@@ -518,6 +521,7 @@ public final class Tiering {
   private void countGrace() {
     periodStartOffset = Math.min(periodStartOffset, replica.state().startOffset());
     expiredOffset = Math.min(expiredOffset, periodStartOffset);
+    collectedOffset = Math.min(collectedOffset, expiredOffset);
     long nowMillis = log.serviceMillis();
     if (nowMillis >= periodEndMillis) {
       isSweepDue = periodEndMillis > 0;
@@ -576,6 +580,7 @@ public final class Tiering {
     }
     long offsets = belowOffset + index.endOffset();
     long returns = archive.returnsOfNodes();
+    collectedOffset = belowOffset;
     archive.collect(
         replica.partitionId(),
         replica.state(),

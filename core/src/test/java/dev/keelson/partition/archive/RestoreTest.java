@@ -167,6 +167,28 @@ class RestoreTest {
   }
 
   @Test
+  void theCopyingEndsThoughWhatIsLeftHasExpiredAndBeenCollected() {
+    var stream = new TieredStream(3).withHistory(100);
+    Simulation cluster = emptyNodesAfter(stream.cluster);
+    cluster.bucket().hidden.addAll(stream.keys());
+    cluster.restore();
+    cluster.leaderOf(NAME);
+    for (int n = 0; n < 60; n++) {
+      Publish publish = cluster.publish(NAME, "new");
+      cluster.await("a new message", publish::isSaved);
+      cluster.runFor(seconds(2));
+      cluster.trimBefore(
+          stream.partitionId, ((Outcome.Saved) requireNonNull(publish.outcome())).offset());
+    }
+
+    cluster.bucket().hidden.clear();
+
+    cluster.await("the copying to end", () -> !needsBackup(cluster));
+    cluster.bucket().objects.keySet().removeIf(key -> !key.startsWith(folderOf(cluster)));
+    assertThat(restored(cluster).readAll(NAME)).contains("new");
+  }
+
+  @Test
   void aDamagedPointStopsTheRestoreUntilTheOperatorDeletesIt() {
     var stream = new TieredStream(3).withHistory(100);
     Simulation cluster = emptyNodesAfter(stream.cluster);
