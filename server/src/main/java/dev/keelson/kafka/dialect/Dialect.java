@@ -92,16 +92,20 @@ public final class Dialect {
 
   /** By the name that a client gives its software in ApiVersions. */
   public static Dialect of(String softwareName) {
-    return TABLE.stream()
-        .filter(row -> row.softwareNames.matcher(softwareName).matches())
-        .findFirst()
-        .orElse(UNNAMED);
+    return named(softwareName);
   }
 
   /** A program may replace librdkafka's name, and leave a version such as 1.7.0-rdkafka-2.0.2. */
   public static Dialect of(String softwareName, String softwareVersion) {
-    return of(softwareVersion.contains("rdkafka-") ? "librdkafka" : softwareName)
+    return named(softwareVersion.contains("rdkafka-") ? "librdkafka" : softwareName)
         .at(softwareVersion);
+  }
+
+  private static Dialect named(String softwareName) {
+    return TABLE.stream()
+        .filter(row -> row.softwareNames.matcher(softwareName).matches())
+        .findFirst()
+        .orElse(UNNAMED);
   }
 
   /** With the quirks that depend on the version that the client gives beside its name. */
