@@ -10,4 +10,4 @@
 
 **Cost.** Two more PUTs for each replica at a deletion, and up to 10 s if a voter is absent. With no majority, a follower saves only what it knows to be committed.
 
-**Test.** `DeletedStreamTest.aDeposedLeadersUnsavedMessagesTakeNoOffsetsOfSavedOnes`, in two cases. At first it restarted the other replicas, so that only the deposed leader wrote a point. Restarted replicas now save their messages, so that case expects all four back. In the second case the bucket fails for 100 s, until they give up.
+**Test.** `DeletedStreamTest.aDeposedLeadersUnsavedMessagesTakeNoOffsetsOfSavedOnes`, in two cases. At first it restarted the other replicas, so that only the deposed leader wrote a point. Restarted replicas now save their messages, so that case expects all four back. In the second case the bucket fails, and full disks make them give up.

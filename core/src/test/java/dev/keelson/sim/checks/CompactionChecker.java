@@ -96,7 +96,10 @@ public final class CompactionChecker {
 
   /** Null for a batch that no simulated client made, such as one that came by HTTP. */
   private @Nullable Message publishedAt(long offset) {
-    WrittenEntry entry = partition.holding(offset);
+    return publishedIn(partition.holding(offset), offset);
+  }
+
+  private static @Nullable Message publishedIn(WrittenEntry entry, long offset) {
     return entry.publish == null
         ? entry.copied.get(offset)
         : entry.publish.messages.get((int) (offset - entry.firstOffset()));
@@ -151,7 +154,36 @@ public final class CompactionChecker {
       throw GAP_FREE_PREFIX.broken(
           "a read of %s at %d gets a batch up to %d".formatted(partition, fromOffset, endOffset));
     }
-    Map<Long, Message> found = SimBatches.messages(batch);
+    checkMessages(fromOffset, endOffset, SimBatches.messages(batch));
+    return endOffset;
+  }
+
+  /**
+   * The same for a batch of the rival side whose compacted part ends with {@code base}. The history
+   * follows one side at a time, so beyond their fork it cannot tell which messages may be missing.
+   */
+  long checkBatchOfRival(WrittenEntry base, long fromOffset, ByteBuffer batch) {
+    WrittenEntry fork = base;
+    while (!partition.lastCommitted().includes(fork)) {
+      fork = fork.previous();
+    }
+    long endOffset = RecordBatches.offsetAfter(batch);
+    if (endOffset <= Math.max(fromOffset, fork.endOffset) || endOffset > base.endOffset) {
+      return checkBatch(fromOffset, batch);
+    }
+    var found = new TreeMap<>(SimBatches.messages(batch));
+    checkMessages(fromOffset, fork.endOffset, found);
+    WrittenEntry holder = base;
+    for (var each : found.tailMap(fork.endOffset, true).reversed().entrySet()) {
+      while (holder.previous().endOffset > each.getKey()) {
+        holder = holder.previous();
+      }
+      requireSame(each.getValue(), publishedIn(holder, each.getKey()), each.getKey());
+    }
+    return endOffset;
+  }
+
+  private void checkMessages(long fromOffset, long endOffset, Map<Long, Message> found) {
     for (long offset = fromOffset; offset < endOffset; offset++) {
       Message message = found.get(offset);
       if (message == null && partition.holding(offset).isGap) {
@@ -159,14 +191,17 @@ public final class CompactionChecker {
       } else if (message == null && offset != destroyedOffset && !isRemovable(offset)) {
         throw LATEST_VALUE_SURVIVES.broken(
             "%s lacks %s at offset %d".formatted(partition, publishedAt(offset), offset));
-      } else if (message != null
-          && publishedAt(offset) != null
-          && !message.equals(publishedAt(offset))) {
-        throw GAP_FREE_PREFIX.broken(
-            "%s has %s at %d, not %s".formatted(partition, message, offset, publishedAt(offset)));
+      } else if (message != null) {
+        requireSame(message, publishedAt(offset), offset);
       }
     }
-    return endOffset;
+  }
+
+  private void requireSame(Message found, @Nullable Message published, long offset) {
+    if (published != null && !found.equals(published)) {
+      throw GAP_FREE_PREFIX.broken(
+          "%s has %s at %d, not %s".formatted(partition, found, offset, published));
+    }
   }
 
   /**

@@ -388,22 +388,12 @@ public final class PartitionHistory {
     }
   }
 
-  /**
-   * Checks a compacted batch of a log with this base, and returns the offset after it. This history
-   * follows one of two rivals at a time, so it cannot judge the other's batches beyond their fork.
-   */
+  /** Checks a compacted batch of a log with this base, and returns the offset after it. */
   long checkRetained(StoredLog.Base base, long fromOffset, ByteBuffer batch) {
-    WrittenEntry shared = find(base.index(), base.term());
-    long endOffset = RecordBatches.offsetAfter(batch);
-    if (shared != null && sideOf(shared) != sideOf(lastCommitted())) {
-      while (!lastCommitted().includes(shared)) {
-        shared = shared.previous();
-      }
-      if (endOffset > Math.max(fromOffset, shared.endOffset) && endOffset <= base.offset()) {
-        return endOffset;
-      }
-    }
-    return compaction.checkBatch(fromOffset, batch);
+    WrittenEntry last = find(base.index(), base.term());
+    return last != null && sideOf(last) != sideOf(lastCommitted())
+        ? compaction.checkBatchOfRival(last, fromOffset, batch)
+        : compaction.checkBatch(fromOffset, batch);
   }
 
   /** True also if a recovery has since given that entry up. */
