@@ -6,9 +6,9 @@
 
 **Cause.** kafkajs never repeats EndTxn, and `TransactionRelay.lookUp` names its own node even while that is stopping.
 
-**Fix.** A stopping node answers `COORDINATOR_NOT_AVAILABLE` where it would name itself. kafkajs asks again, and asks another node once that connection has closed.
+**Tried.** A stopping node answers `COORDINATOR_NOT_AVAILABLE` where it would name itself. kafkajs asks again, and asks another node once that connection has closed.
 On real processes, eight producers had failed commits in most of 12 restarts before, and in none of 12 afterwards.
 
-**Cost.** Such a commit waits until the node has stopped.
+**Undone,** since it traded an error for a loss. kafkajs also looks its coordinator up in the middle of a send. That send then waited until the node had gone, and silently dropped the node's share (UC1).
 
-**Test.** `TransactionApisTest.aStoppingNodeDoesNotDrawACommitToAConnectionThatItCloses`.
+**Test.** `TransactionApisTest.aStoppingNodeDoesNotDrawACommitToAConnectionThatItCloses` is expected to fail.

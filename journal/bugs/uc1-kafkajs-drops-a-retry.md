@@ -11,7 +11,7 @@
 **Cost.** Those clients stay slow at a sick node until they refresh their metadata.
 
 **What is left.** A send still loses messages if a node fails during it, or is in the last moment of its stop. With three busy producers, two of three orderly restarts still lost part of a send.
-In a transaction that moment is longer, since a stopping node [holds up the lookup of the coordinator](ty2-kafkajs-stuck-at-restart.md) until it has gone.
+That build had [a fix for TY2](ty2-kafkajs-stuck-at-restart.md), which made the moment longer in a transaction, and was undone.
 Metadata could name one node as the leader of all partitions, so that a send is one request. That was not tried: kafkajs's consumers ask in the same words, and need the true leaders.
 
 **Tests.** `MovingProducersTest.sickOrStoppingNodeForwardsForKafkajsAndSendsOthersToTheLeader`. `kafkajsLosesNoShareOfASendInANodesLastMoments` is expected to fail.

@@ -131,11 +131,6 @@ public interface Partitions {
     return false;
   }
 
-  /** Whether this node has begun an orderly stop, and will soon close its clients' connections. */
-  default boolean isStopping() {
-    return false;
-  }
-
   /**
    * Whether another node may just have failed, so that its partitions are electing new leaders. A
    * node that is usually heard from all the time must have been since {@code sinceNanos}. Only for

@@ -204,8 +204,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
         mayMove && described.openTransaction().isPresent()
             ? cluster.metadata().node(cluster.self())
             : nodeFor(id);
-    boolean closesSoon = node != null && node.id() == cluster.self() && partitions.isStopping();
-    return described.error() != Errors.NONE || closesSoon ? null : node;
+    return described.error() == Errors.NONE ? node : null;
   }
 
   /**

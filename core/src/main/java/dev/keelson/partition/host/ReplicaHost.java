@@ -330,11 +330,6 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
-  public boolean isStopping() {
-    return links.of(loops.current()).health().fitness() == DiskReport.Fitness.LEAVING;
-  }
-
-  @Override
   public @Nullable Sickness sickness() {
     return links.sickness();
   }

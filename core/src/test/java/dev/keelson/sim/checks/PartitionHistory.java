@@ -20,7 +20,6 @@ import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
-import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.clients.SimBatches;
