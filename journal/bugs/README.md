@@ -450,7 +450,7 @@ Models found these, as testers.
 - [TH5: A follower's final point lacks saved messages](th5-final-point-lacks-saved.md)
 - [TC2: A stream that a recovered controller lacks stays in the bucket](tc2-recovery-lacks-archived-stream.md)
 - [J61: After a fast clock, a merge overwrites audit records](j61-merge-overwrites-audit-records.md)
-- [J45: A starved consumer kept returning to a stuck node](j45-stuck-node-accepts.md)
+- [J45, UE2: A starved consumer kept returning to a stuck node](j45-stuck-node-accepts.md)
 - [J62: A large batch is never copied or repaired over a link of under 100 KB/s](j62-large-batch-on-a-slow-link.md)
 - [A node in a minority said that it reached none of its peers](minority-reaches-no-peer.md)
 - [TM1: In a stream that was made again, HTTP's first page is always empty](tm1-namesakes-first-page-is-empty.md)

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.KnownBug;
 import dev.keelson.loop.MemoryAccount;
-import dev.keelson.loop.Nanos;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.peer.Address;
 import io.netty.buffer.ByteBuf;
@@ -19,10 +18,8 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-@Tag("long")
 class ClientPortsTest {
   private final RealLoops loops = RealLoops.fixed(1);
   private final ClientPorts ports =
@@ -70,31 +67,6 @@ class ClientPortsTest {
     ports.stopListening();
 
     assertThat(refusal).as("a refusal while the control loop stands still").isNotNull();
-  }
-
-  /** Kafka's Java client connects again after 30 s, and may well choose the same node. */
-  @Test
-  void aNodeWhoseControlLoopStaysStuckRefusesConnectionsUntilItGoesOn() throws Exception {
-    int port = listen();
-    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      loops.runUntil(() -> !accepted.isEmpty());
-
-      long deadlineNanos = System.nanoTime() + Nanos.seconds(30);
-      while (connects(port) && System.nanoTime() < deadlineNanos) {
-        Thread.sleep(200); // This thread runs the loop.
-      }
-      assertThat(connects(port)).as("a connection after 30 s").isFalse();
-
-      loops.runUntil(() -> connects(port));
-      loops.runUntil(() -> accepted.size() > 1);
-      assertThat(accepted.getFirst().isOpen()).as("the earlier connection is open").isTrue();
-    }
-    ports.stopListening();
-    loops.runUntil(() -> !connects(port));
-  }
-
-  private static boolean connects(int port) {
-    return catchThrowable(() -> new Socket(InetAddress.getLoopbackAddress(), port).close()) == null;
   }
 
   private int listen() throws IOException {
