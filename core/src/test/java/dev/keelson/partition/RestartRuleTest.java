@@ -438,6 +438,29 @@ class RestartRuleTest extends OnePartition {
   @Test
   void lastReplicaKeepsItsLogIfASnapshotHasForgottenTheEpochThatWouldContradictIt() {
     goOnWithoutTheParcelAfter(SimNode::pause);
+    goOnUntilTheFirstEpochIsForgotten();
+    leader.resume();
+
+    assertTheLeaderKeepsTheParcelAndSaysSo();
+  }
+
+  /** No machine goes back, and the stream has dropped all that the absent replica holds. */
+  @Test
+  @KnownBug(id = "UE3", failsWith = "copies of what the stream has dropped")
+  void replicaThatOnlyMissedManyElectionsKeepsNoCopyOfItsLog() {
+    saveParcelVia(leader);
+    cluster.runFor(seconds(2));
+    leader.crash();
+    cluster.runFor(seconds(2));
+    goOnUntilTheFirstEpochIsForgotten();
+
+    leader.start();
+    new Operator(cluster).awaitWhole();
+
+    assertThat(Operator.discardedOn(leader)).as("copies of what the stream has dropped").isEmpty();
+  }
+
+  private void goOnUntilTheFirstEpochIsForgotten() {
     int elections = 1_010;
     for (int i = 0; i < elections; i++) {
       stale.cutFrom(suspect);
@@ -454,9 +477,6 @@ class RestartRuleTest extends OnePartition {
     }
     cluster.trimBefore(partitionId(), 1 + elections);
     cluster.runFor(seconds(60));
-    leader.resume();
-
-    assertTheLeaderKeepsTheParcelAndSaysSo();
   }
 
   @Test
