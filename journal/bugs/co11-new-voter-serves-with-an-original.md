@@ -16,6 +16,8 @@ The leader's own meetings are not enough: it may have been out while the clone c
 
 **Test.** `RestartRuleTest.originalDoesNotMisleadReplicasThatWereAddedAfterItsCloneRan`. The model no longer leaves the case out, and loses a message without either half of the rule.
 `originalDoesNotMisleadNewReplicasOnTheEarlierRelease` is expected to fail. No test hits those milliseconds.
+A search in the simulator found no loss there. Its 88 runs started a clone from 250 ms before the change to 50 ms after, cut off from the newcomer, with three or five replicas and the controller down.
+Wherever the newcomer then saved a message with the original, the clone was still waiting to compare logs, and elected nobody. A clone with a witness was not tried.
 
 ## Given up: nodes of 0.4.0
 
