@@ -12,4 +12,4 @@
 
 **What is left.** In a stream of several partitions from below level 6, the old producer cannot be told from the batch, as in [OP5b](op5b-append-doubles-retry-after-growth.md).
 
-**Test.** `MqttMergeTest.aRepeatAtQos2IsThereOnceAfterTheAppendThoughAnEarlierMessageWasLostToo`.
+**Test.** `MqttMergeTest.aRepeatAtQos2IsThereOnceAfterTheAppendThoughAnEarlierMessageWasLostToo`. `aRepeatAtQos2IsThereOnceAfterAnAppendToTwoPartitionsAtLevelFive` is expected to fail.

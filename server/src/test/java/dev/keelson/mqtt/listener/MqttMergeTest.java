@@ -15,9 +15,11 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.quota.Quotas;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessage;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.header.Header;
@@ -28,8 +30,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MqttMergeTest {
-  private final Simulation cluster = Simulation.ofNodes(5);
-  private final SimMqtt mqtt = new SimMqtt(cluster);
+  private Simulation cluster = Simulation.ofNodes(5);
+  private SimMqtt mqtt = new SimMqtt(cluster);
 
   @Test
   void sessionsAndRetainedMessagesReturnThoughAClientCameBeforeTheirNodes() {
@@ -206,8 +208,26 @@ class MqttMergeTest {
 
   @Test
   void aRepeatAtQos2IsThereOnceAfterTheAppendThoughAnEarlierMessageWasLostToo() {
-    var placed =
-        new Command.NewTopic("orders", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 3)));
+    assertARepeatAtQos2IsThereOnceAfterTheAppend(1);
+  }
+
+  @Test
+  void aRepeatAtQos2IsThereOnceAfterAnAppendToTwoPartitions() {
+    assertARepeatAtQos2IsThereOnceAfterTheAppend(2);
+  }
+
+  @Test
+  @KnownBug(id = "TQ7", failsWith = "each message once.*\"second\", \"first\", \"second\"")
+  void aRepeatAtQos2IsThereOnceAfterAnAppendToTwoPartitionsAtLevelFive() {
+    cluster = Simulation.setup(5).releases(_ -> Release.ofThisBuild("this").limitedTo(5)).start();
+    mqtt = new SimMqtt(cluster);
+
+    assertARepeatAtQos2IsThereOnceAfterTheAppend(2);
+  }
+
+  private void assertARepeatAtQos2IsThereOnceAfterTheAppend(int partitions) {
+    List<List<Integer>> nodes = Collections.nCopies(partitions, List.of(4, 5, 3));
+    var placed = new Command.NewTopic("orders", partitions, 3, TopicSettings.DEFAULT, nodes);
     cluster.withTopics(List.of(placed)).runFor(seconds(2));
     truck().leave();
     cluster.node(3).crash();
