@@ -564,3 +564,4 @@ Models found these, as testers.
 - [UA2: A forgotten device's retry was stored again while another partition was down](ua2-retry-beside-a-dead-partition.md)
 - [UB1: A read got 404 for a stream that was being restored](ub1-stream-found-before-its-partitions.md)
 - [UF1: A restored cluster never finishes copying its backup](uf1-copying-never-ends.md)
+- [UG1: A Mosquitto bridge drops messages after a reconnect](ug1-bridge-drops-after-reconnect.md)

@@ -203,8 +203,10 @@ final class Outflow {
   }
 
   private boolean isInTurn(Reading.Cursor cursor, long offset, Destination place, String topic) {
-    return !cursor.reading().equals(own)
-        || (!retained.holdsBack(topic) && keyOrder.allows(cursor.partitionId, offset, place));
+    boolean isInOrder =
+        !cursor.reading().equals(own)
+            || (!retained.holdsBack(topic) && keyOrder.allows(cursor.partitionId, offset, place));
+    return isInOrder && (offset < cursor.sentBelow || !unacknowledged.needsARepeatFirst());
   }
 
   private void holdBack(Inbox.Item item, long offset, Destination place, String topic) {

@@ -92,13 +92,27 @@ final class Unacknowledged {
   }
 
   /**
-   * A client that got a suspended message counts it against its capacity until the PUBREL. One
-   * place can always be {@linkplain #freeAPlace freed}.
+   * A client counts a message at QoS 2 against its capacity until the PUBREL, whichever connection
+   * brought it. There is always room for one: a repeat, or one for which a place is {@linkplain
+   * #freeAPlace freed}.
    */
   boolean hasRoom() {
-    int kept = Math.min(suspended, capacity() - 1);
-    return onThisConnection < window()
-        && Math.min(onThisConnection + kept, byPacketId.size()) < capacity();
+    int kept = Math.min(leftoversAtQos2(), capacity() - 1);
+    return onThisConnection < window() && onThisConnection + kept < capacity();
+  }
+
+  /** Whether the client may have no place for a new message until a leftover has been repeated. */
+  boolean needsARepeatFirst() {
+    int leftovers = leftoversAtQos2();
+    return leftovers >= capacity() && leftovers > suspended;
+  }
+
+  private int leftoversAtQos2() {
+    return hasLeftovers() ? (int) leftAtQos2().count() : 0;
+  }
+
+  private Stream<Sent> leftAtQos2() {
+    return byPacketId.values().stream().filter(each -> each.qos == 2 && !each.isOnThisConnection);
   }
 
   /** How many unfinished exchanges the client can hold. */
@@ -126,9 +140,7 @@ final class Unacknowledged {
   }
 
   private Stream<Sent> suspendedOnes() {
-    return byPacketId.values().stream()
-        .filter(each -> each.qos == 2 && !each.isOnThisConnection)
-        .filter(each -> each.cursor != null && each.cursor.awaitsRestore);
+    return leftAtQos2().filter(each -> each.cursor != null && each.cursor.awaitsRestore);
   }
 
   /** A recovery or a restore may have set the session back to before it used any packet id. */

@@ -411,6 +411,35 @@ class MqttLostStreamsTest {
         20, mqtt -> mqtt.connect(2, Packets.resume(MQTT_3_1_1, "truck").build()));
   }
 
+  @Test
+  void whatAnEarlierConnectionLeftAtQos2CountsAgainstWhatABridgeHolds() {
+    assertNeverHoldsOverTwenty(
+        mqtt -> mqtt.connect(2, Packets.resume(MQTT_3_1_1, "truck").build()));
+  }
+
+  @Test
+  void whatAnEarlierConnectionLeftAtQos2CountsAgainstTheReceiveMaximum() {
+    assertNeverHoldsOverTwenty(mqtt -> truck(mqtt, 2));
+  }
+
+  private static void assertNeverHoldsOverTwenty(Function<SimMqtt, SimMqttClient> connect) {
+    for (List<String> streams : List.of(List.of("orders", "other"), List.of("other", "orders"))) {
+      SimMqtt mqtt = withBackup();
+      mqtt.cluster.withStream("other");
+      connect.apply(mqtt).subscribe(2, "orders", "other").hangUp();
+      var held = new HashSet<String>();
+      for (String stream : streams) {
+        IntStream.range(0, 30).forEach(i -> mqtt.cluster.publish(stream, stream + i));
+        SimMqttClient mute = connect.apply(mqtt);
+        mute.soon().forEach(each -> held.add(each.replaceAll(".* (o[a-z]+\\d+).*", "$1")));
+        mute.hangUp();
+      }
+
+      assertThat(held).hasSizeBetween(19, 20);
+      assertThat(connect.apply(mqtt).takeAll()).hasSize(60).doesNotHaveDuplicates();
+    }
+  }
+
   private static void assertAllComeAfterARestore(
       int count, Function<SimMqtt, SimMqttClient> connect) {
     SimMqtt mqtt = withSwallowed(count, connect);
