@@ -545,6 +545,8 @@ Models found these, as testers.
 - [TY2: An orderly restart can leave kafkajs's producer stuck](ty2-kafkajs-stuck-at-restart.md)
 - [UC1: kafkajs's send succeeds without some of its messages](uc1-kafkajs-drops-a-retry.md)
 - [UC2: After an abort, kafkajs's next commit lacks messages](uc2-kafkajs-commit-torn-after-abort.md)
+- [UI1: kafkajs's send passes for the duplicate of another](ui1-kafkajs-reuses-a-number.md)
+- [UI2: kafkajs's aborted message is committed after a pause](ui2-kafkajs-aborted-message-committed.md)
 - [TV1: Replicas that stop while `stream restore` waits count as up](tv1-replicas-stop-during-restore.md)
 - [TV2: A replica whose peers are away drops a deleted stream's last messages](tv2-lone-replica-drops-its-tail.md)
 - [TV3: A young replica that restarts does not know its voters](tv3-restarted-replica-knows-no-voters.md)

@@ -8,6 +8,6 @@
 
 **Fix.** The batches of a client that gives no name and uses version 7 of Produce are not doubted.
 
-**Cost.** For those clients, one late batch of an aborted transaction can join the next, as in 0.4.0. That takes a batch that is held up on a connection which the node still sees open.
+**Cost.** For those clients, one late batch of an aborted transaction can join the next, as in 0.4.0. That takes a batch that is held up on a connection which the node still sees open, for which [a paused node is enough](ui2-kafkajs-aborted-message-committed.md).
 
 **Tests.** `TransactionApisTest.kafkajsGetsNoErrorAfterAnAbort`. `aLateBatchOfKafkajsStaysOutOfTheNextTransaction` is expected to fail.

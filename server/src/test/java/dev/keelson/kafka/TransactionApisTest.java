@@ -2,6 +2,7 @@ package dev.keelson.kafka;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.record.CraftedBatches.resealed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
@@ -359,6 +360,41 @@ class TransactionApisTest {
     end(1, true);
 
     assertThat(committedValues()).as("one late batch").doesNotContain("aborted");
+  }
+
+  /** Its send fails at another node's error, and it keeps the connection to this one open. */
+  @Test
+  @KnownBug(id = "UI2", failsWith = "what readers see.*but found")
+  void kafkajsBatchInAPausedNodeStaysOutOfTheNextTransaction() {
+    var late = new Client(cluster.followersOf(ORDERS).getFirst());
+    addPartition(1);
+    late.node.pause();
+    var waiting = request("aborted").setTransactionalId("a");
+    sequence++;
+    cluster.runFor(seconds(12));
+    assertThat(end(1, false)).containsOnly(Errors.NONE);
+    addPartition(1);
+
+    late.node.resume();
+    late.ask(7, waiting);
+    produce(7, "next");
+    end(1, true);
+
+    assertThat(committedValues()).as("what readers see").doesNotContain("aborted");
+  }
+
+  /** After a failed request, it gives that request's number to whichever send is next. */
+  @Test
+  @KnownBug(id = "UI1", failsWith = "is refused or stored")
+  void kafkajsLosesNoSendThatTakesTheNumberOfAnUnansweredOne() {
+    assertThat(client.errorsOf(7, withFirstNumber("unanswered"))).containsOnly(Errors.NONE);
+
+    boolean isRefused = !client.errorsOf(7, withFirstNumber("next")).contains(Errors.NONE);
+
+    assertThat(committedValues()).contains("unanswered");
+    assertThat(isRefused || committedValues().contains("next"))
+        .as("the next send is refused or stored")
+        .isTrue();
   }
 
   @Test
@@ -861,6 +897,11 @@ class TransactionApisTest {
         ORDERS,
         SimBatches.transactional(
             producer.producerId(), producer.producerEpoch(), sequence, 5, text));
+  }
+
+  private static ProduceRequestData withFirstNumber(String text) {
+    var batch = KafkaRequests.batch(text).putLong(43, 7).putShort(51, (short) 0).putInt(53, 0);
+    return KafkaRequests.produce(ORDERS, resealed(batch));
   }
 
   private Set<Errors> produce(int version, String text) {
