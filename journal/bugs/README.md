@@ -555,6 +555,9 @@ Models found these, as testers.
 - [UA1: A replica that is moved away and back waits for a failing bucket](ua1-move-back-waits-for-bucket.md)
 - [UA3: Deleting a stream does not always free the disk](ua3-deleted-stream-stays-on-disk.md)
 - [UA4: Deleted records return to the bucket](ua4-deleted-records-return-to-bucket.md)
+- [UD4: After a growth, a transaction holds back earlier messages](ud4-later-transaction-holds-back.md)
+- [UB3: An InitProducerId that a proxy held fences the current producer](ub3-proxy-delivers-init-late.md)
+- [UC3: A group's lag counts offsets below the stream's start](uc3-lag-below-the-start.md)
 - [UD1: After the grace, `stream restore` brings back an empty stream](ud1-empty-restore-after-grace.md)
 - [UD2: A restore by an earlier name loses added partitions](ud2-restore-by-earlier-name.md)
 - [UD3: The status is healthy before a cut names late uploads](ud3-healthy-before-the-cut.md)

@@ -8,6 +8,8 @@ With no denied message, or with the controller up, none was.
 **Cause.** When any one of its messages gets a final error or times out, librdkafka raises its epoch for all partitions, without asking a node. It waits for its requests to end first, but a lost connection ends them too.
 So a batch that is stored but unanswered is sent again under the new epoch, from number 0. No number is stored twice. Apache Kafka 4.4 stored 22 messages twice in a like run.
 
+A tester saw it once with another trigger (UB2): a stream was made again, and four messages for it got `INVALID_RECORD` while one for another stream was unanswered. That one was stored twice.
+
 **No node can prevent it.** Take two worlds. In each a producer sends a message, the node saves it and writes the answer, the connection closes, and the producer raises its epoch because of another message.
 
 1. The answer was lost with the connection. librdkafka sends the message again. It must be stored once.

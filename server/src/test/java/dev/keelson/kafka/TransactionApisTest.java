@@ -509,6 +509,21 @@ class TransactionApisTest {
   }
 
   @Test
+  @KnownBug(id = "UB3", failsWith = "after a late init.*PRODUCER_FENCED")
+  void aProducerIsNotFencedByAnInitThatAProxyDeliversLate() {
+    var late = new Client(cluster.node(1));
+    var current = new Client(cluster.node(client.findCoordinator()));
+    var init =
+        new InitProducerIdRequestData().setTransactionalId("a").setTransactionTimeoutMs(60_000);
+    producer.setProducerEpoch(
+        ((InitProducerIdResponseData) current.ask(5, init).data()).producerEpoch());
+
+    late.ask(5, init);
+
+    assertThat(current.errorsOf(5, ending(true))).as("after a late init").containsOnly(Errors.NONE);
+  }
+
+  @Test
   void oneLateCommitOnALateConnectionDoesNotEndTheNextTransaction() {
     commitOneAndWriteTwo();
     cluster.runFor(millis(300));

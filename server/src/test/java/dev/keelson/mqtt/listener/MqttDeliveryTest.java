@@ -183,6 +183,24 @@ class MqttDeliveryTest {
     assertDoorsKeepTheirOrder(between, after);
   }
 
+  @Test
+  @KnownBug(id = "UD4", failsWith = "the earlier messages")
+  void aTransactionHoldsBackNoEarlierMessageAfterPartitionsAreAdded() {
+    cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
+    truck(1).subscribe(1, "doors/#").leave();
+    var doors = requireNonNull(cluster.metadata().topic("doors"));
+    cluster.submit(new Command.AddPartitions(doors.id(), 3));
+    cluster.runFor(seconds(3));
+    IntStream.range(0, 20).forEach(key -> mqtt.publish("doors/" + key, "lock"));
+    ByteBuffer open = SimBatches.transactional(7, (short) 0, 0, cluster.wallMillis(), "open");
+    SimNode node = cluster.node(1);
+    node.loop()
+        .execute(() -> node.core().partitions().publish(doors.partitionId(0), 0, open, _ -> {}));
+    cluster.runFor(seconds(1));
+
+    assertThat(truck(2).takeAll()).as("the earlier messages").hasSize(20);
+  }
+
   private void assertDoorsKeepTheirOrder(int... counts) {
     var commands = new ArrayList<String>();
     for (int count : counts) {

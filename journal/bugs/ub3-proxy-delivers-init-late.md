@@ -1,0 +1,9 @@
+# UB3: An InitProducerId that a proxy held fences the current producer
+
+**Found by** a tester, which is a model.
+
+**How it showed.** Once, a proxy held the request for 6.5 s. It then fenced a producer in mid-transaction. No data was harmed.
+
+**Cause.** [TR5's fix](tr5-own-late-init-fences.md) needs the node to see that the client has gone. Behind a proxy, the request looks like a successor's. No fix was tried.
+
+**Test.** `TransactionApisTest.aProducerIsNotFencedByAnInitThatAProxyDeliversLate`, expected to fail.
