@@ -24,13 +24,21 @@ final class DeletedStreams {
   private static final int INTERVALS_REMEMBERED = 4;
   private static final int STREAMS_PER_JOB = 256;
 
-  private record Deletion(Snapshot stream, long atNanos) {}
+  /** Bounds the memory of deletions that are older than those intervals. */
+  private static final int CHANGES_REMEMBERED = 20_000;
+
+  private record Deletion(Snapshot stream, long atNanos) {
+    int changes() {
+      return stream.changes().size();
+    }
+  }
 
   private final Loop loop;
   private final Cluster cluster;
   private final Partitions partitions;
   private final BucketClient client;
   private final ArrayDeque<Deletion> unrecorded = new ArrayDeque<>();
+  private long unrecordedChanges;
   private boolean isBusy;
 
   DeletedStreams(Loop loop, Cluster cluster, Partitions partitions, Archive archive) {
@@ -44,7 +52,7 @@ final class DeletedStreams {
                 .flatMap(
                     topic -> topic.partitionIds().stream().filter(archive::isInheriting).limit(1))
                 .forEach(id -> loop.execute(() -> markAsUncopied(id))));
-    cluster.onDeletion(stream -> unrecorded.add(new Deletion(stream, loop.nanos())));
+    cluster.onDeletion(stream -> remember(new Deletion(stream, loop.nanos())));
     cluster.onChange(this::record);
     loop.every(
         client.settings().retryNanos(),
@@ -56,10 +64,27 @@ final class DeletedStreams {
 
   /** Those that the bucket may not know of yet, and whose grace cannot have ended. */
   List<Snapshot> recent() {
-    return unrecorded.stream()
-        .filter(each -> loop.nanos() - each.atNanos < client.settings().graceNanos() / 2)
-        .map(Deletion::stream)
-        .toList();
+    return unrecorded.stream().filter(this::isWellWithinGrace).map(Deletion::stream).toList();
+  }
+
+  private boolean isWellWithinGrace(Deletion deletion) {
+    return loop.nanos() - deletion.atNanos < client.settings().graceNanos() / 2;
+  }
+
+  /** A record that a new leader wrote after the grace would bring back an empty stream. */
+  private boolean isTooOld(Deletion deletion) {
+    return loop.nanos() - deletion.atNanos
+            > INTERVALS_REMEMBERED * client.settings().intervalNanos()
+        && (!isWellWithinGrace(deletion) || unrecordedChanges > CHANGES_REMEMBERED);
+  }
+
+  private void remember(Deletion deletion) {
+    unrecorded.add(deletion);
+    unrecordedChanges += deletion.changes();
+  }
+
+  private void forgetOldest() {
+    unrecordedChanges -= unrecorded.removeFirst().changes();
   }
 
   /** {@link DeletedPartitions} removes the mark when the stream's grace is over. */
@@ -100,9 +125,8 @@ final class DeletedStreams {
     if (isBusy) {
       return;
     }
-    long oldestNanos = loop.nanos() - INTERVALS_REMEMBERED * client.settings().intervalNanos();
-    while (!unrecorded.isEmpty() && unrecorded.getFirst().atNanos < oldestNanos) {
-      unrecorded.removeFirst();
+    while (!unrecorded.isEmpty() && isTooOld(unrecorded.getFirst())) {
+      forgetOldest();
     }
     if (unrecorded.isEmpty()
         || !client.isTrusted()
@@ -122,7 +146,7 @@ final class DeletedStreams {
         recorded -> {
           isBusy = false;
           if (recorded != null) {
-            recorded.forEach(_ -> unrecorded.removeFirst());
+            recorded.forEach(_ -> forgetOldest());
             record();
           }
         });

@@ -321,6 +321,46 @@ class DeletedStreamTest {
     assertThat(stream.cluster.readAll(NAME)).as("all that was saved").isEqualTo(stream.texts);
   }
 
+  @Test
+  void itHasItsLastPartitionsThoughTheBucketFailedForMinutes() {
+    TieredStream stream = grownAndDeletedInAnOutage();
+    stream.cluster.runFor(seconds(600));
+
+    assertBothPartitionsReturn(stream);
+  }
+
+  @Test
+  @KnownBug(id = "UH1", failsWith = "the restored partitions")
+  void itHasItsLastPartitionsThoughAllNodesRestartWhileTheBucketFails() {
+    TieredStream stream = grownAndDeletedInAnOutage();
+    for (SimNode node : stream.cluster.nodes()) {
+      stream.cluster.runFor(seconds(30));
+      node.restart();
+    }
+
+    assertBothPartitionsReturn(stream);
+  }
+
+  private static TieredStream grownAndDeletedInAnOutage() {
+    var stream = atProductionPace();
+    stream.cluster.runFor(seconds(50));
+    stream.bucket.failures = 1;
+    stream.publish(1);
+    stream.cluster.submit(new Command.AddPartitions(stream.topicId(), 2));
+    delete(stream);
+    return stream;
+  }
+
+  private static void assertBothPartitionsReturn(TieredStream stream) {
+    stream.bucket.heal();
+    stream.cluster.runFor(seconds(60));
+    undelete(stream, NAME);
+
+    assertThat(requireNonNull(stream.cluster.metadata().topic(NAME)).partitionIds())
+        .as("the restored partitions")
+        .hasSize(2);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, true", "2, false"})
   void itsRestoreWaitsOnlyForAMajorityThatLacksTheBucket(int lacking, boolean isBackAtOnce) {

@@ -5,6 +5,7 @@ import static dev.keelson.partition.archive.TieredStream.NAME;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -60,6 +61,31 @@ class LeavingReplicaTest {
               assertThat(name).contains(".set-aside-");
               assertThat(ISO_8859_1.decode(contents).toString()).contains(stream.texts.getLast());
             });
+  }
+
+  @Test
+  @KnownBug(id = "UH2", failsWith = "all that was saved")
+  void aNodeIsNotRemovedWithTheOnlyCopyOfADeletedStream() {
+    var stream =
+        new TieredStream(Simulation.setup(4).archive(bucket -> bucket.graceNanos = seconds(3_600)));
+    Simulation cluster = stream.cluster;
+    saveOn(stream, 4);
+    stream.bucket.failures = 1;
+    stream.publish(1);
+    cluster.submit(new Command.DeleteTopics(List.of(stream.topicId())));
+    cluster.submit(new Command.DrainNode(4));
+    cluster.runFor(seconds(30));
+    cluster.submit(new Command.RemoveNode(4));
+    cluster.runFor(seconds(5));
+    if (cluster.metadata().nodes().size() == 3) {
+      cluster.node(4).cutPower();
+    }
+    stream.bucket.heal();
+    cluster.runFor(seconds(20));
+
+    RestoreTest.undelete(stream, NAME);
+
+    assertThat(cluster.readAll(NAME)).as("all that was saved").isEqualTo(stream.texts);
   }
 
   @Test
