@@ -563,6 +563,8 @@ Models found these, as testers.
 - [UD3: The status is healthy before a cut names late uploads](ud3-healthy-before-the-cut.md)
 - [UH1: A deletion during an outage of the bucket is forgotten](uh1-outage-forgets-deletion.md)
 - [UH2: A node is removed while a leaving replica has the only copy](uh2-removed-node-has-only-copy.md)
+- [UH3: The cut after a lost bucket names lost points](uh3-cut-names-lost-points.md)
+- [UH4: The status is healthy before lost points are back](uh4-healthy-before-points-return.md)
 - [UE3: An absence can leave a node full](ue3-absence-leaves-a-node-full.md)
 - [J60: A recovery of the controller holds up a large cluster](j60-recovery-stalls-large-cluster.md)
 - [TV5: A resend in order is stored again where its device is forgotten](tv5-resend-in-order-is-stored-again.md)

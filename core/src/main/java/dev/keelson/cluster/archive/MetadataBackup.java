@@ -48,6 +48,9 @@ public final class MetadataBackup {
   /** The last snapshot that this node has stored, while it leads. */
   private @Nullable Snapshot stored;
 
+  /** How many of the bucket's losses came before this node led, or before its last snapshot. */
+  private long mendedLosses;
+
   private long storedContentVersion;
   private long confirmedMillis;
   private long dueAtNanos;
@@ -83,10 +86,15 @@ public final class MetadataBackup {
     if (leadership == null || !leadership.equals(lastLeadership) || cluster.isRestoring()) {
       lastLeadership = leadership;
       stored = null;
+      mendedLosses = client.losses();
       round = null;
       dueAtNanos = loop.nanos();
       archive.setBacklogAge(Cluster.CONTROLLER_PARTITION, -1);
       return;
+    }
+    if (mayBeLost()) {
+      long overdueNanos = client.settings().maxBehindNanos() + Nanos.millis(1);
+      dueAtNanos = Math.min(dueAtNanos, loop.nanos() - overdueNanos);
     }
     long lateNanos = loop.nanos() - dueAtNanos;
     boolean isLate = lateNanos > client.settings().intervalNanos();
@@ -98,7 +106,7 @@ public final class MetadataBackup {
     } else if (round == null) {
       round =
           new Round(
-              isChanged() ? cluster.confirmMetadata() : leadsForARound(leadership),
+              isChanged() || mayBeLost() ? cluster.confirmMetadata() : leadsForARound(leadership),
               loop.wallMillis(),
               loop.nanos());
     } else if (!isBusy && round.isConfirmed.getAsBoolean()) {
@@ -151,7 +159,11 @@ public final class MetadataBackup {
   }
 
   boolean hasStored(long contentVersion) {
-    return stored != null && storedContentVersion >= contentVersion;
+    return stored != null && !mayBeLost() && storedContentVersion >= contentVersion;
+  }
+
+  private boolean mayBeLost() {
+    return mendedLosses != client.losses();
   }
 
   private boolean isChanged() {
@@ -183,6 +195,7 @@ public final class MetadataBackup {
     var audit = new AuditBackup(cluster.metadata());
     Snapshot before = stored;
     long contentVersion = cluster.metadata().contentVersion();
+    long losses = client.losses();
     boolean isNew = isChanged();
     LeaderHandle leadership = lastLeadership;
     Snapshot snapshot = before == null || isNew ? Snapshot.of(cluster.metadata()) : before;
@@ -206,6 +219,7 @@ public final class MetadataBackup {
           isBusy = false;
           if (result != null && Objects.equals(leadership, lastLeadership)) {
             stored = result;
+            mendedLosses = losses;
             storedContentVersion = contentVersion;
             dueAtNanos = confirmed == null ? dueAtNanos : confirmed.nanos + roundNanos();
             loop.schedule(Math.max(0, hurryAtNanos - loop.nanos()), this::storeAccounts);

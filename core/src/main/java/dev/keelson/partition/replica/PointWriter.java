@@ -114,6 +114,10 @@ final class PointWriter implements CutMember {
 
   private boolean isTakingOver = true;
   private long bucketLosses;
+
+  /** How many of the bucket's losses came before this term, or before its last point. */
+  private long mendedLosses;
+
   private boolean isKnownToBeNewest;
   private boolean hasLookedUp;
   private boolean hasFailed;
@@ -137,6 +141,7 @@ final class PointWriter implements CutMember {
     termStartOffset = replica.state().endOffset();
     termStartDigest = replica.state().logDigest();
     bucketLosses = archive.client().losses();
+    mendedLosses = bucketLosses;
     stamp = new Stamp(recovery.version(), replica.raft().term(), 0);
 
     patience = loop.random().nextDouble(0.1, 1);
@@ -154,15 +159,18 @@ final class PointWriter implements CutMember {
 
   /**
    * For how long the newest point has been out of date, or -1. If a silent bucket keeps a new
-   * leader from knowing, it counts as overdue.
+   * leader from knowing, or the bucket may have lost the point, it counts as overdue.
    */
   long behindMillis() {
     boolean isUnknown =
         written == null
             && termStartOffset > 0
             && archive.client().isSilentFor(RETRIES_OF_SILENCE * settings.retryNanos());
+    boolean mayBeLost =
+        mendedLosses != archive.client().losses() && replica.state().endOffset() > 0;
     return Math.max(
-        knownBehindMillis(), isUnknown ? Nanos.toMillis(settings.maxBehindNanos()) + 1 : -1);
+        knownBehindMillis(),
+        isUnknown || mayBeLost ? Nanos.toMillis(settings.maxBehindNanos()) + 1 : -1);
   }
 
   private long knownBehindMillis() {
@@ -292,7 +300,8 @@ final class PointWriter implements CutMember {
         capture(now);
       }
     } else if (written != null && now.equals(written.extent)) {
-      part = new Stored(written.stamp);
+      boolean isThere = archive.client().isTrusted() && mendedLosses == archive.client().losses();
+      part = isThere ? new Stored(written.stamp) : new Lost();
     } else {
       part = new UnderWay();
       capture(now);
@@ -479,6 +488,7 @@ final class PointWriter implements CutMember {
         },
         stored -> {
           written = stored;
+          mendedLosses = bucketLosses;
           if (!captured.equals(capture)) {
             return; // A cut has asked for a later one.
           }

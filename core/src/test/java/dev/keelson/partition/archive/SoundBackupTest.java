@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
+import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.Sealed;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
@@ -385,6 +386,47 @@ class SoundBackupTest {
     cluster.bucket().objects.putAll(marker);
 
     assertHasACutOnceHealthy(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aCutNamesNoLostPointsOfNodesThatHaveYetToReachTheBucket(int firstNode) {
+    Simulation cluster = withTransactionsAtProductionPace();
+    cluster.bucket().objects.keySet().removeIf(key -> !key.contains("/marker-"));
+    cluster.nodes().forEach(node -> clientOf(node).noteLoss());
+    List<SimNode> late = cluster.nodes().stream().filter(node -> node.id() != firstNode).toList();
+    cluster.runUntil(
+        () -> {
+          late.forEach(node -> clientOf(node).distrust("503"));
+          return false;
+        },
+        seconds(20));
+    cluster.runFor(seconds(15));
+
+    assertThat(isHealthy(cluster)).isTrue();
+    assertThat(emptyNodesAfter(cluster).restore())
+        .isInstanceOfSatisfying(
+            RestoreResult.Done.class,
+            done -> assertThat(requireNonNull(done.backup()).outsideCut()).isEmpty());
+  }
+
+  @Test
+  void aLostBucketIsNotHealthyAgainBeforeItHasThePointsAndTheMetadata() {
+    var stream = atProductionPace();
+    Simulation cluster = stream.cluster;
+    stream.set(TopicSetting.CLEANUP_POLICY, "compact");
+    put(stream, "depot", "open");
+    cluster.runFor(seconds(70));
+    stream.bucket.objects.keySet().removeIf(key -> !key.contains("/marker-"));
+    cluster.nodes().forEach(node -> clientOf(node).noteLoss());
+    cluster.runFor(seconds(1));
+    cluster.await("a healthy status", () -> isHealthy(cluster));
+
+    assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  private static BucketClient clientOf(SimNode node) {
+    return requireNonNull(node.core().archive()).client();
   }
 
   @Test
