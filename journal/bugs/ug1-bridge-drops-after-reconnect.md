@@ -10,6 +10,8 @@
 
 **Cost.** If those leftovers' partition is down, the session's other streams wait for it.
 
+**UJ1.** A second tester, a model, found that this stalled 4 of 16 sessions for good after partitions were added: a repeat waited for its key's earlier partition, whose next message was new. While only repeats may go, a repeat now waits only for other repeats. `MqttDeliveryTest.aRepeatAtQos2WaitsForNoNewMessageAfterPartitionsAreAdded` shows it.
+
 **Not examined.** A retained message for a SUBSCRIBE does not wait for repeats, since they wait for it. It may exceed a full window by one.
 
 **Test.** The two `MqttLostStreamsTest.whatAnEarlierConnectionLeftAtQos2Counts…`.

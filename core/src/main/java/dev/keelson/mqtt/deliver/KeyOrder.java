@@ -103,8 +103,12 @@ final class KeyOrder {
     }
   }
 
-  /** Whether the next message of a partition, which has this key, may be sent now. */
-  boolean allows(long partitionId, long offset, Destination place) {
+  /**
+   * Whether the next message of a partition, which has this key, may be sent now.
+   *
+   * @param onlyRepeats new messages wait for repeats, so a repeat must wait for no new message
+   */
+  boolean allows(long partitionId, long offset, Destination place, boolean onlyRepeats) {
     Topic stream = backlogs.isEmpty() ? null : metadata().topicOf(partitionId);
     if (stream == null) {
       return true;
@@ -133,8 +137,12 @@ final class KeyOrder {
       if (other == null || other.firstSpread > earlier) {
         continue;
       }
+      Reading.Cursor home = requireNonNull(reading.cursors.get(homeId));
+      if (onlyRepeats && home.readOffset >= home.sentBelow) {
+        continue;
+      }
       // No partition waits for one that is further on by its offsets, so there is no circle.
-      int reached = other.knownAt(requireNonNull(reading.cursors.get(homeId)).readOffset);
+      int reached = other.knownAt(home.readOffset);
       if ((earlier < byOffset && reached <= earlier)
           || (earlier < byKey && reached <= known && other.spread < enough)) {
         return false;

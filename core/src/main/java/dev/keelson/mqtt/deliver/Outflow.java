@@ -203,10 +203,12 @@ final class Outflow {
   }
 
   private boolean isInTurn(Reading.Cursor cursor, long offset, Destination place, String topic) {
+    boolean onlyRepeats = unacknowledged.needsARepeatFirst();
     boolean isInOrder =
         !cursor.reading().equals(own)
-            || (!retained.holdsBack(topic) && keyOrder.allows(cursor.partitionId, offset, place));
-    return isInOrder && (offset < cursor.sentBelow || !unacknowledged.needsARepeatFirst());
+            || (!retained.holdsBack(topic)
+                && keyOrder.allows(cursor.partitionId, offset, place, onlyRepeats));
+    return isInOrder && (offset < cursor.sentBelow || !onlyRepeats);
   }
 
   private void holdBack(Inbox.Item item, long offset, Destination place, String topic) {

@@ -201,6 +201,31 @@ class MqttDeliveryTest {
     assertThat(truck(2).takeAll()).as("the earlier messages").hasSize(20);
   }
 
+  @Test
+  void aRepeatAtQos2WaitsForNoNewMessageAfterPartitionsAreAdded() {
+    cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
+    var doors = requireNonNull(cluster.metadata().topic("doors"));
+    for (int key = 0; key < 16; key++) {
+      SimMqttClient mute = mqtt.resume(1, "d" + key, 1).subscribe(2, "doors/k" + key);
+      produceIn(doors.partitionId(key % 2), "k" + key);
+      assertThat(mute.soon()).hasSize(1);
+      mute.hangUp();
+      produceIn(doors.partitionId(1 - key % 2), "k" + key);
+    }
+
+    cluster.submit(new Command.AddPartitions(doors.id(), 3));
+    cluster.runFor(seconds(3));
+
+    for (int key = 0; key < 16; key++) {
+      assertThat(mqtt.resume(2, "d" + key, 1).takeAll()).hasSize(2);
+    }
+  }
+
+  private void produceIn(long partitionId, String key) {
+    var record = new SimpleRecord(cluster.wallMillis(), key.getBytes(UTF_8), new byte[1]);
+    mqtt.produce(cluster.node(1), partitionId, record);
+  }
+
   private void assertDoorsKeepTheirOrder(int... counts) {
     var commands = new ArrayList<String>();
     for (int count : counts) {

@@ -130,16 +130,16 @@ final class SimMqtt {
 
   /** Stores a compressed batch, as a Kafka producer would. */
   void produce(String stream, SimpleRecord... records) {
+    produce(cluster.leaderOf(stream), cluster.partitionOf(stream), records);
+  }
+
+  void produce(SimNode node, long partitionId, SimpleRecord... records) {
     ByteBuffer batch = MemoryRecords.withRecords(Compression.gzip().build(), records).buffer();
     var outcomes = new ArrayList<Outcome>();
-    SimNode leader = cluster.leaderOf(stream);
-    long partitionId = cluster.partitionOf(stream);
-    leader
-        .loop()
+    node.loop()
         .execute(
             () ->
-                leader
-                    .core()
+                node.core()
                     .partitions()
                     .publish(partitionId, Partitions.NO_PRODUCER, batch, outcomes::add));
     cluster.await("an outcome", () -> !outcomes.isEmpty());
