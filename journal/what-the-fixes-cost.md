@@ -59,3 +59,15 @@ The referee's `failover` had once missed its limit of 300 ms with 0.4.0, on a ma
 | messages a CPU-second | 3,577; 3,635; 3,544 | 3,418; 3,585; 3,432 |
 
 0.4.0 missed the limit again in one run of three, so other work is not the only cause. That wait followed the power cut, whose p99.9 was 76 ms, so it met under 75 messages. It was not traced: the nodes' logs were not kept.
+
+## Release 0.5.0
+
+The steady load and the transactions again, with ed1ee79c, which has the release's code. The cores waited under 14 s in each run.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| publish p99, ms | 5.5; 5.5; 5.4 | 5.6; 5.5; 5.9 |
+| delivery p99, ms | 6.7; 6.7; 6.6 | 6.8; 6.7; 7.1 |
+| messages a CPU-second | 3,656; 3,622; 3,653 | 3,674; 3,560; 3,605 |
+| commits a second | 1,856; 1,816; 1,836 | 1,017; 1,020; 1,036 |
+| commit p99, ms | 10.6; 10.6; 10.5 | 19.0; 19.2; 18.7 |
