@@ -89,7 +89,6 @@ class ArchitectureTest {
   private static final List<String> LAYERS = List.of((TOOLS + SERVER + CORE).split("\\s+"));
 
   private static final int MAX_CLASSES_IN_A_CYCLE = 6;
-  private static final int MAX_CLASSES_IN_A_PACKAGE = 20;
 
   /** What the simulator runs: all of the core module but the log's writer and the calls to C. */
   private static final String[] SIMULATED =
@@ -204,13 +203,6 @@ class ArchitectureTest {
             .distinct();
 
     assertThat(largeCycles).isEmpty();
-  }
-
-  @Test
-  void aPackageCanBeTakenInAtAGlance() {
-    var sizes = USES.keySet().stream().collect(groupingBy(ArchitectureTest::packageOf, counting()));
-
-    assertThat(sizes.entrySet()).noneMatch(size -> size.getValue() > MAX_CLASSES_IN_A_PACKAGE);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.keelson.schema;
 
-import java.util.Arrays;
-
 /**
  * Something that earlier releases could not read, on disk or from a peer. It stays off until the
  * cluster's feature level has reached the feature's own. Ask {@code Metadata.isOn}.
@@ -35,7 +33,10 @@ public enum Feature {
   CLAIMS_BY_SALT(6, "a will is stored with nothing that derives from its sender's password"),
   COMMITS_AT_ANY_NODE(6, "kafkajs commits though its connection broke during the transaction"),
   SUPERSEDED_BATCHES(6, "compaction does not make an idle producer's retry pass for a new batch"),
-  PACKED_PENDING_OFFSETS(6, "a transaction has room for as many offsets as a plain commit");
+  PACKED_PENDING_OFFSETS(6, "a transaction has room for as many offsets as a plain commit"),
+
+  // Level 7, since 0.6.0.
+  ;
 
   /** The level of the oldest data folders. */
   public static final int FIRST_LEVEL = 1;
@@ -44,8 +45,7 @@ public enum Feature {
   public static final int BASE_LEVEL = 4;
 
   /** The levels of the folders that this build opens. */
-  public static final Range LEVELS =
-      new Range(FIRST_LEVEL, Arrays.stream(values()).mapToInt(Feature::level).max().orElseThrow());
+  public static final Range LEVELS = new Range(FIRST_LEVEL, 7);
 
   private final int level;
   private final String description;
