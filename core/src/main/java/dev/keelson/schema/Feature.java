@@ -35,8 +35,9 @@ public enum Feature {
   SUPERSEDED_BATCHES(6, "compaction does not make an idle producer's retry pass for a new batch"),
   PACKED_PENDING_OFFSETS(6, "a transaction has room for as many offsets as a plain commit"),
 
-// Level 7, since 0.6.0.
-;
+  // Level 7, since 0.6.0.
+  REQUIRED_IF_MATCH(7, "an HTTP change that deletes or replaces something needs If-Match"),
+  ;
 
   /** The level of the oldest data folders. */
   public static final int FIRST_LEVEL = 1;

@@ -28,7 +28,7 @@ class ConditionalChangeTest {
 
   private int send(String line, String body, String... headers) {
     return http.connect(cluster.node(2))
-        .send(SimHttpClient.request(line, body, headers))
+        .send(SimHttpClient.bareRequest(line, body, headers))
         .answer()
         .status();
   }
@@ -103,7 +103,7 @@ class ConditionalChangeTest {
     String reset = "POST " + GROUP + "/reset";
     String rewind = "{\"stream\":\"scans\",\"offset\":0}";
     send("POST " + SCANS + "/messages", "parcel");
-    assertThat(send(reset, rewind)).isEqualTo(200);
+    assertThat(send(reset, rewind, "If-Match: *")).isEqualTo(200);
     String old = ifUnchanged(GROUP);
     assertThat(send(reset, "{\"to\":\"latest\"}", old)).isEqualTo(200);
 
@@ -129,7 +129,7 @@ class ConditionalChangeTest {
     cluster.withTopics(List.of(StateTopic.named("__mqtt", 1)));
 
     assertThat(send("DELETE /v1/streams/__mqtt/pins", "")).isEqualTo(204);
-    assertThat(send("DELETE /v1/streams/__mqtt", "")).isBetween(400, 499);
+    assertThat(send("DELETE /v1/streams/__mqtt", "", "If-Match: *")).isBetween(400, 499);
   }
 
   @Test
@@ -138,5 +138,59 @@ class ConditionalChangeTest {
     assertThat(send("PUT " + SCANS, "", "If-Match: \"other\"")).isEqualTo(412);
     assertThat(send("PUT /v1/streams/new", "", "If-Match: *")).isEqualTo(412);
     assertThat(cluster.metadata().topic("new")).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "DELETE /v1/streams/scans|''|/v1/streams/scans",
+        "PATCH /v1/streams/scans|{\"retentionMillis\":1000}|/v1/streams/scans",
+        "PATCH /v1/streams/scans|{\"retentionBytes\":100000}|/v1/streams/scans",
+        "PATCH /v1/streams/scans|{\"settings\":{\"cleanup.policy\":\"compact\"}}|/v1/streams/scans",
+        "POST /v1/groups/night/reset|{\"to\":\"latest\"}|/v1/groups/night",
+        "DELETE /v1/groups/night|''|/v1/groups/night",
+        "POST /v1/recovery/resume-cleanup|''|/v1/nodes"
+      })
+  void destructiveChangeNeedsIfMatchAndIsToldWhereToGetIt(String line, String body, String source) {
+    send("POST " + GROUP + "/reset", "{\"stream\":\"scans\",\"offset\":0}", "If-Match: *");
+    String tag = ifUnchanged(source);
+
+    var refusal =
+        http.connect(cluster.node(2)).send(SimHttpClient.bareRequest(line, body)).answer();
+
+    assertThat(refusal.status()).isEqualTo(428);
+    assertThat(refusal.text("/detail")).contains("GET " + source + ",", "If-Match: *");
+    assertThat(send(line, body, tag)).isBetween(200, 204);
+  }
+
+  @Test
+  void retentionThatWasLongerWhenSentIsRefusedIfItIsShorterWhenDelivered() {
+    String month = "{\"retentionMillis\":2592000000}";
+    assertThat(send("PATCH " + SCANS, month)).isEqualTo(204);
+    assertThat(send("PATCH " + SCANS, UNLIMITED)).isEqualTo(204);
+
+    assertThat(send("PATCH " + SCANS, month)).isEqualTo(428);
+    assertThat(send("PATCH " + SCANS, "{\"settings\":{\"retention.ms\":null}}")).isEqualTo(428);
+    assertThat(read(SCANS, "/retentionMillis")).isEqualTo("-1");
+  }
+
+  @Test
+  void changeThatDestroysNothingNeedsNoIfMatch() {
+    String dryRun = "{\"stream\":\"scans\",\"to\":\"latest\",\"dryRun\":true}";
+
+    assertThat(send("PATCH " + SCANS, "{\"maxMessageBytes\":1000}")).isEqualTo(204);
+    assertThat(send("PUT " + SCANS + "/partitions", "{\"partitions\":2}")).isEqualTo(204);
+    assertThat(send("POST " + GROUP + "/reset", dryRun)).isEqualTo(200);
+  }
+
+  @Test
+  void nodeIsDeclaredDeadOnlyWithATagFromAfterItsLastChange() {
+    String old = ifUnchanged("/v1/nodes");
+    assertThat(send("DELETE /v1/nodes/3/drain", "")).isEqualTo(204);
+
+    assertThat(send("PUT /v1/nodes/3/dead", "")).isEqualTo(428);
+    assertThat(send("PUT /v1/nodes/3/dead", "", old)).isEqualTo(412);
+    assertThat(send("PUT /v1/nodes/3/dead", "", ifUnchanged("/v1/nodes"))).isEqualTo(409);
   }
 }

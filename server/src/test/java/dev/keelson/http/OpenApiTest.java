@@ -2,6 +2,8 @@ package dev.keelson.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Permission;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Route;
@@ -10,7 +12,14 @@ import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.yaml.snakeyaml.LoaderOptions;
+import org.yaml.snakeyaml.Yaml;
 
 /** Holds the API's description to the routes. */
 class OpenApiTest {
@@ -22,11 +31,67 @@ class OpenApiTest {
   void everyRouteIsDescribedWithThePermissionThatItNeeds() {
     List<String> served =
         http.listenerOf(cluster.node(1)).routes().stream()
-            .map(route -> route.method() + " " + String.join("/", route.path()) + needs(route))
+            .map(route -> lineOf(route) + needs(route))
             .filter(route -> !route.matches("GET /(console/\\S+)? needs DESCRIBE on the cluster"))
             .toList();
 
     assertThat(described()).containsExactlyInAnyOrderElementsOf(served);
+  }
+
+  @Test
+  void everyRouteTakesTheParametersThatAreDescribed() {
+    Map<String, Set<String>> served = new TreeMap<>();
+    for (Route route : http.listenerOf(cluster.node(1)).routes()) {
+      if (!route.parameters().isEmpty()) {
+        served.put(lineOf(route), Set.copyOf(route.parameters()));
+      }
+    }
+
+    assertThat(describedParameters()).isEqualTo(served);
+  }
+
+  @Test
+  void everyRouteRefusesAnUnknownParameterAndNamesItsOwn() {
+    for (Route route : http.listenerOf(cluster.node(1)).routes()) {
+      var answer = http.connect(cluster.node(1)).call(lineOf(route) + "?limt=1", "");
+
+      assertThat(answer.status()).as(lineOf(route)).isEqualTo(400);
+      assertThat(answer.text("/detail")).contains("'limt'", String.join(", ", route.parameters()));
+    }
+  }
+
+  private static String lineOf(Route route) {
+    return route.method() + " " + String.join("/", route.path());
+  }
+
+  private Map<String, Set<String>> describedParameters() {
+    JsonNode api = Json.MAPPER.valueToTree(new Yaml(strictly()).load(file));
+    Map<String, Set<String>> described = new TreeMap<>();
+    for (var path : api.path("paths").properties()) {
+      for (var operation : path.getValue().properties()) {
+        Set<String> names =
+            Stream.of(path.getValue(), operation.getValue())
+                .flatMap(each -> each.path("parameters").valueStream())
+                .map(
+                    each ->
+                        each.has("$ref") ? api.at(each.get("$ref").asText().substring(1)) : each)
+                .filter(each -> each.path("in").asText().equals("query"))
+                .map(each -> each.path("name").asText())
+                .collect(Collectors.toSet());
+        if (operation.getValue().has("operationId") && !names.isEmpty()) {
+          String method = operation.getKey().toUpperCase(Locale.ROOT);
+          described.put(method + " " + path.getKey().replaceAll("\\{\\w+}", "*"), names);
+        }
+      }
+    }
+    return described;
+  }
+
+  private static LoaderOptions strictly() {
+    var options = new LoaderOptions();
+    options.setAllowDuplicateKeys(false);
+    options.setMaxAliasesForCollections(1_000);
+    return options;
   }
 
   @Test

@@ -82,7 +82,7 @@ class RebindingTest {
   })
   void behindAProxyThatReplacesTheHostOnlyTheNodesOwnPageMayDelete(
       String origin, String header, int expected) {
-    String more = "Origin: " + origin + "\r\n" + header + "\r\n";
+    String more = "Origin: " + origin + "\r\n" + header + "\r\nIf-Match: *\r\n";
 
     assertThat(status("DELETE /v1/streams/scans", "127.0.0.1:8080", more)).isEqualTo(expected);
   }

@@ -25,7 +25,8 @@ class SemanticsTest {
           """
           GET http://localhost:8080/healthz HTTP/1.1|Host: evil.example > 200
           GET HTTPS://localhost HTTP/1.1|Host: localhost > 200
-          GET http://localhost?a=b HTTP/1.1|Host: localhost > 200
+          GET http://localhost? HTTP/1.1|Host: localhost > 200
+          GET http://localhost?a=b HTTP/1.1|Host: localhost > 400
           GET http://evil.example/healthz HTTP/1.1|Host: localhost > 403
           GET http://ada@localhost/healthz HTTP/1.1|Host: localhost > 400
           GET http:///healthz HTTP/1.1|Host: localhost > 400
@@ -124,7 +125,8 @@ class SemanticsTest {
     send(
         "HEAD "
             + MESSAGES
-            + "?wait=0 HTTP/1.1|Host: x|Connection: TE, Close|Accept: "
+            + (type.equals("application/json") ? "?wait=0" : "")
+            + " HTTP/1.1|Host: x|Connection: TE, Close|Accept: "
             + accept
             + "||");
     cluster.await("the connection's end", () -> !client.isOpen());

@@ -22,6 +22,9 @@ import java.util.regex.Pattern;
 public final class SimHttpClient {
   private static final Pattern LENGTH = Pattern.compile("content-length: (\\d+)");
 
+  private static final Pattern MAY_DESTROY =
+      Pattern.compile("(DELETE|PATCH) .*|PUT /v1/(users|fleets)/.*|.*/(reset|dead|resume-cleanup)");
+
   private final Simulation cluster;
   private final SimLoop loop;
   private final EmbeddedChannel channel = new EmbeddedChannel(new Socket());
@@ -48,8 +51,21 @@ public final class SimHttpClient {
     channel.closeFuture().addListener(_ -> failUnread());
   }
 
-  /** {@code line} is a method and a path. */
+  /**
+   * {@code line} is a method and a path. A change that may need If-Match has {@code *} there,
+   * unless it is given one.
+   */
   public static String request(String line, String body, String... headers) {
+    var all = new ArrayList<>(List.of(headers));
+    if (MAY_DESTROY.matcher(line).matches()
+        && all.stream().noneMatch(header -> header.startsWith("If-Match"))) {
+      all.add("If-Match: *");
+    }
+    return bareRequest(line, body, all.toArray(String[]::new));
+  }
+
+  /** A request with no header that it was not given, but for its host and length. */
+  public static String bareRequest(String line, String body, String... headers) {
     var text = new StringBuilder(line + " HTTP/1.1\r\nHost: keelson\r\n");
     for (String header : headers) {
       text.append(header).append("\r\n");

@@ -11,6 +11,7 @@ import dev.keelson.access.Identity;
 import dev.keelson.access.Revocation;
 import dev.keelson.cluster.Command;
 import dev.keelson.http.SimHttp;
+import dev.keelson.http.SimHttpClient;
 import dev.keelson.http.network.Json;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
@@ -95,6 +96,53 @@ class DeviceRulesTest {
     assertThat(List.of("notes", "scans-1", "scans-2"))
         .filteredOn(stream -> device("truck-1").allowSomeKey(AclOperation.WRITE, stream))
         .containsExactly("scans-2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      value = {
+        "PUT /v1/users/ann|{'password':'new'}",
+        "DELETE /v1/users/ann|~~",
+        "PATCH /v1/rules|{'remove':[{'user':'ann','operation':'write','name':'notes'}]}",
+        "DELETE /v1/fleets/trucks|~~",
+        "PATCH /v1/revocations|{'remove':[{'fleet':'trucks','device':'stolen'}]}"
+      })
+  void accountIsReplacedOrRemovedOnlyWithATagFromAfterItsLastChange(String line, String body) {
+    String old = ifAccountsUnchanged();
+    String rule = "{'add':[{'user':'%s','operation':'write','name':'notes'}]}";
+    assertThat(sendBare("PUT /v1/users/ann", "{'password':'hers'}")).isEqualTo(204);
+    assertThat(sendBare("PATCH /v1/rules", rule.formatted("ann"))).isEqualTo(204);
+    assertThat(sendBare("PATCH /v1/rules", rule.formatted("trucks:*"))).isEqualTo(204);
+    assertThat(sendBare("PATCH /v1/revocations", "{'add':[{'fleet':'trucks','device':'stolen'}]}"))
+        .isEqualTo(204);
+    String recent = ifAccountsUnchanged();
+    assertThat(sendBare("PUT /v1/users/bob", "{'password':'his'}")).isEqualTo(204);
+
+    assertThat(sendBare(line, body)).isEqualTo(428);
+    assertThat(sendBare(line, body, old)).isEqualTo(412);
+    assertThat(sendBare(line, body, "If-Match: \"other\"")).isEqualTo(412);
+    assertThat(sendBare(line, body, recent)).isEqualTo(204);
+  }
+
+  @Test
+  void fleetsKeysAreReplacedOnlyWithIfMatch() {
+    String fleet = http.connect(node).get("/v1/fleets").body().replaceAll(".*?\\[(.*)].*", "$1");
+
+    assertThat(sendBare("PUT /v1/fleets/trucks", fleet)).isEqualTo(428);
+    String tag = ifAccountsUnchanged();
+    assertThat(sendBare("PUT /v1/fleets/trucks", fleet, tag)).isEqualTo(204);
+    assertThat(sendBare("PUT /v1/fleets/trucks", fleet, tag)).isEqualTo(412);
+  }
+
+  private String ifAccountsUnchanged() {
+    return "If-Match: " + http.connect(node).get("/v1/users").text("/etag");
+  }
+
+  private int sendBare(String line, String body, String... headers) {
+    String request = SimHttpClient.bareRequest(line, body.replace('\'', '"'), headers);
+    return http.connect(node).send(request).answer().status();
   }
 
   @Test

@@ -129,9 +129,11 @@ final class NodeCommand {
       @Mixin Confirmation confirmation,
       @Parameters(paramLabel = "NODE", description = "Its id.") int node)
       throws IOException {
+    ApiClient client = api.client();
+    JsonNode etag = client.tagOf("/v1/nodes");
     confirmation.requireFor(
         "stop waiting for node " + node + ", and lose what it acknowledges if it still runs");
-    api.client().send("PUT", "/v1/nodes/" + node + "/dead", null);
+    client.change("PUT", "/v1/nodes/" + node + "/dead", etag, null);
     report(api, node, "dead", "is no longer waited for. Never start it from that folder again.");
   }
 

@@ -219,7 +219,8 @@ final class RecoverCommand implements Callable<Integer> {
     if (stream != null || confirmed != null) {
       throw api.misuse("--resume-cleanup is for all streams, and takes no stream or plan");
     }
-    api.client().send("POST", "/v1/recovery/resume-cleanup", null);
+    ApiClient client = api.client();
+    client.change("POST", "/v1/recovery/resume-cleanup", client.tagOf("/v1/nodes"), null);
     api.print(
         JsonNodeFactory.instance.objectNode().put("resumed", true),
         "Retention and compaction go by the streams' settings.");

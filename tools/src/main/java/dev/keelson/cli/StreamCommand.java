@@ -29,6 +29,7 @@ import dev.keelson.status.streams.StreamView.Replica;
 import dev.keelson.status.streams.StreamView.Role;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,12 +54,10 @@ final class StreamCommand {
 
   /** The settings that decide which messages go. */
   private static final Set<String> CLEANUP =
-      Set.of(
-          "cleanup.policy",
-          "retention.ms",
-          "retention.bytes",
-          "delete.retention.ms",
-          "min.compaction.lag.ms");
+      Arrays.stream(TopicSetting.values())
+          .filter(TopicSetting::governsCleanup)
+          .map(TopicSetting::key)
+          .collect(Collectors.toSet());
 
   static final class Limits {
     @Option(

@@ -249,8 +249,12 @@ final class ChaosCluster implements AutoCloseable {
   }
 
   private Reply call(LocalNode node, String method, String path, String body) {
+    var request = HttpRequest.newBuilder(node.httpUri(path));
+    if (method.equals("DELETE") || path.endsWith("/dead")) {
+      request.header("If-Match", "*");
+    }
     return send(
-        HttpRequest.newBuilder(node.httpUri(path))
+        request
             .method(method, BodyPublishers.ofString(body))
             .timeout(Duration.ofSeconds(10))
             .build());

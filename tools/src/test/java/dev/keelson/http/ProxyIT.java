@@ -95,7 +95,7 @@ class ProxyIT {
   }
 
   private void makeAgain(String stream) throws IOException {
-    api.send("DELETE", "/v1/streams/" + stream, null);
+    api.send("DELETE", "/v1/streams/" + stream, Map.of("If-Match", "*"), null);
     api.send("PUT", "/v1/streams/" + stream, Map.of());
   }
 

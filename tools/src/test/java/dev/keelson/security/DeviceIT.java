@@ -348,7 +348,7 @@ class DeviceIT {
     assertThat(request("users?prefix=an", "-u", admin))
         .contains("\"ann\"")
         .doesNotContain("\"admin\"");
-    assertThat(request("users/ann", "-u", admin, "-XDELETE")).isEqualTo("204");
+    assertThat(request("users/ann", "-u", admin, "-XDELETE", "-HIf-Match: *")).isEqualTo("204");
     assertThat(curl("scans-none/messages", "-u", "ann:hers")).endsWith("401");
     assertThat(request("rules", "-u", admin)).contains("keyed/{device}").doesNotContain("\"ann\"");
   }

@@ -170,6 +170,19 @@ public enum TopicSetting {
     return BY_KEY.get(key);
   }
 
+  /** Whether a change of this setting can make a stream keep less. */
+  public boolean governsCleanup() {
+    return switch (this) {
+      case CLEANUP_POLICY,
+          RETENTION_MS,
+          RETENTION_BYTES,
+          DELETE_RETENTION_MS,
+          MIN_COMPACTION_LAG_MS ->
+          true;
+      default -> false;
+    };
+  }
+
   /** Kafka's name, such as {@code retention.ms}. */
   public String key() {
     return key;

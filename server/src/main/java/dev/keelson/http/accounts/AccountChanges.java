@@ -5,13 +5,17 @@ import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.http.etag.EntityTag;
+import dev.keelson.http.etag.VersionTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.http.routes.CommandSubmitter;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,19 +39,37 @@ record AccountChanges(Cluster cluster, @Nullable Accounts accountsIfSecured) {
     return accountsIfSecured;
   }
 
-  Route reading(String line, Function<Request, Object> answer) {
+  Route reading(String line, Function<Request, Map<String, @Nullable Object>> page) {
     return route(
-        line,
-        AclOperation.DESCRIBE,
-        exchange -> {
-          Request request = exchange.request();
-          exchange.requireConfirmation(
-              () -> exchange.replyFromWorker(() -> Response.json(answer.apply(request))));
-        });
+            line,
+            AclOperation.DESCRIBE,
+            exchange -> {
+              Request request = exchange.request();
+              exchange.requireConfirmation(
+                  () -> {
+                    String tag = VersionTag.of(cluster.metadata());
+                    exchange.replyFromWorker(() -> tagged(page.apply(request), tag));
+                  });
+            })
+        .taking("prefix", "after", "limit");
+  }
+
+  private static Response tagged(Map<String, @Nullable Object> page, String tag) {
+    page.put("etag", tag);
+    return Response.json(page).withHeader(HttpHeaderNames.ETAG, tag);
+  }
+
+  /** For a change that removes or replaces something. {@code source} is the path of its list. */
+  void requireIfMatch(Exchange exchange, String change, String source) {
+    EntityTag.requireGiven(exchange.request(), cluster.metadata(), change, source);
   }
 
   Route changing(String line, Consumer<Exchange> handler) {
-    return route(line, AclOperation.ALTER, handler).withBodiesUpTo(MAX_BODY_BYTES);
+    Consumer<Exchange> conditional =
+        exchange ->
+            VersionTag.obey(
+                exchange, cluster::metadata, "an account", () -> handler.accept(exchange));
+    return route(line, AclOperation.ALTER, conditional).withBodiesUpTo(MAX_BODY_BYTES);
   }
 
   private Route route(String line, AclOperation needed, Consumer<Exchange> handler) {
@@ -83,6 +105,14 @@ record AccountChanges(Cluster cluster, @Nullable Accounts accountsIfSecured) {
         });
   }
 
+  /** Carries out additions and removals. Only the removals need If-Match. */
+  void edit(Exchange exchange, List<Command> commands, String removal, String source) {
+    if (commands.stream().anyMatch(Command.DeleteValue.class::isInstance)) {
+      requireIfMatch(exchange, removal, source);
+    }
+    carryOut(exchange, commands);
+  }
+
   private void submit(Exchange exchange, List<Command> commands, Runnable then) {
     if (commands.isEmpty()) {
       then.run();
@@ -102,7 +132,17 @@ record AccountChanges(Cluster cluster, @Nullable Accounts accountsIfSecured) {
         };
     commands
         .subList(0, count)
-        .forEach(each -> new CommandSubmitter(cluster).submit(exchange, each, onVerdict));
+        .forEach(
+            each ->
+                new CommandSubmitter(cluster)
+                    .submit(exchange, each, AccountChanges::stale, onVerdict));
+  }
+
+  /** A request may concern several accounts, and the controller judges each by itself. */
+  private static Problem stale() {
+    return new Problem(
+        Problem.Kind.PRECONDITION_FAILED,
+        "An account may have been changed since it was read, and was left alone. The request's changes to any other may have been made. Look at them, and ask again if that is still wanted.");
   }
 
   static void require(boolean holds, String otherwise) {

@@ -46,7 +46,7 @@ public final class FleetRoutes {
         changes.changing("PATCH /v1/revocations", this::changeRevocations));
   }
 
-  private Object fleets(Request request) {
+  private Map<String, @Nullable Object> fleets(Request request) {
     Map<String, Fleet> all = changes.accounts().fleets();
     return Listing.page(
         request,
@@ -55,7 +55,7 @@ public final class FleetRoutes {
         name -> FleetForm.of(name, requireNonNull(all.get(name))));
   }
 
-  private Object revocations(Request request) {
+  private Map<String, @Nullable Object> revocations(Request request) {
     return Listing.page(
         request,
         "revocations",
@@ -82,12 +82,16 @@ public final class FleetRoutes {
                 .formatted(other.getKey()));
       }
     }
+    if (changes.accounts().fleets().containsKey(name)) {
+      changes.requireIfMatch(exchange, "Replacing a fleet's authorities and keys", "/v1/fleets");
+    }
     changes.carryOut(exchange, List.of(fleet.put(name)));
   }
 
   /** Its revocations stay, so that a fleet which is added again lets no stolen device back in. */
   private void delete(Exchange exchange) {
     String name = nameOf(exchange);
+    changes.requireIfMatch(exchange, "Deleting a fleet", "/v1/fleets");
     Supplier<List<Command>> plan =
         () ->
             Stream.concat(
@@ -106,7 +110,9 @@ public final class FleetRoutes {
         () ->
             exchange.offLoop(
                 () -> commandsFor(Json.read(exchange.body().bytes(), Edits.class)),
-                commands -> changes.carryOut(exchange, commands)));
+                commands ->
+                    changes.edit(
+                        exchange, commands, "Taking a revocation back", "/v1/revocations")));
   }
 
   private List<Command> commandsFor(Edits edits) {

@@ -10,6 +10,7 @@ import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.ValueFamily;
+import dev.keelson.http.etag.EntityTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -110,7 +112,7 @@ public final class UserRoutes {
         changes.changing("PATCH /v1/rules", this::changeRules));
   }
 
-  private Object users(Request request) {
+  private Map<String, @Nullable Object> users(Request request) {
     Accounts accounts = changes.accounts();
     return Listing.page(
         request,
@@ -127,7 +129,7 @@ public final class UserRoutes {
     return changes.accounts().readCredentials(user).stream().map(Credential::mechanism);
   }
 
-  private Object rules(Request request) {
+  private Map<String, @Nullable Object> rules(Request request) {
     return Listing.page(
         request,
         "rules",
@@ -137,6 +139,20 @@ public final class UserRoutes {
 
   private void setPassword(Exchange exchange) {
     String user = userOf(exchange);
+    if (EntityTag.isGivenIn(exchange.request())) {
+      setPassword(exchange, user);
+      return;
+    }
+    exchange.requireConfirmation(
+        () -> {
+          if (mechanismsOf(user).findAny().isPresent()) {
+            changes.requireIfMatch(exchange, "Replacing a password", "/v1/users");
+          }
+          setPassword(exchange, user);
+        });
+  }
+
+  private void setPassword(Exchange exchange, String user) {
     changes.overtakeEarlier(
         exchange,
         user,
@@ -173,6 +189,7 @@ public final class UserRoutes {
           Problem.Kind.CONFLICT,
           "The administrator cannot be deleted. Change the password instead.");
     }
+    changes.requireIfMatch(exchange, "Deleting a user", "/v1/users");
     Supplier<List<Command>> plan =
         () ->
             Stream.concat(
@@ -194,7 +211,7 @@ public final class UserRoutes {
                   itemsOf(edits.remove()).map(Rule::binding).map(StoredAccounts::delete))
               .toList();
         },
-        commands -> changes.carryOut(exchange, commands));
+        commands -> changes.edit(exchange, commands, "Removing a rule", "/v1/rules"));
   }
 
   private static Command put(AclBinding rule) {

@@ -1,9 +1,11 @@
 package dev.keelson.http.etag;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
+import dev.keelson.schema.Feature;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
@@ -26,13 +28,32 @@ public final class EntityTag {
     return Response.json(new Tagged(view, tag)).withHeader(HttpHeaderNames.ETAG, tag);
   }
 
+  public static boolean isGivenIn(Request request) {
+    return request.headers().contains(HttpHeaderNames.IF_MATCH);
+  }
+
+  /**
+   * Refuses a destructive change that has no If-Match. Only that header tells a request which a
+   * proxy delivers an hour late from a new one.
+   *
+   * @param change what the request would do, as in "Deleting a stream"
+   * @param source the path whose GET gives the tag
+   */
+  public static void requireGiven(
+      Request request, Metadata metadata, String change, String source) {
+    if (!isGivenIn(request) && metadata.isOn(Feature.REQUIRED_IF_MATCH)) {
+      throw new Problem(
+          Problem.Kind.PRECONDITION_REQUIRED,
+          "%s needs If-Match, so that it does no harm if it is delivered late. Give the etag from GET %s, or send 'If-Match: *' to make the change whatever has happened since."
+              .formatted(change, source));
+    }
+  }
+
   /** The tags of which one must be current. Null if any will do, as with no If-Match. */
   public static @Nullable List<String> requiredBy(Request request) {
     HttpHeaders headers = request.headers();
     String value =
-        headers.contains(HttpHeaderNames.IF_MATCH)
-            ? String.join(",", headers.getAll(HttpHeaderNames.IF_MATCH))
-            : "*";
+        isGivenIn(request) ? String.join(",", headers.getAll(HttpHeaderNames.IF_MATCH)) : "*";
     if (value.equals("*")) {
       return null;
     }

@@ -1,7 +1,5 @@
 package dev.keelson.http.etag;
 
-import dev.keelson.cluster.History;
-import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
@@ -43,13 +41,6 @@ public record StreamTag(String streamId, long version) {
   public static boolean allows(Request request, Topic topic) {
     StreamTag tag = requiredBy(request);
     return tag == null || tag.streamId.equals(topic.id().toString());
-  }
-
-  /**
-   * False if the version is unknown, or is from before a restore or a recovery of the controller.
-   */
-  public boolean isOfHistory(Metadata metadata) {
-    return version >= History.firstVersionOf(metadata) && version <= metadata.version();
   }
 
   public String text() {

@@ -15,6 +15,7 @@ import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Permission;
 import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.loop.Loop;
@@ -69,7 +70,8 @@ public final class GroupRoutes {
     Function<String, Permission> toDescribe =
         name -> new Permission.Either(new Permission.OnGroup(DESCRIBE, name), MONITORING);
     return List.of(
-        Route.of("GET /v1/groups", Route.onCluster(DESCRIBE), inTurn(this::list)),
+        Route.of("GET /v1/groups", Route.onCluster(DESCRIBE), inTurn(this::list))
+            .taking("prefix", "after", "limit"),
         Route.of("GET /v1/groups/*", toDescribe, inTurn(this::describe)),
         Route.of("DELETE /v1/groups/*", Route.onGroup(DELETE), inTurn(this::delete)),
         Route.of("POST /v1/groups/*/reset", Route.onGroup(READ), inTurn(this::reset)));
@@ -132,6 +134,7 @@ public final class GroupRoutes {
   }
 
   private void delete(GroupClient client) {
+    requireIfMatch(client.exchange(), "Deleting a group");
     groups.beginChange(client.exchange().request().name(), client.exchange().requester());
     Runnable deleted = () -> client.exchange().reply(Response.noContent());
     readExisting(
@@ -151,9 +154,16 @@ public final class GroupRoutes {
         request -> {
           if (request.dryRun()) {
             exchange.changesNothing();
+          } else {
+            requireIfMatch(exchange, "Resetting offsets");
           }
           read(client, new OffsetReset(loop, client, finder, name, request)::start);
         });
+  }
+
+  private void requireIfMatch(Exchange exchange, String change) {
+    Request request = exchange.request();
+    EntityTag.requireGiven(request, cluster.metadata(), change, "/v1/groups/" + request.name());
   }
 
   private static void readExisting(GroupClient client, Consumer<Answers> done) {

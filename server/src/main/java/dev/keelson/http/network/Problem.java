@@ -30,6 +30,7 @@ public final class Problem extends RuntimeException {
     OUT_OF_RANGE(416, "The offset is not in the partition"),
     EXPECTATION_FAILED(417, "The expectation is not known"),
     UNREADABLE_BATCH(422, "A stored batch cannot be unpacked"),
+    PRECONDITION_REQUIRED(428, "Not done: this change needs If-Match"),
     OVER_QUOTA(429, "Not done: the user is over a quota"),
     HEADERS_TOO_LARGE(431, "The headers are too long or too many"),
     INTERNAL(500, "The node failed to answer"),

@@ -35,6 +35,15 @@ public record Request(
     return bytes == null ? null : text(key, bytes);
   }
 
+  /** A parameter that is true or false, and false if it is absent. */
+  public boolean flag(String key) {
+    String text = parameter(key);
+    if (text != null && !text.equals("true") && !text.equals("false")) {
+      throw Problem.badRequest("%s is '%.100s'. Give true or false.".formatted(key, text));
+    }
+    return "true".equals(text);
+  }
+
   /** A parameter that need not be text. */
   public byte @Nullable [] binaryParameter(String key) {
     String bytes = single(key, query.getOrDefault(key, List.of()));

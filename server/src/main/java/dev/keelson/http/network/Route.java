@@ -10,6 +10,7 @@ import org.apache.kafka.common.acl.AclOperation;
  * One operation of the API. Every route must state the permission that it needs.
  *
  * @param path the path's segments; a {@code *} stands for a name
+ * @param parameters the names that its query may have
  * @param needs gives the permission that is needed for that name
  * @param runsOnShard whether the handler runs on the connection's shard, or on the control loop
  * @param carriesMessages whether the body may be large, and must wait while the node is congested
@@ -17,6 +18,7 @@ import org.apache.kafka.common.acl.AclOperation;
 public record Route(
     HttpMethod method,
     List<String> path,
+    List<String> parameters,
     Function<String, Permission> needs,
     Consumer<Exchange> handler,
     boolean runsOnShard,
@@ -35,6 +37,7 @@ public record Route(
     return new Route(
         HttpMethod.valueOf(line.substring(0, space)),
         List.of(line.substring(space + 1).split("/", -1)),
+        List.of(),
         needs,
         handler,
         false,
@@ -42,16 +45,30 @@ public record Route(
         MAX_SETTINGS_BYTES);
   }
 
+  /** A request with any other parameter is refused. */
+  public Route taking(String... names) {
+    return new Route(
+        method,
+        path,
+        List.of(names),
+        needs,
+        handler,
+        runsOnShard,
+        carriesMessages,
+        maxSettingsBytes);
+  }
+
   public Route onShards() {
-    return new Route(method, path, needs, handler, true, carriesMessages, maxSettingsBytes);
+    return new Route(
+        method, path, parameters, needs, handler, true, carriesMessages, maxSettingsBytes);
   }
 
   public Route carryingMessages() {
-    return new Route(method, path, needs, handler, true, true, maxSettingsBytes);
+    return new Route(method, path, parameters, needs, handler, true, true, maxSettingsBytes);
   }
 
   public Route withBodiesUpTo(int bytes) {
-    return new Route(method, path, needs, handler, runsOnShard, carriesMessages, bytes);
+    return new Route(method, path, parameters, needs, handler, runsOnShard, carriesMessages, bytes);
   }
 
   int maxBodyBytes() {

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** Finds the route for a request, or the reason why there is none. */
@@ -48,6 +49,7 @@ public final class Router {
         continue;
       }
       if (route.method().equals(method)) {
+        requireKnown(route, uri.parameters().keySet());
         int star = route.path().indexOf("*");
         return new Request(route, star < 0 ? "" : segments[star], uri.parameters(), head.headers());
       }
@@ -67,6 +69,23 @@ public final class Router {
     // It changes nothing, so it is served as a GET is.
     Route options = Route.of("GET /", Route.anyone(), exchange -> exchange.reply(answer));
     return new Request(options, "", uri.parameters(), head.headers());
+  }
+
+  /** To pass over a parameter would answer another question than the one that was asked. */
+  private static void requireKnown(Route route, Set<String> given) {
+    for (String name : given) {
+      if (!route.parameters().contains(name)) {
+        throw Problem.badRequest(
+            "There is no parameter '%.100s' here. %s %s takes %s."
+                .formatted(
+                    Request.text("A parameter's name", name),
+                    route.method(),
+                    String.join("/", route.path()),
+                    route.parameters().isEmpty()
+                        ? "none"
+                        : "only " + String.join(", ", route.parameters())));
+      }
+    }
   }
 
   private static String decode(String segment) {

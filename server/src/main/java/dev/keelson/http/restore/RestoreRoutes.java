@@ -15,8 +15,8 @@ import org.apache.kafka.common.acl.AclOperation;
 public record RestoreRoutes(Cluster cluster, Restores restores) {
   public List<Route> routes() {
     return List.of(
-        Route.of(
-            "POST /v1/streams/*/undelete", Route.onCluster(AclOperation.ALTER), this::undelete),
+        Route.of("POST /v1/streams/*/undelete", Route.onCluster(AclOperation.ALTER), this::undelete)
+            .taking("as"),
         Route.of(
             "POST /v1/streams/*/unexpire", Route.onCluster(AclOperation.ALTER), this::unexpire));
   }

@@ -45,7 +45,9 @@ public record AuditRoutes(AuditLog log) {
   }
 
   public List<Route> routes() {
-    return List.of(Route.of("GET /v1/audit", Route.onCluster(ALTER), this::read));
+    return List.of(
+        Route.of("GET /v1/audit", Route.onCluster(ALTER), this::read)
+            .taking("from", "after", "limit"));
   }
 
   private void read(Exchange exchange) {

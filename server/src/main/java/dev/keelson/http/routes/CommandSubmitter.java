@@ -6,6 +6,7 @@ import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Unheard;
 import dev.keelson.cluster.metadata.PendingDeletions;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.http.etag.EntityTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Response;
@@ -15,20 +16,34 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Submits a request's command to the controller, and turns a failure into an HTTP problem. */
 public record CommandSubmitter(Cluster cluster) {
   public void submit(Exchange exchange, Command command, Consumer<Verdict> decided) {
+    submit(exchange, command, () -> Problem.changedSinceRead(targetOf(exchange)), decided);
+  }
+
+  private static String targetOf(Exchange exchange) {
+    return exchange.request().name().isEmpty() ? "the cluster" : exchange.request().name();
+  }
+
+  /** {@code stale} is the problem if the request's If-Match does not hold. */
+  public void submit(
+      Exchange exchange, Command command, Supplier<Problem> stale, Consumer<Verdict> decided) {
     cluster.submit(
         exchange.actor(),
         exchange.requester(),
         command,
-        result -> exchange.attempt(() -> decided.accept(checked(exchange, verdictOf(result)))));
+        result ->
+            exchange.attempt(() -> decided.accept(checked(exchange, verdictOf(result), stale))));
   }
 
-  private static Verdict checked(Exchange exchange, Verdict verdict) {
-    if (verdict == Verdict.OVERTAKEN && exchange.requester().isConditional()) {
-      throw Problem.changedSinceRead(exchange.request().name());
+  private static Verdict checked(Exchange exchange, Verdict verdict, Supplier<Problem> stale) {
+    if (verdict == Verdict.OVERTAKEN
+        && exchange.requester().isConditional()
+        && EntityTag.isGivenIn(exchange.request())) {
+      throw stale.get();
     }
     return verdict;
   }

@@ -31,7 +31,7 @@ public record FeatureRoutes(Cluster cluster) {
 
   public List<Route> routes() {
     return List.of(
-        Route.of("GET /v1/features", Route.onCluster(DESCRIBE), this::show),
+        Route.of("GET /v1/features", Route.onCluster(DESCRIBE), this::show).taking("confirmed"),
         Route.of(
             "PUT /v1/features",
             Route.onCluster(ALTER),
@@ -66,7 +66,7 @@ public record FeatureRoutes(Cluster cluster) {
 
   /** Probes need an answer at once, with or without a controller. */
   private void show(Exchange exchange) {
-    if ("true".equals(exchange.request().parameter("confirmed"))) {
+    if (exchange.request().flag("confirmed")) {
       exchange.requireConfirmation(() -> showAsLastHeard(exchange));
     } else {
       showAsLastHeard(exchange);

@@ -19,7 +19,9 @@ public record FoundingRoutes(Peers peers, Restores restores) {
   record Founded(boolean created) {}
 
   public List<Route> routes() {
-    return List.of(Route.of("PUT /v1/cluster", _ -> Permission.TO_FOUND, this::found));
+    return List.of(
+        Route.of("PUT /v1/cluster", _ -> Permission.TO_FOUND, this::found)
+            .taking("listenMillis", "restore"));
   }
 
   private void found(Exchange exchange) {

@@ -6,6 +6,8 @@ import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Unheard;
+import dev.keelson.http.etag.EntityTag;
+import dev.keelson.http.etag.VersionTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
@@ -27,9 +29,12 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
         Route.of("GET /v1/nodes", Route.onCluster(DESCRIBE), this::list),
         changing("PUT /v1/nodes/*/drain", Command.DrainNode::new),
         changing("DELETE /v1/nodes/*/drain", Command.ResumeNode::new),
-        changing("PUT /v1/nodes/*/dead", Command.DeclareDead::new),
-        Route.of("POST /v1/nodes/*/vouch", Route.onCluster(ALTER), this::vouch),
-        Route.of("DELETE /v1/nodes/*", Route.onCluster(ALTER), this::remove));
+        Route.of("PUT /v1/nodes/*/dead", Route.onCluster(ALTER), this::declareDead),
+        Route.of("POST /v1/nodes/*/vouch", Route.onCluster(ALTER), this::vouch).taking("start"),
+        Route.of(
+            "DELETE /v1/nodes/*",
+            Route.onCluster(ALTER),
+            exchange -> asRead(exchange, () -> remove(exchange))));
   }
 
   /** Commands find nodes by this list, so it is also given while the controller is away. */
@@ -42,11 +47,25 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
 
   private void list(Exchange exchange, boolean isConfirmed) {
     var answer = new NodeList(collector.members(), isConfirmed);
-    exchange.replyFromWorker(() -> Response.json(answer));
+    String tag = VersionTag.of(cluster.metadata());
+    exchange.replyFromWorker(() -> EntityTag.json(answer, tag));
   }
 
   private Route changing(String line, IntFunction<Command> command) {
-    return Route.of(line, Route.onCluster(ALTER), exchange -> change(exchange, command));
+    return Route.of(
+        line,
+        Route.onCluster(ALTER),
+        exchange -> asRead(exchange, () -> change(exchange, command)));
+  }
+
+  private void asRead(Exchange exchange, Runnable change) {
+    VersionTag.obey(exchange, cluster::metadata, "node " + nodeIn(exchange.request()), change);
+  }
+
+  private void declareDead(Exchange exchange) {
+    EntityTag.requireGiven(
+        exchange.request(), cluster.metadata(), "Declaring a node dead", "/v1/nodes");
+    asRead(exchange, () -> change(exchange, Command.DeclareDead::new));
   }
 
   private void change(Exchange exchange, IntFunction<Command> command) {

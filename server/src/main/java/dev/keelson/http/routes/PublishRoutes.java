@@ -48,11 +48,13 @@ public final class PublishRoutes {
                 "POST /v1/streams/*/messages",
                 Route.onStream(WRITE),
                 GzipBody.unpackedFor(this::publishOne))
+            .taking("partition", "key", "timestamp", "header")
             .carryingMessages(),
         Route.of(
                 "POST /v1/streams/*/batches",
                 Route.onStream(WRITE),
                 GzipBody.unpackedFor(this::publishBatch))
+            .taking("partition")
             .carryingMessages());
   }
 
@@ -84,11 +86,6 @@ public final class PublishRoutes {
   }
 
   private void publishBatch(Exchange exchange) {
-    for (String each : List.of("key", "timestamp", "header")) {
-      if (exchange.request().query().containsKey(each)) {
-        throw Problem.badRequest("In a batch, each message has its " + each + " in the body.");
-      }
-    }
     long nowMillis = exchange.loop().wallMillis();
     new Publish(exchange, body -> BatchBodyParser.parse(body, nowMillis), true).start();
   }

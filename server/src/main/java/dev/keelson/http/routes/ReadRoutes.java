@@ -97,7 +97,9 @@ public final class ReadRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.of("GET /v1/streams/*/messages", Route.onStream(READ), this::read).onShards());
+        Route.of("GET /v1/streams/*/messages", Route.onStream(READ), this::read)
+            .taking("partition", "from", "wait", "limit")
+            .onShards());
   }
 
   private void read(Exchange exchange) {
@@ -106,6 +108,11 @@ public final class ReadRoutes {
       throw Problem.unavailable("This node has too many readers. Try another.");
     }
     Request request = exchange.request();
+    if (request.wantsEvents()
+        && (request.parameter("limit") != null || request.parameter("wait") != null)) {
+      throw Problem.badRequest(
+          "Server-sent events have no end, so they take no limit or wait: only partition and from.");
+    }
     Position given = givenPosition(request);
     int number = (int) request.parameter("partition", 0, Integer.MAX_VALUE, 0);
     Predicate<Topic> isExpected =

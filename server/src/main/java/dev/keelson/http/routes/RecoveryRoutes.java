@@ -8,6 +8,8 @@ import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.http.etag.EntityTag;
+import dev.keelson.http.etag.VersionTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
@@ -26,14 +28,22 @@ import org.jspecify.annotations.Nullable;
 public record RecoveryRoutes(Cluster cluster) {
   public List<Route> routes() {
     return List.of(
-        Route.of("GET /v1/recovery", Route.onCluster(ALTER), this::plan),
-        Route.of("POST /v1/recovery", Route.onCluster(ALTER), this::carryOut),
-        Route.of("POST /v1/recovery/append", Route.onCluster(ALTER), this::append),
+        Route.of("GET /v1/recovery", Route.onCluster(ALTER), this::plan)
+            .taking("stream", "partition", "overrule"),
+        Route.of("POST /v1/recovery", Route.onCluster(ALTER), this::carryOut)
+            .taking("stream", "partition", "overrule", "plan", "lost"),
+        Route.of("POST /v1/recovery/append", Route.onCluster(ALTER), this::append)
+            .taking("stream", "id"),
         Route.of("POST /v1/recovery/resume-cleanup", Route.onCluster(ALTER), this::resumeCleanup));
   }
 
-  /** Finding nothing paused is a success, so that a request can be repeated. */
   private void resumeCleanup(Exchange exchange) {
+    EntityTag.requireGiven(exchange.request(), cluster.metadata(), "Resuming cleanup", "/v1/nodes");
+    VersionTag.obey(exchange, cluster::metadata, "the cluster", () -> resume(exchange));
+  }
+
+  /** Finding nothing paused is a success, so that a request can be repeated. */
+  private void resume(Exchange exchange) {
     new CommandSubmitter(cluster)
         .submit(
             exchange,
@@ -132,7 +142,7 @@ public record RecoveryRoutes(Cluster cluster) {
   }
 
   private Recoveries.Scope scopeOf(Request request) {
-    boolean overrules = "true".equals(request.parameter("overrule"));
+    boolean overrules = request.flag("overrule");
     String name = request.parameter("stream");
     String partition = request.parameter("partition");
     if (name == null) {

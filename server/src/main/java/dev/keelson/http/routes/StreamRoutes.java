@@ -20,6 +20,7 @@ import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.http.etag.EntityTag;
 import dev.keelson.http.etag.StreamTag;
+import dev.keelson.http.etag.VersionTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Permission;
@@ -38,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.config.ConfigDef;
@@ -133,7 +133,8 @@ public final class StreamRoutes {
   public List<Route> routes() {
     return List.of(
         Route.of("GET /v1/settings", Route.onCluster(DESCRIBE), StreamRoutes::listSettings),
-        Route.of("GET /v1/streams", Route.onCluster(DESCRIBE), this::list),
+        Route.of("GET /v1/streams", Route.onCluster(DESCRIBE), this::list)
+            .taking("prefix", "search", "after", "limit"),
         Route.of("GET /v1/streams/*", StreamRoutes::toDescribe, this::describe),
         Route.of("PUT /v1/streams/*", Route.onStream(CREATE), this::create),
         Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), ifMatch(this::alter)),
@@ -163,10 +164,7 @@ public final class StreamRoutes {
     StreamTag.requireSameStream(exchange.request(), topic);
     StreamTag tag = StreamTag.requiredBy(exchange.request());
     if (tag != null) {
-      if (!tag.isOfHistory(cluster.metadata())) {
-        throw Problem.changedSinceRead(topic.name());
-      }
-      exchange.onlyIfUnchangedSince(tag.version());
+      VersionTag.holdTo(exchange, cluster.metadata(), tag.version(), topic.name());
     }
   }
 
@@ -188,7 +186,7 @@ public final class StreamRoutes {
     exchange.offLoop(
         () -> read(exchange, name, defaultReplicas),
         creation -> {
-          if (exchange.request().headers().contains("If-Match")) {
+          if (EntityTag.isGivenIn(exchange.request())) {
             exchange.requireConfirmation(() -> findExisting(exchange, creation));
           } else {
             commands.submit(
@@ -255,16 +253,47 @@ public final class StreamRoutes {
   private void alter(Exchange exchange) {
     exchange.offLoop(
         () -> Json.read(exchange.body().bytes(), AlterRequest.class).edits(),
-        edits ->
-            change(
-                exchange,
-                topic -> {
-                  requireAcceptable(
-                      topic.settings().with(edits),
-                      topic.fewestReplicas(cluster.metadata()::placement),
-                      cluster.metadata());
-                  return new Command.AlterSettings(topic.id(), edits);
-                }));
+        edits -> {
+          if (EntityTag.isGivenIn(exchange.request())
+              || edits.stream().noneMatch(edit -> edit.setting().governsCleanup())) {
+            topics.find(exchange, topic -> alter(exchange, topic, edits));
+          } else {
+            exchange.requireConfirmation(
+                () -> topics.find(exchange, topic -> alterIfHarmless(exchange, topic, edits)));
+          }
+        });
+  }
+
+  /**
+   * Settings that keep as much as the present ones need no If-Match, while those stay as they are.
+   */
+  private void alterIfHarmless(Exchange exchange, Topic topic, List<SettingEdit> edits) {
+    Command command = alteration(exchange, topic, edits);
+    if (topic.settings().with(edits).keepsAsMuchAs(topic.settings())) {
+      exchange.onlyIfUnchangedSince(cluster.metadata().version());
+    } else {
+      requireIfMatch(exchange, "Making a stream keep less");
+    }
+    commands.carryOut(exchange, command, TopicLookup.noSuchStream(topic.name()));
+  }
+
+  private void requireIfMatch(Exchange exchange, String change) {
+    Request request = exchange.request();
+    EntityTag.requireGiven(request, cluster.metadata(), change, "/v1/streams/" + request.name());
+  }
+
+  private void alter(Exchange exchange, Topic topic, List<SettingEdit> edits) {
+    commands.carryOut(
+        exchange, alteration(exchange, topic, edits), TopicLookup.noSuchStream(topic.name()));
+  }
+
+  private Command alteration(Exchange exchange, Topic topic, List<SettingEdit> edits) {
+    requireChangeable(exchange, topic);
+    requireAcceptable(
+        topic.settings().with(edits),
+        topic.fewestReplicas(cluster.metadata()::placement),
+        cluster.metadata());
+    return new Command.AlterSettings(topic.id(), edits);
   }
 
   /** The controller checks again, but its verdict cannot name the setting. */
@@ -312,6 +341,7 @@ public final class StreamRoutes {
 
   /** A request that is repeated says whether the deletion is still pending. */
   private void delete(Exchange exchange) {
+    requireIfMatch(exchange, "Deleting a stream");
     String name = exchange.request().name();
     if (cluster.metadata().topic(name) != null) {
       deleteIfFound(exchange, name);
@@ -346,15 +376,6 @@ public final class StreamRoutes {
         () -> {
           CommandSubmitter.expectDone(verdict, missing);
           exchange.reply(Response.noContent());
-        });
-  }
-
-  private void change(Exchange exchange, Function<Topic, Command> command) {
-    topics.find(
-        exchange,
-        topic -> {
-          requireChangeable(exchange, topic);
-          commands.carryOut(exchange, command.apply(topic), TopicLookup.noSuchStream(topic.name()));
         });
   }
 

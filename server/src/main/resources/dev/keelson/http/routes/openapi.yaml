@@ -5,6 +5,7 @@ info:
   description: |
     Served by every node, for every stream. What is published here can be read with a Kafka client,
     in the same order, and the other way round. `x-needs` is the access rule that a call needs.
+    A query parameter that is not listed for a call gets 400, and so does one that is repeated, unless it is an array.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: /
@@ -60,11 +61,11 @@ paths:
           schema: {type: string, default: start}
         - name: wait
           in: query
-          description: Seconds to wait if there is no message yet.
+          description: Seconds to wait if there is no message yet. Not for events.
           schema: {type: integer, minimum: 0, maximum: 60, default: 20}
         - name: limit
           in: query
-          description: The most messages on a page. A page also ends at about a mebibyte.
+          description: The most messages on a page. A page also ends at about a mebibyte. Not for events.
           schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}
         - name: Last-Event-ID
           in: header
@@ -635,6 +636,7 @@ paths:
                 properties:
                   nodes: {type: array, items: {$ref: "#/components/schemas/Member"}}
                   complete: {type: boolean, description: False if the controller has not confirmed the list.}
+                  etag: &listTag {type: string, description: "For If-Match, and the same as the ETag header."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/nodes/{id}:
@@ -642,6 +644,7 @@ paths:
       - $ref: "#/components/parameters/id"
     delete:
       operationId: removeNode
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Forget a node that has been drained
       x-needs: ALTER on the cluster
       responses: *done
@@ -651,11 +654,13 @@ paths:
       - $ref: "#/components/parameters/id"
     put:
       operationId: drainNode
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Start to move a node's replicas elsewhere
       x-needs: ALTER on the cluster
       responses: *done
     delete:
       operationId: resumeNode
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Undo a drain
       x-needs: ALTER on the cluster
       responses: *done
@@ -665,6 +670,7 @@ paths:
       - $ref: "#/components/parameters/id"
     put:
       operationId: declareNodeDead
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Say that a node will not run again from its data folder
       description: >-
         Deletions and revocations stop waiting for it. If a process that was replaced under this id
@@ -702,6 +708,7 @@ paths:
                 type: object
                 properties:
                   users: {type: array, items: {$ref: "#/components/schemas/User"}}
+                  etag: *listTag
                   total: {type: integer}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
@@ -711,6 +718,7 @@ paths:
       - {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9._@-]{1,64}$"}}
     put:
       operationId: setPassword
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Add a user, or change a password
       x-needs: ALTER on the cluster
       requestBody:
@@ -736,6 +744,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteUser
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Delete a user and the user's rules, if there are any
       x-needs: ALTER on the cluster
       responses: *held
@@ -755,11 +764,13 @@ paths:
                 type: object
                 properties:
                   rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+                  etag: *listTag
                   total: {type: integer}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
     patch:
       operationId: changeRules
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Add and remove rules
       description: The body has 64 KiB at most. After a failure some changes may have been made, so send it again.
       x-needs: ALTER on the cluster
@@ -788,6 +799,7 @@ paths:
                 type: object
                 properties:
                   fleets: {type: array, items: {$ref: "#/components/schemas/Fleet"}}
+                  etag: *listTag
                   total: {type: integer}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
@@ -797,6 +809,7 @@ paths:
       - {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,32}$"}}
     put:
       operationId: setFleet
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Add a fleet, or replace its authorities and keys
       x-needs: ALTER on the cluster
       requestBody:
@@ -806,6 +819,7 @@ paths:
       responses: *held
     delete:
       operationId: deleteFleet
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Delete a fleet and its rules, but not its revocations
       x-needs: ALTER on the cluster
       responses: *held
@@ -825,11 +839,13 @@ paths:
                 type: object
                 properties:
                   revocations: {type: array, items: {$ref: "#/components/schemas/Revocation"}}
+                  etag: *listTag
                   total: {type: integer}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
     patch:
       operationId: changeRevocations
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Shut devices out, or let them in again
       description: The body has 64 KiB at most. After a failure some changes may have been made, so send it again.
       x-needs: ALTER on the cluster
@@ -1004,6 +1020,7 @@ paths:
   /v1/recovery/resume-cleanup:
     post:
       operationId: resumeCleanup
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Let retention and compaction go by the streams' settings again, after a recovery of the controller has paused them.
       x-needs: ALTER on the cluster
       responses: *done
@@ -1154,7 +1171,11 @@ components:
     ifMatch:
       name: If-Match
       in: header
-      description: The `etag` that a GET gave. If the stream, or the group's offsets, have been changed since, the answer is 412.
+      description: >-
+        The `etag` that a GET of the stream, the group, a list of accounts or the list of nodes gave, or `*` for no condition.
+        If the target has been changed since, the answer is 412. A change that deletes or replaces something gets 428 without
+        this header: a deletion, a reset, settings that keep less, a new password or new keys, a removed rule or revocation,
+        a node's death, and the resumption of cleanup.
       schema: {type: string}
     sameStream:
       name: If-Match
@@ -1234,6 +1255,7 @@ components:
             - urn:keelson:conflict
             - urn:keelson:other-stream
             - urn:keelson:precondition-failed
+            - urn:keelson:precondition-required
             - urn:keelson:too-large
             - urn:keelson:address-too-long
             - urn:keelson:headers-too-large
@@ -1254,11 +1276,10 @@ components:
         detail: {type: string, description: What happened and what to do.}
         expected: {type: integer}
         sequence: {type: integer, description: The first number that a different message has.}
-        next: {type: integer, description: The first number that the producer has not used.}
+        next: {type: integer, description: "The first number that the producer has not used, or the offset after an unreadable batch."}
         maxBytes: {type: integer}
         startOffset: {type: integer}
         endOffset: {type: integer}
-        next: {type: integer}
     Saved:
       type: object
       required: [offset, duplicate]

@@ -3,6 +3,7 @@ package dev.keelson.cli.access;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.access.Fleet;
 import dev.keelson.access.StoredAccounts;
@@ -37,6 +38,9 @@ import picocli.CommandLine.Parameters;
     description = "Let devices sign in by certificate or token, and shut stolen ones out.")
 public final class FleetCommand {
   private static final String FLEET = "The fleet.";
+
+  /** Its tag holds for every change of accounts. */
+  private static final String FEW_FLEETS = "/v1/fleets?limit=1";
 
   /** So many of the longest revocations fit in a request. */
   private static final int REVOCATIONS_AT_ONCE = 128;
@@ -159,10 +163,11 @@ public final class FleetCommand {
       @Mixin Trust trust)
       throws IOException {
     ApiClient client = api.client();
+    JsonNode etag = client.tagOf(FEW_FLEETS);
     report(
         api,
         name,
-        client.send("PUT", pathOf(name), trust.over(existing(client, name))),
+        client.change("PUT", pathOf(name), etag, trust.over(existing(client, name))),
         "Updated " + name + ".");
   }
 
@@ -173,10 +178,11 @@ public final class FleetCommand {
       @Mixin Confirmation confirmation)
       throws IOException {
     ApiClient client = api.client();
+    JsonNode etag = client.tagOf(FEW_FLEETS);
     boolean exists = find(client, name).isPresent();
     confirmation.require("the fleet " + name + ", and shut all its devices out");
     // It is sent either way, since an earlier attempt may have left rules, or be pending.
-    requireHeld(client.send("DELETE", pathOf(name), null));
+    requireHeld(client.change("DELETE", pathOf(name), etag, null));
     if (!exists) {
       throw noSuchFleet(name);
     }
@@ -246,7 +252,9 @@ public final class FleetCommand {
     JsonNode answer = JsonNodeFactory.instance.objectNode();
     for (var some :
         revocations.stream().gather(Gatherers.windowFixed(REVOCATIONS_AT_ONCE)).toList()) {
-      answer = client.send("PATCH", "/v1/revocations", Map.of(field, some));
+      // A device must be shut out whatever else has changed.
+      JsonNode etag = field.equals("add") ? MissingNode.getInstance() : client.tagOf(FEW_FLEETS);
+      answer = client.change("PATCH", "/v1/revocations", etag, Map.of(field, some));
     }
     return answer;
   }

@@ -146,11 +146,17 @@ public final class ApiClient {
     return send(method, path, Map.of(), body);
   }
 
-  /** Sends a change that holds only for what had {@code etag}, if the node gave one. */
+  /**
+   * Sends a change that holds only for what had {@code etag}, or for anything if no node gave one.
+   */
   public JsonNode change(String method, String path, JsonNode etag, @Nullable Object body)
       throws IOException {
-    return send(
-        method, path, etag.isTextual() ? Map.of("If-Match", etag.asText()) : Map.of(), body);
+    return send(method, path, Map.of("If-Match", etag.asText("*")), body);
+  }
+
+  /** The tag that holds a change to what the list at {@code path} has now. */
+  public JsonNode tagOf(String path) throws IOException {
+    return get(path).path("etag");
   }
 
   /**

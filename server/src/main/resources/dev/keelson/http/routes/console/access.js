@@ -155,12 +155,14 @@ export function accessPage(wanted) {
   const collection = Object.hasOwn(LISTS, wanted) ? wanted : 'fleets';
   const { title, none, columns, buttons, add: [addLabel, add] } = LISTS[collection];
   const pages = new Pages(collection, 'prefix');
-  async function change(method, path, body) {
-    const { pendingOn, detail } = await call(method, path, body);
-    await pages.load();
-    if (pendingOn) throw new Error(detail);
-  }
-  const actions = { title: '', cell: row => h('div', { class: 'actions' }, buttons(row, change)) };
+  /** A dialog's changes are held to the list as it was drawn when the dialog was opened, or as its own last change left it. */
+  const changeOf = etag => async (method, path, body) => {
+    const { pendingOn, detail } = await call(method, path, body, etag).finally(() => pages.load());
+    if (!pendingOn) return;
+    etag &&= pages.page.value?.etag;
+    throw new Error(detail);
+  };
+  const actions = { title: '', cell: row => h('div', { class: 'actions' }, buttons(row, changeOf(pages.page.value.etag))) };
   return {
     title,
     periodMillis: 10_000,
@@ -170,7 +172,7 @@ export function accessPage(wanted) {
         tabLinks(Object.entries(LISTS).map(([name, list]) => [list.title, link(['access', name]), name === collection]))),
       panel('access',
         heading(title, quiet(pages.total), pages.page.value && tools(
-          searchBox('Name starts with', pages.onSearch), pages.pager(), h('button', { class: 'primary', onclick: () => add(change) }, addLabel))),
+          searchBox('Name starts with', pages.onSearch), pages.pager(), h('button', { class: 'primary', onclick: () => add(changeOf()) }, addLabel))),
         loaded(pages.page, ({ [collection]: rows }) =>
           (rows.length ? table('access-rows', [...columns, actions], rows) : empty(pages.search ? 'No name starts with that.' : none)))),
     ],
