@@ -65,7 +65,7 @@ public final class Conversation {
 
   private static final ReasonCode UNMAPPED =
       ReasonCode.TOPIC_INVALID.because(
-          "No rule maps this topic, and its first level cannot be the name of a stream.");
+          "No rule of --mqtt-rules maps this topic, and its first level begins with $ or is not a valid name for a stream.");
 
   private static final ReasonCode UNPRINTABLE =
       ReasonCode.REFUSED.because(
@@ -78,6 +78,10 @@ public final class Conversation {
   private static final ReasonCode SESSION_AWAITED =
       ReasonCode.UNAVAILABLE.because(
           "Its session may return with the lost nodes. If they are gone, run `keelson recover --resume-cleanup`.");
+
+  private static final ReasonCode LAPSED =
+      ReasonCode.BUSY.because(
+          "This node was out of touch for too long to keep the session. Connect again.");
 
   private enum Phase {
     NEW,
@@ -840,9 +844,15 @@ public final class Conversation {
       return;
     }
     dropsMessages = standing.fence() == Fence.NONE;
-    Runnable end = () -> close(ReasonCode.TAKEN_OVER);
+    ReasonCode reason = reasonForLoss();
+    Runnable end = () -> close(reason);
     broker.loop().schedule(SessionHold.LAST_MESSAGES_NANOS / 2, () -> peer.execute(end));
     leaveSoon();
+  }
+
+  /** Clients give up when they hear of a takeover, so they are not told of one that is in doubt. */
+  private ReasonCode reasonForLoss() {
+    return hold != null && hold.mayHaveLapsed() ? LAPSED : ReasonCode.TAKEN_OVER;
   }
 
   private void leaveSoon() {
@@ -858,7 +868,7 @@ public final class Conversation {
             ? ReasonCode.NO_ROOM
             : phase == Phase.CONNECTING
                 ? ReasonCode.UNAVAILABLE
-                : reply == StateReply.Plain.LOST ? ReasonCode.TAKEN_OVER : ReasonCode.BUSY);
+                : reply == StateReply.Plain.LOST ? reasonForLoss() : ReasonCode.BUSY);
   }
 
   private void close(ReasonCode reason) {

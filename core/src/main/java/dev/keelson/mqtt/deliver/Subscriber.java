@@ -66,6 +66,9 @@ public final class Subscriber {
           0x8f,
           "A filter has %d characters and %d levels at most."
               .formatted(TopicFilter.MAX_CHARS, TopicFilter.MAX_LEVELS));
+  private static final ReasonCode FILTER_UNSERVED =
+      FILTER_TOO_LONG.because(
+          "No topic that begins so is served. Use $share/NAME/FILTER, or map it with --mqtt-rules.");
   public static final ReasonCode RIGHTS_UNKNOWN =
       ReasonCode.BUSY.because("This node cannot tell what the client may read. Connect again.");
   public static final ReasonCode TOO_MANY =
@@ -280,6 +283,8 @@ public final class Subscriber {
     if (interest.text().length() > TopicFilter.MAX_CHARS
         || interest.filter().levels().size() > TopicFilter.MAX_LEVELS) {
       return FILTER_TOO_LONG;
+    } else if (!has(interest.text()) && sources.topics().isUnserved(interest.filter())) {
+      return FILTER_UNSERVED;
     } else if (!mayRead(interest)) {
       return ReasonCode.NOT_AUTHORIZED;
     }

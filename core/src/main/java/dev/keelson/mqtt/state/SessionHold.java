@@ -86,6 +86,11 @@ public final class SessionHold {
     calls.loop.execute(() -> calls.claim(claim, CLAIM_PATIENCE_NANOS, take));
   }
 
+  /** Whether {@code LOST} may only mean that this node was out of touch for too long. */
+  public boolean mayHaveLapsed() {
+    return calls.mayHaveLapsed();
+  }
+
   public void save(ByteBuffer contents, Consumer<StateReply> done) {
     call(
         new StateRequest.Save(name, connection, ++revision, contents),

@@ -53,7 +53,7 @@ final class SessionKeeper {
   static final long RENEWAL_NANOS = Nanos.seconds(2);
 
   /** A run that has been silent for this long is taken to have lost its connections. */
-  private static final long LEASE_NANOS = Nanos.seconds(10);
+  static final long LEASE_NANOS = Nanos.seconds(10);
 
   /** Time for word of a connection's end to arrive, when its client has connected again at once. */
   private static final long FAREWELL_NANOS = Nanos.millis(20);
@@ -372,7 +372,8 @@ final class SessionKeeper {
                     : new StateReply.Holders(
                         run.sessionsByConnection.keySet().stream()
                             .filter(each -> !run.displacedNanosByConnection.containsKey(each))
-                            .toList()));
+                            .toList(),
+                        run.displacedNanosByConnection.keySet().stream().sorted().toList()));
     if (run.hasNews) {
       answerRenewal(run);
     }

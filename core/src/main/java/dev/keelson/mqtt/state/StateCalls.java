@@ -35,7 +35,19 @@ final class StateCalls {
   /** Those, and the connections that are claiming or leaving. */
   private final Set<Long> known = new HashSet<>();
 
+  /**
+   * The holders that are newer than the renewal under way. Their grants may have overtaken its
+   * reply, whose list then lacks them.
+   */
+  private final Set<Long> grantedSinceRenewal = new HashSet<>();
+
   private boolean isRenewing;
+
+  /** The leader has heard from this run at this time, or later. */
+  private volatile long renewedNanos;
+
+  /** When a renewal last came so late that the lease may have run out before it. */
+  private volatile long lapsedNanos = Long.MIN_VALUE;
 
   StateCalls(Loop loop, PeerRpc rpc, Cluster cluster, long partitionId, long run) {
     this.loop = loop;
@@ -81,8 +93,10 @@ final class StateCalls {
   void onGranted(long connection, Runnable onDisplaced) {
     if (known.contains(connection)) {
       holders.put(connection, onDisplaced);
+      grantedSinceRenewal.add(connection);
     }
     if (!isRenewing) {
+      renewedNanos = loop.nanos();
       renew(List.of());
     }
   }
@@ -95,19 +109,41 @@ final class StateCalls {
   private void renew(List<Long> unknown) {
     isRenewing = !known.isEmpty();
     if (isRenewing) {
+      grantedSinceRenewal.clear();
+      long sentNanos = loop.nanos();
       long sum = holders.keySet().stream().mapToLong(Long::longValue).sum();
       call(
           new StateRequest.Renew(run, sum, unknown),
           TIMEOUT_NANOS,
-          reply ->
-              renew(reply instanceof StateReply.Holders(var all) ? reconcile(all) : List.of()));
+          reply -> {
+            if (reply != StateReply.Plain.NOT_HERE) {
+              lapsedNanos = isLeaseOverdue() ? loop.nanos() : lapsedNanos;
+              renewedNanos = sentNanos;
+            }
+            renew(reply instanceof StateReply.Holders all ? reconcile(all) : List.of());
+          });
     }
   }
 
+  private boolean isLeaseOverdue() {
+    return loop.loops().nanos() - renewedNanos > SessionKeeper.LEASE_NANOS;
+  }
+
+  /**
+   * Whether a session that is lost now may have gone with this run's lease, and not to another
+   * connection. Any loop may ask.
+   */
+  boolean mayHaveLapsed() {
+    return isLeaseOverdue() || lapsedNanos > loop.loops().nanos() - SessionKeeper.LEASE_NANOS;
+  }
+
   /** Tells the connections that are not listed, and returns the listed ones that are not here. */
-  private List<Long> reconcile(List<Long> listed) {
+  private List<Long> reconcile(StateReply.Holders all) {
+    List<Long> listed = all.connections();
+    all.displaced().forEach(grantedSinceRenewal::remove);
     var displaced = new TreeMap<>(holders);
     listed.forEach(displaced::remove);
+    grantedSinceRenewal.forEach(displaced::remove);
     displaced.keySet().forEach(holders::remove);
     displaced.values().forEach(Runnable::run);
     return listed.stream().filter(connection -> !known.contains(connection)).toList();

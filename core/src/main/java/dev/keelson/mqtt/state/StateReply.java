@@ -27,7 +27,8 @@ public sealed interface StateReply {
                   in.bytes(),
                   in.tagged(1, () -> Standing.readFields(in), Standing.NONE));
           case 2 -> new ClaimAgain(in.bits(), in.number());
-          case 3 -> new Holders(in.list(in::bits));
+          case 3 ->
+              new Holders(in.list(in::bits), in.tagged(1, () -> in.list(in::bits), List.of()));
           case 4 ->
               new RetainedPage(
                   in.list(() -> StoredMessage.read(in)), in.text(), in.tagged(1, in::integer, 0));
@@ -93,11 +94,18 @@ public sealed interface StateReply {
     }
   }
 
-  /** All the connections of a run that hold sessions in the partition. */
-  record Holders(List<Long> connections) implements StateReply {
+  /**
+   * All the connections of a run that hold sessions in the partition.
+   *
+   * @param displaced those that must give way to another connection. They are not in the first
+   *     list.
+   */
+  record Holders(List<Long> connections, List<Long> displaced) implements StateReply {
     @Override
     public Encoder write(Encoder out) {
-      return out.number(3).list(connections, out::bits);
+      return out.number(3)
+          .list(connections, out::bits)
+          .ignorable(1, displaced.isEmpty(), true, _ -> out.list(displaced, out::bits));
     }
   }
 

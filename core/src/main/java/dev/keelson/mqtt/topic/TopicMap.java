@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which stream and key a topic stands for. The first rule that matches decides. With none, the
- * topic's first level names the stream, and the rest is the key. A leading slash or dollar sign is
- * passed over, but the topics that MQTT's servers keep for themselves go nowhere, except a bridge's
- * state.
+ * topic's first level names the stream, and the rest is the key. A leading slash is passed over. A
+ * topic that begins with a dollar sign asks for a server's own feature, so it goes nowhere unless a
+ * rule maps it.
  */
 public record TopicMap(List<TopicRule> rules) {
   public static final TopicMap DEFAULT = new TopicMap(List.of());
@@ -34,6 +34,10 @@ public record TopicMap(List<TopicRule> rules) {
 
   /** Null if no rule matches, and the first level cannot be a stream's name. */
   public @Nullable Destination destinationOf(String topic) {
+    return destinationOf(topic, false);
+  }
+
+  private @Nullable Destination destinationOf(String topic, boolean isStored) {
     List<String> levels = rules.isEmpty() ? List.of() : TopicFilter.levelsOf(topic);
     for (int i = 0; i < rules.size(); i++) {
       TopicRule rule = rules.get(i);
@@ -47,16 +51,31 @@ public record TopicMap(List<TopicRule> rules) {
     }
     int start = topic.startsWith("/") ? 1 : 0;
     int slash = topic.indexOf('/', start);
-    String stream = streamNamedBy(topic.substring(start, slash < 0 ? topic.length() : slash));
+    String level = topic.substring(start, slash < 0 ? topic.length() : slash);
+    String stream = isStored || !level.startsWith("$") ? streamNamedBy(level) : null;
     return stream == null
         ? null
         : new Destination(stream, slash < 0 ? null : topic.substring(slash + 1));
   }
 
+  /**
+   * Releases up to 0.5.0 filed {@code $NAME/KEY} in the stream {@code NAME}. Those messages keep
+   * their topics, and the sessions that were saved then still get them.
+   */
   private static @Nullable String streamNamedBy(String level) {
     boolean hasSign = level.startsWith("$") && !level.equals(SYS) && !level.equals("$share");
     String name = hasSign ? level.substring(1) : level;
     return Topic.isValidName(name) ? name : null;
+  }
+
+  /** Whether the filter begins with a dollar sign, and no topic that is served can match it. */
+  public boolean isUnserved(TopicFilter filter) {
+    String first = filter.levels().getFirst();
+    return first.startsWith("$")
+        && Stream.concat(rules.stream(), Stream.of(BRIDGES))
+            .map(TopicRule::filter)
+            .noneMatch(
+                each -> each.levels().getFirst().equals(first) && each.overlaps(filter.levels()));
   }
 
   /**
@@ -91,7 +110,7 @@ public record TopicMap(List<TopicRule> rules) {
   private boolean leadsTo(String topic, Destination place) {
     return topic.length() <= TopicFilter.MAX_CHARS
         && TopicFilter.isTopic(topic)
-        && place.equals(destinationOf(topic));
+        && place.equals(destinationOf(topic, true));
   }
 
   /** The streams whose messages may match a filter, or null if any stream's may. */

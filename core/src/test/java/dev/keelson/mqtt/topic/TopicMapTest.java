@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,7 +23,6 @@ class TopicMapTest {
     "scans/truck-7/door, scans, truck-7/door",
     "/scans/truck-7, scans, truck-7",
     "scans, scans,",
-    "$scans/7, scans, 7",
     "scans/, scans, ''",
     "fleet/7/scan, scans, 7",
     "fleet/7/scan/front, scans, 7",
@@ -36,7 +36,16 @@ class TopicMapTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/", "//a", "two words/a", "$SYS/load", "../a"})
+  @ValueSource(
+      strings = {
+        "/",
+        "//a",
+        "two words/a",
+        "$SYS/load",
+        "../a",
+        "$delayed/60/scans/7",
+        "/$scans/7"
+      })
   void aTopicWhoseFirstLevelCannotNameAStreamGoesNowhere(String topic) {
     assertThat(topics.destinationOf(topic)).isNull();
   }
@@ -62,5 +71,11 @@ class TopicMapTest {
   })
   void filtersMatchAsTheStandardSays(String filter, String topic, boolean matches) {
     assertThat(TopicFilter.of(filter).matches(TopicFilter.levelsOf(topic))).isEqualTo(matches);
+  }
+
+  @Test
+  void aMessageThatWasStoredUnderADollarSignKeepsItsTopic() {
+    assertThat(topics.topicOf(new Destination("scans", "7"), "$scans/7")).isEqualTo("$scans/7");
+    assertThat(topics.streamsFor(TopicFilter.of("$scans/#"))).containsExactly("scans");
   }
 }

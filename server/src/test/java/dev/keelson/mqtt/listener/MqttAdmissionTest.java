@@ -302,4 +302,19 @@ class MqttAdmissionTest {
       other.leave();
     }
   }
+
+  @Test
+  void aTopicThatBeginsWithADollarSignIsRefusedUnlessItIsServed() {
+    SimMqttClient client = mqtt.connect(1);
+
+    assertThat(client.send(Packets.publish("$delayed/60/scans/7", "m", 1, 1)).next())
+        .isEqualTo("PUBACK 1 0x90");
+    assertThat(
+            client.send(Packets.subscribe(0, "$queue/scans/#", "$share/g/$x/#", "$SYS/#")).next())
+        .isEqualTo("SUBACK 8f 8f 0");
+    var withWill = Packets.connect(MQTT_5, "a").willFlag(true).willTopic("$delayed/1/scans");
+    assertThat(mqtt.attempt(1, withWill.willMessage(new byte[1]).build()).untilClosed())
+        .containsExactly("CONNACK 0x90");
+    assertThat(cluster.metadata().topic("delayed")).isNull();
+  }
 }

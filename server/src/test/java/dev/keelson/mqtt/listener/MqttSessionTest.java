@@ -13,6 +13,7 @@ import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -247,5 +248,48 @@ class MqttSessionTest {
     cluster.node(1).loop().execute(mqtt.listenerOf(cluster.node(1))::dismissClients);
 
     assertThat(client.untilClosed()).isEmpty();
+  }
+
+  /** A renewal's reply comes through a slow relay, and grants overtake it on the mended link. */
+  @Test
+  void noDeviceIsToldOfATakeoverWhenACutLinkComesBack() {
+    mqtt.connect(1, Packets.connect(MQTT_5, "first").build());
+    cluster.node(3).host().setLagNanos(Nanos.millis(60));
+    var devices = new ArrayList<SimMqttClient>();
+    Runnable connectSome =
+        () -> {
+          for (int i = 0; i < 500; i++) {
+            devices.add(mqtt.attempt(1, Packets.connect(MQTT_5, "d" + devices.size()).build()));
+            cluster.runFor(Nanos.millis(8));
+          }
+        };
+
+    for (int round = 0; round < 4; round++) {
+      cluster.node(1).host().cutTo(cluster.node(2).host());
+      cluster.node(2).host().cutTo(cluster.node(1).host());
+      connectSome.run();
+      cluster.node(1).host().mendTo(cluster.node(2).host());
+      cluster.node(2).host().mendTo(cluster.node(1).host());
+      connectSome.run();
+    }
+
+    assertThat(devices.stream().flatMap(each -> each.received().stream()).distinct())
+        .singleElement()
+        .asString()
+        .startsWith("CONNACK");
+  }
+
+  @Test
+  void aDeviceIsNotToldOfATakeoverWhenItsNodeHasOnlyStoodStill() {
+    List<SimMqttClient> devices =
+        IntStream.range(0, 20)
+            .mapToObj(i -> mqtt.connect(1, Packets.connect(MQTT_5, "d" + i).keepAlive(0).build()))
+            .toList();
+
+    cluster.node(1).pause();
+    cluster.runFor(Nanos.seconds(20));
+    cluster.node(1).resume();
+
+    assertThat(devices).allSatisfy(each -> assertThat(each.untilClosed()).isEmpty());
   }
 }
