@@ -52,6 +52,7 @@ import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Partitions;
 import dev.keelson.record.BatchValidator;
+import dev.keelson.socket.CloseLog;
 import dev.keelson.socket.Poller;
 import dev.keelson.transaction.Transactions;
 import io.netty.channel.Channel;
@@ -198,6 +199,10 @@ public final class KafkaListener implements ApiRegistry {
     // A node that has yet to catch up would tell clients that their topics do not exist.
     wasReady = wasReady || cluster.isReady();
     if (!wasReady || partitions.hasFoundItselfCutOff()) {
+      CloseLog.note(
+          "Kafka",
+          channel.remoteAddress(),
+          wasReady ? "this node is cut off" : "this node is still starting");
       channel.close();
       return;
     }

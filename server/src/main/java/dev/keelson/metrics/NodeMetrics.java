@@ -112,7 +112,7 @@ public final class NodeMetrics {
         () -> monitor.status().follows());
     metrics.gauge(
         "partitions_leaderless",
-        "Replicas here whose partitions have no leader.",
+        "Replicas here that know of no leader.",
         () -> monitor.status().leaderless());
     metrics.gauge(
         "partitions_offline",

@@ -15,6 +15,7 @@ import io.netty.channel.epoll.Native;
 import io.netty.channel.unix.IovArray;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -389,7 +391,10 @@ public final class LoopSocket {
 
   private void takeOver(Socket socket) {
     SslHandler handshaken = channel.pipeline().get(SslHandler.class);
-    if (!channel.isOpen() || (handshaken != null && !TlsRecords.canReplace(handshaken))) {
+    if (!channel.isOpen()) {
+      return;
+    } else if (handshaken != null && !TlsRecords.canReplace(handshaken)) {
+      CloseLog.note(channel, "its TLS session has ended, or is being negotiated again");
       channel.close();
       return;
     }
@@ -434,8 +439,22 @@ public final class LoopSocket {
   }
 
   private void lose(Throwable cause) {
-    LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
+    logLoss(cause);
     close();
+  }
+
+  /** Netty wraps what TLS throws. Its text for what is not TLS has all the bytes that came. */
+  private void logLoss(Throwable thrown) {
+    Throwable cause = thrown.getCause() instanceof SSLException inner ? inner : thrown;
+    if (cause instanceof NotSslRecordException) {
+      CloseLog.note(channel, "this port speaks only TLS");
+    } else if (cause instanceof SSLException) {
+      CloseLog.note(channel, "TLS failed: " + cause.getMessage());
+    } else if (cause instanceof IOException) { // The other end, or the network, has ended it.
+      LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
+    } else {
+      CloseLog.note(channel, "an unexpected failure: " + cause);
+    }
   }
 
   private void onChannelClosed() {
@@ -571,11 +590,13 @@ public final class LoopSocket {
     int count;
     int maxBytes = 0;
     try {
+      maxBytes = handler.maxReadBytes();
       if (tls != null) {
         tls.putPartial(bytes);
+        maxBytes = Math.min(maxBytes, tls.maxReadBytes());
       }
       int from = bytes.writerIndex();
-      maxBytes = Math.min(handler.maxReadBytes(), bytes.writableBytes());
+      maxBytes = Math.min(maxBytes, bytes.writableBytes());
       count = socket.recvAddress(bytes.memoryAddress(), from, from + maxBytes);
       bytes.writerIndex(from + Math.max(0, count));
       if (tls != null) {
@@ -583,7 +604,7 @@ public final class LoopSocket {
         count = tls.hasInputEnded() ? -1 : count;
       }
     } catch (IOException e) {
-      LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), e.toString());
+      logLoss(e);
       bytes.clear();
       count = -1;
     }

@@ -38,13 +38,14 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
   private static final int CONTROL_EXPANSION = 8;
 
   /**
-   * A record costs about the same however little is in it. So when one read has more than this
-   * many, they must on average hold {@link #MIN_DATA_BYTES}, which is a third of the shortest
-   * publish.
+   * A record costs about the same however little is in it. So once one read has had more than this
+   * many, which hold less than {@link #TINY_DATA_BYTES} on average, the connection is read in
+   * pieces of {@link #TINY_READ_BYTES}. Other sockets are served between the pieces.
    */
-  static final int MAX_TINY_RECORDS = 256;
+  private static final int MAX_TINY_RECORDS = 256;
 
-  private static final int MIN_DATA_BYTES = 32;
+  private static final int TINY_DATA_BYTES = 32;
+  static final int TINY_READ_BYTES = 8 << 10;
 
   private static final int HEADER_BYTES = 5;
   private static final int LENGTH_OFFSET = 3;
@@ -76,6 +77,7 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
   private volatile boolean hasSent;
 
   private boolean inputEnded;
+  private boolean sendsTinyRecords;
 
   private TlsRecords(Channel channel, SSLEngine engine, LongConsumer meter) {
     this.channel = channel;
@@ -107,6 +109,10 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
     into.writeBytes(partial);
   }
 
+  int maxReadBytes() {
+    return sendsTinyRecords ? TINY_READ_BYTES : Integer.MAX_VALUE;
+  }
+
   boolean hasInputEnded() {
     return inputEnded;
   }
@@ -133,9 +139,8 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
         bytes.getBytes(at, record.array(), record.arrayOffset(), recordBytes);
         unwrap(record, data);
         at += recordBytes;
-        if (++records > MAX_TINY_RECORDS && data.position() < records * MIN_DATA_BYTES) {
-          throw new SSLException("too many records with almost no data");
-        }
+        sendsTinyRecords |=
+            ++records > MAX_TINY_RECORDS && data.position() < records * TINY_DATA_BYTES;
       }
     } catch (SSLException | RuntimeException e) {
       inputEnded = true;

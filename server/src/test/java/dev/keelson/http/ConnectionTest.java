@@ -94,6 +94,17 @@ class ConnectionTest {
   }
 
   @Test
+  void aBodyThatNeverEndsIsAnsweredWith408() {
+    client.send(
+        "POST /v1/streams/scans/messages HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\nx");
+
+    cluster.runFor(HttpConnection.TRANSFER_NANOS + seconds(15));
+
+    assertThat(client.received()).startsWith("HTTP/1.1 408");
+    assertThat(client.isOpen()).isFalse();
+  }
+
+  @Test
   void aHeadThatNeverEndsIsCutOffHoweverItTrickles() {
     client.send("GET / HTTP/1.1\r\nHost: x\r\n");
     for (int second = 0; second < 9; second++) {

@@ -151,16 +151,18 @@ class TlsRecordsTest {
   }
 
   @Test
-  void aBurstOfOneByteRecordsIsCutOffAndOneOfShortPublishesIsNot() {
+  void aBurstOfOneByteRecordsIsReadInPiecesAndOneOfShortPublishesIsNot() {
     connect("TLSv1.3");
     takeOver();
 
     server.writeInbound(burstOf("p".repeat(70)));
     assertThat(heardBy(server)).hasSize(70_000);
+    TlsRecords records = server.pipeline().get(TlsRecords.class);
+    assertThat(records.maxReadBytes()).isEqualTo(Integer.MAX_VALUE);
 
-    assertThatThrownBy(() -> server.writeInbound(burstOf("x")))
-        .hasMessageContaining("almost no data");
-    assertThat(heardBy(server)).hasSize(TlsRecords.MAX_TINY_RECORDS + 1);
+    server.writeInbound(burstOf("x"));
+    assertThat(heardBy(server)).hasSize(1_000);
+    assertThat(records.maxReadBytes()).isEqualTo(TlsRecords.TINY_READ_BYTES);
   }
 
   private ByteBuf burstOf(String text) {

@@ -11,6 +11,7 @@ import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.WaitingLine;
 import dev.keelson.quota.LargePublishPacer;
 import dev.keelson.socket.ClientProbe;
+import dev.keelson.socket.CloseLog;
 import dev.keelson.socket.LoopSocket;
 import dev.keelson.socket.Poller;
 import dev.keelson.socket.ShardAffinity;
@@ -167,7 +168,11 @@ public final class HttpConnection implements LoopSocket.Handler {
     isEncrypted = channel.pipeline().get(SslHandler.class) != null;
     socket = new LoopSocket(channel, shared.control(), shared.pollers(), this);
     shared.seats().take(shared.control());
-    evict = socket::abort;
+    evict =
+        () -> {
+          logClose("its request or answer took too long while memory was short");
+          socket.abort();
+        };
     session = shared.door().connect(false);
     quota = new HttpQuota(shared.control().loops(), session.quota());
     earliestRequestNanos = shared.control().nanos();
@@ -224,7 +229,8 @@ public final class HttpConnection implements LoopSocket.Handler {
         }
       }
     } catch (RuntimeException e) {
-      LOG.debug("Dropping the connection from {}", channel.remoteAddress(), e);
+      logClose("its request could not be handled: " + e);
+      LOG.debug("The failure in full", e);
       close();
     } finally {
       advancing = false;
@@ -505,6 +511,9 @@ public final class HttpConnection implements LoopSocket.Handler {
   }
 
   private void refuse(Problem problem) {
+    if (bodyUnread || !keepAlive) {
+      logClose("its request was refused: " + problem.getMessage());
+    }
     reply(problem.response(), null);
   }
 
@@ -719,9 +728,21 @@ public final class HttpConnection implements LoopSocket.Handler {
     }
     if (state instanceof AwaitingRoom) {
       refuse(Problem.unavailable("This node has too many publishes waiting. Nothing was stored."));
+    } else if (state instanceof AwaitingBody) {
+      refuse(
+          new Problem(
+              Problem.Kind.REQUEST_TIMEOUT, "The body took too long to arrive. Nothing was done."));
     } else {
+      logClose(
+          state instanceof AwaitingHead
+              ? "no request came in time"
+              : "it has not read its answer in time");
       close();
     }
+  }
+
+  private void logClose(String reason) {
+    CloseLog.note("HTTP", channel.remoteAddress(), reason);
   }
 
   /**

@@ -18,6 +18,7 @@ public final class Problem extends RuntimeException {
     NO_SUCH_GROUP(404, "No such consumer group"),
     NO_SUCH_NODE(404, "No such node"),
     METHOD_NOT_ALLOWED(405, "Not a method of this path"),
+    REQUEST_TIMEOUT(408, "Not done: the request took too long to arrive"),
     SEQUENCE_GAP(409, "A sequence number was skipped"),
     SEQUENCE_REUSED(409, "The sequence number belongs to a different message"),
     SEQUENCE_USED(409, "The sequence number is used"),

@@ -69,7 +69,7 @@ public final class FetchApi implements Api<FetchRequest> {
     if (partitions.isCutOff()) {
       // This node would not hear of its successors, and would say "nothing new" for ever. The
       // control loop hangs up on all clients then, unless it is the thread that is stuck.
-      call.disconnect();
+      call.disconnect("this node is cut off");
       return;
     }
     ClientContext client = call.client();

@@ -82,7 +82,7 @@ final class FetchSession {
     }
     List<FetchCursor> listed = update(call, request, full);
     if (listed == null) {
-      call.disconnect();
+      call.disconnect("there was no room for its fetch session");
       return;
     }
     leaveDeletedPartitions();

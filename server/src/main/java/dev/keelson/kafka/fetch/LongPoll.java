@@ -15,8 +15,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Serves a session's fetches, one after another. A fetch visits only the cursors to which something
@@ -27,7 +25,6 @@ import org.slf4j.LoggerFactory;
  * <p>It belongs to its connection's loop. Only {@link #onChanged} is called from elsewhere.
  */
 final class LongPoll {
-  private static final Logger log = LoggerFactory.getLogger(LongPoll.class);
 
   /** Copying and sending more at once would show in the latency of publishes. */
   static final int ANSWER_BYTES = 1 << 20;
@@ -397,11 +394,8 @@ final class LongPoll {
     if (context.responseBudget().mayEncode(frame.readableBytes())) {
       call.reply(frame);
     } else {
-      log.info(
-          "Dropping the connection from {}: there was no room for a large answer",
-          call.client().host());
       frame.release();
-      call.disconnect();
+      call.disconnect("there was no room for a large answer");
     }
   }
 

@@ -293,7 +293,8 @@ public final class Call extends Pipeline.Entry {
   }
 
   /** Answers, starts no further request, and closes the connection once the answer has gone. */
-  public void replyAndClose(ApiMessage response) {
+  public void replyAndClose(ApiMessage response, String reason) {
+    connection.logClose(reason);
     // In this order, or the answer could let the next request start before the other message came.
     tellConnection(connection::closeAfterAnswers);
     reply(response);
@@ -402,7 +403,7 @@ public final class Call extends Pipeline.Entry {
 
   private void drop() {
     if (connection.canRespond()) {
-      disconnect();
+      disconnect("the client has hung up, and its publish is dropped");
     } else {
       finishSilently();
     }
@@ -473,7 +474,7 @@ public final class Call extends Pipeline.Entry {
             finishWith(frame);
           } else {
             frame.release();
-            disconnect();
+            disconnect("a refusal of its request could not be confirmed with the controller");
           }
         };
     confirmations()
@@ -576,8 +577,9 @@ public final class Call extends Pipeline.Entry {
     finishWith(null);
   }
 
-  /** Ends the call by closing its connection, with no answer. */
-  public void disconnect() {
+  /** Ends the call by closing its connection, with no answer. The reason goes in the log. */
+  public void disconnect(String reason) {
+    connection.logClose(reason);
     tellConnection(connection::dispose);
     finishSilently();
   }

@@ -100,6 +100,7 @@ public final class Connections {
   public void hangUp() {
     List<KafkaConnection> all = List.copyOf(open);
     open.clear(); // Or each call would queue more tasks for a shard that is stuck.
+    all.forEach(each -> each.logClose("this node is cut off, or has a stuck thread"));
     all.forEach(KafkaConnection::hangUpIfUsed);
     control.schedule(CLOSE_UNUSED_AFTER_NANOS, () -> all.forEach(this::closeUnused));
   }

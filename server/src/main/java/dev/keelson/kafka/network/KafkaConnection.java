@@ -10,6 +10,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.WaitingLine;
 import dev.keelson.socket.ClientProbe;
+import dev.keelson.socket.CloseLog;
 import dev.keelson.socket.LoopSocket;
 import dev.keelson.socket.ShardAffinity;
 import io.netty.buffer.ByteBuf;
@@ -498,7 +499,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   /** A request was bad, or has met a fault in Keelson. */
   void onFailure(Exception cause) {
     if (cause instanceof BadRequestException) {
-      log.info("Closing the connection from {}: {}", client.host(), cause.getMessage());
+      logClose(String.valueOf(cause.getMessage()));
       closeAfterAnswers();
     } else {
       log.warn("Dropping the connection from {} after an unexpected failure", client.host(), cause);
@@ -543,8 +544,13 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
 
   @Override
   protected void close(String reason) {
-    log.info("Dropping the connection from {}: {}", client.host(), reason);
+    logClose(reason);
     socket.execute(this::dispose);
+  }
+
+  /** Any loop may call. */
+  void logClose(String reason) {
+    CloseLog.note("Kafka", client.host(), reason);
   }
 
   /** Each loop has lines of its own. */

@@ -124,7 +124,7 @@ public final class SlowResponses {
       loop.execute(
           () -> {
             calls.remove().reply(response);
-            calls.forEach(Call::disconnect);
+            calls.forEach(each -> each.disconnect("its answer could not be encoded"));
             startNext();
           });
     }

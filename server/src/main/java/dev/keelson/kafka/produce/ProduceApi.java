@@ -304,7 +304,9 @@ public final class ProduceApi implements Api<ProduceRequest> {
       if (acks != 0) {
         reply();
       } else if (failed) {
-        call.disconnect(); // The only way to tell a client that reads no answers.
+        call.disconnect(
+            "a publish with acks=0 was not stored"); // The only way to tell a client that reads no
+        // answers.
       }
     }
 

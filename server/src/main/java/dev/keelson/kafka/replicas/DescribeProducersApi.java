@@ -65,7 +65,7 @@ public final class DescribeProducersApi implements Api<DescribeProducersRequestD
       description.response.topics().add(answers);
       for (int index : new LinkedHashSet<>(topic.partitionIndexes())) {
         if (!call.reserve(BYTES_PER_PRODUCER)) {
-          call.disconnect();
+          call.disconnect("there was no room for a large answer");
           return;
         }
         var answer = new PartitionResponse().setPartitionIndex(index);

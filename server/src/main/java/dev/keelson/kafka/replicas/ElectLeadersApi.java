@@ -185,7 +185,7 @@ public final class ElectLeadersApi implements Api<ElectLeadersRequestData> {
 
     private void add(String name, List<Integer> indexes, BiConsumer<Long, PartitionResult> then) {
       if (!call.reserve((long) BYTES_PER_PARTITION * indexes.size())) {
-        call.disconnect();
+        call.disconnect("there was no room for a large answer");
         return;
       }
       Topic topic = routing.topic(name);

@@ -95,7 +95,7 @@ public final class MetadataWaiters {
           if (call.isMetadataConfirmed()) {
             then.run();
           } else {
-            call.disconnect();
+            call.disconnect("the controller has not confirmed this node's metadata");
           }
         });
   }

@@ -12,12 +12,9 @@ import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Carries the messages of a {@link SaslExchange}. A failure ends the connection. */
 record SaslAuthenticateApi(Accounts accounts) implements Api<SaslAuthenticateRequestData> {
-  private static final Logger log = LoggerFactory.getLogger(SaslAuthenticateApi.class);
 
   /** Clients turn a session's length into nanoseconds, which must not overflow. */
   private static final long MAX_SESSION_MILLIS = Duration.ofDays(7).toMillis();
@@ -32,7 +29,8 @@ record SaslAuthenticateApi(Accounts accounts) implements Api<SaslAuthenticateReq
     SaslExchange exchange = SaslSession.of(call.client()).exchange();
     if (exchange == null) {
       call.replyAndClose(
-          new SaslAuthenticateResponseData().setErrorCode(Errors.ILLEGAL_SASL_STATE.code()));
+          new SaslAuthenticateResponseData().setErrorCode(Errors.ILLEGAL_SASL_STATE.code()),
+          "it sent SaslAuthenticate before SaslHandshake");
       return;
     }
     call.holdLaterRequests();
@@ -52,7 +50,7 @@ record SaslAuthenticateApi(Accounts accounts) implements Api<SaslAuthenticateReq
       }
       case SignIn.Refused(String reason) -> refuse(call, reason);
       // A client gives up on a refusal, but tries another node after this.
-      case SignIn.NotNow() -> call.disconnect();
+      case SignIn.NotNow() -> call.disconnect("this node cannot check a sign-in now");
     }
   }
 
@@ -65,10 +63,10 @@ record SaslAuthenticateApi(Accounts accounts) implements Api<SaslAuthenticateReq
 
   private static void refuse(Call call, String reason) {
     // The user's name is not logged, since it is sometimes a password typed in the wrong place.
-    log.info("Refused a sign-in from {}: {}", call.client().host(), reason);
     call.replyAndClose(
         new SaslAuthenticateResponseData()
             .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
-            .setErrorMessage(reason));
+            .setErrorMessage(reason),
+        "its sign-in was refused. " + reason);
   }
 }

@@ -21,11 +21,17 @@ record SaslHandshakeApi(SignIn signIn) implements Api<SaslHandshakeRequestData> 
     SaslSession session = SaslSession.of(call.client());
     SaslExchange exchange = SaslExchange.by(request.mechanism(), signIn);
     if (session.exchange() != null) {
-      call.replyAndClose(response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code()));
+      call.replyAndClose(
+          response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code()),
+          "it began a sign-in during another");
     } else if (call.version() == 0) {
-      call.replyAndClose(response.setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
+      call.replyAndClose(
+          response.setErrorCode(Errors.UNSUPPORTED_VERSION.code()),
+          "version 0 of SaslHandshake is not supported");
     } else if (exchange == null) {
-      call.replyAndClose(response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()));
+      call.replyAndClose(
+          response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()),
+          "its SASL mechanism is not among " + SaslExchange.mechanisms());
     } else {
       session.begin(exchange);
       call.reply(response);

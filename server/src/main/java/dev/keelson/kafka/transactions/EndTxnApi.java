@@ -43,7 +43,7 @@ record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
           if (isDoubted && reply.current().equals(TransactionRelay.lookedUpBy(call).get())) {
             ask(call, request, relay.originOf(call));
           } else if (isDoubted && mayBeOlderThanTransaction(call, reply)) {
-            call.disconnect();
+            call.disconnect("its request may belong to an earlier transaction");
           } else if (!raisesEpoch && hasAborted(call, request, reply)) {
             // In a new epoch no late write can pass for the next transaction's, so none is doubted.
             boolean renews = call.client().has(Quirk.RENEWS_EPOCH_AT_ABORT);

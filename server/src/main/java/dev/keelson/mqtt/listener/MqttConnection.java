@@ -14,6 +14,7 @@ import dev.keelson.mqtt.publish.MqttUser;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.ReasonCode;
 import dev.keelson.socket.ClientBuffers;
+import dev.keelson.socket.CloseLog;
 import dev.keelson.socket.LoopSocket;
 import dev.keelson.socket.ShardAffinity;
 import io.netty.buffer.ByteBuf;
@@ -24,8 +25,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One client's socket. It passes packets on for as long as the {@link Conversation} takes them, and
@@ -33,8 +32,6 @@ import org.slf4j.LoggerFactory;
  * socket.
  */
 final class MqttConnection implements LoopSocket.Handler, MqttPeer {
-  private static final Logger LOG = LoggerFactory.getLogger(MqttConnection.class);
-
   /** A longer packet is read only once there is room reserved for all of it. */
   private static final int SMALL_BYTES = 16 << 10;
 
@@ -491,7 +488,12 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
       heardNanos = nowNanos;
     }
     if (nowNanos - heardNanos > maxSilentNanos) {
-      close(isAccepted() ? ReasonCode.KEEP_ALIVE_TIMEOUT : ReasonCode.UNAVAILABLE);
+      close(
+          switch (state) {
+            case AWAITS_CONNECT -> ReasonCode.UNAVAILABLE.because("No CONNECT came in time.");
+            case CONNECTING -> ReasonCode.UNAVAILABLE;
+            case OPEN, ORPHANED, CLOSED -> ReasonCode.KEEP_ALIVE_TIMEOUT;
+          });
     } else if (isAccepted()) {
       if (outgoingRoom != null && socket.unsentBytes() == 0) {
         releaseOutgoingRoom(); // Its message was passed over.
@@ -515,7 +517,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   public void close(ReasonCode reason) {
     if (reason.isFailure() && state != State.CLOSED) {
       if (!reason.equals(ReasonCode.SHUTTING_DOWN)) {
-        LOG.info("Closing the MQTT connection from {}: {}", channel.remoteAddress(), reason.text());
+        logClose(reason.text());
       }
       // Common clients give up at any DISCONNECT or refusal, but come back after a bare close.
       boolean isTold = !reason.isPassing() || reason.equals(Conversation.FEATURE_OFF);
@@ -527,6 +529,10 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
     }
     flushSocket();
     dispose();
+  }
+
+  private void logClose(String reason) {
+    CloseLog.note("MQTT", channel.remoteAddress(), reason);
   }
 
   @Override
@@ -543,6 +549,9 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
     ReservationPool.Reservation granted =
         hasLeftPackets ? listener.largePackets.tryReserve(input.heldBytes() + SMALL_BYTES) : null;
     if (granted == null) {
+      if (hasLeftPackets) {
+        logClose("The client has gone, and there is no room for the packets that it has left.");
+      }
       dispose();
     } else {
       keep(granted);

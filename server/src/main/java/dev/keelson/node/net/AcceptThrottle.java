@@ -2,6 +2,7 @@ package dev.keelson.node.net;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.socket.CloseLog;
 import dev.keelson.socket.TcpState;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -141,10 +142,11 @@ final class AcceptThrottle extends ChannelInboundHandlerAdapter {
   }
 
   private boolean dropIfDeparted(Waiter waiter) {
-    boolean stays =
-        listener.isOpen()
-            && loop.nanos() - waiter.sinceNanos() < MAX_WAIT_NANOS
-            && TcpState.of(waiter.channel()).isOpen();
+    boolean isWanted = listener.isOpen() && TcpState.of(waiter.channel()).isOpen();
+    boolean stays = isWanted && loop.nanos() - waiter.sinceNanos() < MAX_WAIT_NANOS;
+    if (isWanted && !stays) {
+      CloseLog.note(waiter.channel(), "it has waited too long for its turn at a TLS handshake");
+    }
     if (!stays) {
       waiter.channel().unsafe().closeForcibly(); // It has no loop yet.
     }

@@ -6,6 +6,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.peer.Address;
 import dev.keelson.socket.ClientBuffers;
+import dev.keelson.socket.CloseLog;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -184,7 +185,7 @@ public final class ClientPorts {
     }
     if (openFiles() > FileTable.MAX_CLIENTS) {
       Collections.max(pendingByPort, Comparator.comparingInt(UnauthenticatedConnections::size))
-          .closeOldest();
+          .closeOldest("it has not signed in, and this node is out of open files");
     }
     pending.enter(client);
     ConnectionBudget.Account account = unauthenticated.open(client);
@@ -212,7 +213,7 @@ public final class ClientPorts {
     }
     crowded.give(served.connections());
     onNoRoom.run();
-    Wire.abort(client);
+    CloseLog.abort(client, "this node has no room for more clients");
     return false;
   }
 }

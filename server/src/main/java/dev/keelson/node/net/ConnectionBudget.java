@@ -1,6 +1,7 @@
 package dev.keelson.node.net;
 
 import dev.keelson.loop.MemoryAccount;
+import dev.keelson.socket.CloseLog;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -75,7 +76,9 @@ public final class ConnectionBudget {
       Account offender = (largeHolders.isEmpty() ? holders : largeHolders).getFirst();
       evictions++;
       offender.moveTo(null);
-      Wire.abort(offender.channel);
+      CloseLog.abort(
+          offender.channel,
+          "the memory for handshakes, unfinished requests and unread answers is full");
     }
   }
 

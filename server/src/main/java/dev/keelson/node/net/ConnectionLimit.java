@@ -2,6 +2,7 @@ package dev.keelson.node.net;
 
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
+import dev.keelson.socket.CloseLog;
 import io.netty.channel.Channel;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -99,7 +100,9 @@ public final class ConnectionLimit {
   /** Closes the newest connection of the address with the most, if there is any. */
   void displaceOne() {
     if (!bySize.isEmpty()) {
-      displace(bySize.last().channels().getLast());
+      displace(
+          bySize.last().channels().getLast(),
+          "this node is full, and its address has the most connections");
     }
   }
 
@@ -110,16 +113,16 @@ public final class ConnectionLimit {
       admitted.putLast(next.getKey(), next.getValue());
       if (next.getValue().source().size() >= newcomersConnections
           && idleNanos.applyAsLong(next.getKey()) > IDLE_NANOS) {
-        displace(next.getKey());
+        displace(next.getKey(), "this node is full, and the connection is idle");
         return true;
       }
     }
     return false;
   }
 
-  private void displace(Channel channel) {
+  private void displace(Channel channel, String reason) {
     remove(channel);
-    Wire.abort(channel);
+    CloseLog.abort(channel, reason);
   }
 
   public long usedBytes() {

@@ -1,5 +1,6 @@
 package dev.keelson.node.net;
 
+import dev.keelson.socket.CloseLog;
 import dev.keelson.socket.TlsRecords;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -140,6 +141,7 @@ final class MeteredTls extends SslHandler implements TlsRecords.Metered {
     if (recordBytes > 0 && !recordHadData) {
       controlBytes += Math.max(recordBytes, MIN_CONTROL_RECORD_BYTES);
       if (controlBytes > MAX_CONTROL_BYTES) {
+        CloseLog.note(context.channel(), "it has sent too many TLS records with no data");
         context.close();
       }
     }

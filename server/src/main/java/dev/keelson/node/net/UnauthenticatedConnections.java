@@ -2,6 +2,7 @@ package dev.keelson.node.net;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.socket.CloseLog;
 import io.netty.channel.Channel;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -26,7 +27,7 @@ final class UnauthenticatedConnections {
 
   void enter(Channel channel) {
     if (enteredAtNanos.size() == capacity) {
-      closeOldest();
+      closeOldest("it has not signed in, and too many newer connections wait to");
     }
     enteredAtNanos.put(channel, loop.nanos());
     channel.closeFuture().addListener(_ -> leave(channel));
@@ -40,7 +41,7 @@ final class UnauthenticatedConnections {
   private void closeExpired() {
     while (!enteredAtNanos.isEmpty()
         && loop.nanos() - enteredAtNanos.firstEntry().getValue() >= TIMEOUT_NANOS) {
-      closeOldest();
+      closeOldest("it has not signed in within " + Nanos.toMillis(TIMEOUT_NANOS) + " ms");
     }
   }
 
@@ -48,9 +49,9 @@ final class UnauthenticatedConnections {
     return enteredAtNanos.size();
   }
 
-  void closeOldest() {
+  void closeOldest(String reason) {
     if (!enteredAtNanos.isEmpty()) {
-      Wire.abort(enteredAtNanos.pollFirstEntry().getKey());
+      CloseLog.abort(enteredAtNanos.pollFirstEntry().getKey(), reason);
     }
   }
 }

@@ -1249,6 +1249,7 @@ components:
             - urn:keelson:no-such-group
             - urn:keelson:no-such-node
             - urn:keelson:method-not-allowed
+            - urn:keelson:request-timeout
             - urn:keelson:sequence-gap
             - urn:keelson:sequence-reused
             - urn:keelson:sequence-used
@@ -1431,7 +1432,6 @@ components:
         type: {type: string, default: topic, description: "`topic`, `group` or `cluster`."}
         name: {type: string, description: "A stream, `STREAM/KEY` or a group. `{device}` stands for a device's own name."}
         prefix: {type: boolean, default: false}
-        fault: {type: string, readOnly: true, description: "Why this rule, which an earlier release stored, does not do what it seems to."}
 
     Fleet:
       type: object

@@ -1,7 +1,5 @@
 package dev.keelson.cli.access;
 
-import dev.keelson.access.StoredAccounts;
-import dev.keelson.command.CommandFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -61,18 +59,6 @@ final class Grants {
     return rules;
   }
 
-  /** The rules to add. A node refuses each by itself, so all are checked before any is sent. */
-  List<AclBinding> validRulesFor(String user) {
-    List<AclBinding> rules = rulesFor(user);
-    for (AclBinding rule : rules) {
-      String fault = StoredAccounts.fault(rule);
-      if (fault != null) {
-        throw new CommandFailure("cannot grant '%s'. %s".formatted(rule.pattern().name(), fault));
-      }
-    }
-    return rules;
-  }
-
   static String principal(String user) {
     return "User:" + user;
   }
@@ -86,9 +72,7 @@ final class Grants {
             + " "
             + rule.pattern().resourceType();
     String star = rule.pattern().patternType() == PatternType.PREFIXED ? "*" : "";
-    String name = rule.pattern().name() + star;
-    return action.toLowerCase(Locale.ROOT)
-        + (StoredAccounts.fault(rule) == null ? " " + name : " '" + name + "' (NOT A VALID NAME)");
+    return action.toLowerCase(Locale.ROOT) + " " + rule.pattern().name() + star;
   }
 
   private static AclBinding allow(
