@@ -1,6 +1,8 @@
 package dev.keelson.access;
 
 import dev.keelson.cluster.AccountKeys;
+import dev.keelson.cluster.metadata.Topic;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 record NamePattern(String before, @Nullable String after, boolean isPrefix) {
   static final String DEVICE = "{device}";
+
+  private static final Pattern UNSEEN = Pattern.compile("^\\p{Z}|\\p{Z}$|[\\p{Cc}\\p{Cf}]");
 
   /** The stream, group or other resource of a rule. Before a key, a star makes it a prefix. */
   static NamePattern ofName(AclBinding rule) {
@@ -48,7 +52,31 @@ record NamePattern(String before, @Nullable String after, boolean isPrefix) {
         : new NamePattern(text.substring(0, at), text.substring(at + DEVICE.length()), isPrefix);
   }
 
+  /** Why this pattern matches no stream, or null if it can match one. */
+  @Nullable String faultAsStream() {
+    String shortest = before + (after == null ? "" : "d" + after);
+    boolean canMatch =
+        Topic.isValidName(shortest) || (isPrefix && Topic.isValidName(shortest + "x"));
+    return canMatch
+        ? null
+        : "No stream can have that name, which may have only letters, digits, dots, dashes and underscores.";
+  }
+
+  /** Any other name could be a group's, but these would pass for names that they do not match. */
+  @Nullable String faultAsName() {
+    String text = before + (after == null ? "" : DEVICE + after);
+    if (text.endsWith("*")) {
+      return "A star at the end of a name would match only a star. Give the name without it, as a prefix.";
+    }
+    return UNSEEN.matcher(text).find()
+        ? "A name may not begin or end with a space, or have a character that cannot be seen."
+        : null;
+  }
+
   @Nullable String fault() {
+    if (after == null && before.contains(DEVICE)) {
+      return "Only the rules of a fleet or a device can have " + DEVICE + ".";
+    }
     if (after != null && after.contains(DEVICE)) {
       return "A name or a key has " + DEVICE + " once at most.";
     }

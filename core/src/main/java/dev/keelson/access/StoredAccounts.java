@@ -7,6 +7,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -101,7 +102,7 @@ public final class StoredAccounts {
     return isHolder(user) ? user : null;
   }
 
-  /** Why a rule cannot be kept, or null if it can. */
+  /** Why a rule is refused, or null. An earlier release may have stored such a rule. */
   public static @Nullable String fault(AclBinding rule) {
     String principal = rule.entry().principal();
     String resource = rule.pattern().name();
@@ -123,7 +124,16 @@ public final class StoredAccounts {
     if (keys != null && rule.entry().permissionType() == AclPermissionType.DENY) {
       return "A rule on STREAM/KEY can only allow. Deny the whole stream instead.";
     }
-    return keys != null && keys.fault() != null ? keys.fault() : NamePattern.ofName(rule).fault();
+    NamePattern names = NamePattern.ofName(rule);
+    boolean isOnStreams = rule.pattern().resourceType() == ResourceType.TOPIC;
+    return Stream.of(
+            keys == null ? null : keys.fault(),
+            names.fault(),
+            names.faultAsName(),
+            isOnStreams ? names.faultAsStream() : null)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Words an audit record of a change to one of these values. Any other is returned as it is. */

@@ -20,7 +20,10 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RulesTest {
   @Test
@@ -57,6 +60,43 @@ class RulesTest {
             new AccessControlEntry("User:bob/2/3", "*", READ, AclPermissionType.ALLOW))) {
       assertThat(StoredAccounts.fault(new AclBinding(topic, entry))).isNotNull();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bob, TOPIC, LITERAL, 'payroll ', false",
+    "bob, TOPIC, PREFIXED, ' pay', false",
+    "bob, TOPIC, LITERAL, 'payroll,hr', false",
+    "bob, TOPIC, LITERAL, pay*, false",
+    "bob, TOPIC, PREFIXED, *, false",
+    "bob, TOPIC, LITERAL, .., false",
+    "bob, TOPIC, LITERAL, /key, false",
+    "bob, TOPIC, LITERAL, 'scans /key', false",
+    "bob, TOPIC, LITERAL, {device}, false",
+    "bob, TOPIC, LITERAL, scans/{device}, false",
+    "trucks:*, TOPIC, LITERAL, {devise}, false",
+    "trucks:*, TOPIC, PREFIXED, {device}:, false",
+    "bob, GROUP, LITERAL, 'night ', false",
+    "bob, GROUP, LITERAL, night*, false",
+    "bob, GROUP, LITERAL, ni\u200bght, false",
+    "bob, TRANSACTIONAL_ID, LITERAL, ' pay', false",
+    "bob, TOPIC, LITERAL, *, true",
+    "bob, TOPIC, PREFIXED, ., true",
+    "bob, TOPIC, LITERAL, '*/any key', true",
+    "bob, TOPIC, LITERAL, scans-*/key, true",
+    "trucks:*, TOPIC, PREFIXED, {device}., true",
+    "trucks:*, TOPIC, LITERAL, scans/{device}, true",
+    "bob, GROUP, LITERAL, *, true",
+    "bob, GROUP, LITERAL, 'night shift/é', true"
+  })
+  void aRuleIsRefusedIfItsNameCannotMatchWhatItSeemsTo(
+      String user, ResourceType type, PatternType pattern, String name, boolean isValid) {
+    var entry = new AccessControlEntry("User:" + user, "*", READ, AclPermissionType.ALLOW);
+
+    String fault =
+        StoredAccounts.fault(new AclBinding(new ResourcePattern(type, name, pattern), entry));
+
+    assertThat(fault == null).as(fault).isEqualTo(isValid);
   }
 
   private static AclBinding rule(

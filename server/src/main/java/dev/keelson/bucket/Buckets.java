@@ -11,6 +11,10 @@ import java.util.regex.Pattern;
 /** Makes sense of {@code --archive}. */
 public final class Buckets {
   private static final Pattern S3 = Pattern.compile("s3://([\\w.-]+)(/[^?#]*)?");
+
+  /** AWS reserves these endings for directory buckets, and for their access points. */
+  private static final Pattern DIRECTORY_BUCKET = Pattern.compile(".*--xa?-s3");
+
   private static final String FILE = "file://";
 
   private Buckets() {}
@@ -22,7 +26,11 @@ public final class Buckets {
    */
   public static Bucket open(String url) {
     Matcher s3 = S3.matcher(url);
-    if (s3.matches()) {
+    if (s3.matches() && DIRECTORY_BUCKET.matcher(s3.group(1)).matches()) {
+      throw new IllegalArgumentException(
+          "A directory bucket (S3 Express) cannot be an archive, since it does not list names in"
+              + " order. Use a general purpose bucket.");
+    } else if (s3.matches()) {
       String path = Objects.requireNonNullElse(s3.group(2), "") + "/";
       return new S3Bucket(s3.group(1), path.replaceAll("/+", "/").substring(1));
     } else if (url.startsWith(FILE + "/")) {

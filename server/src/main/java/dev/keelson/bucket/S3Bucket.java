@@ -44,6 +44,9 @@ final class S3Bucket implements Bucket {
   /** An upload has a second longer for each so many bytes. */
   private static final int SLOWEST_BYTES_PER_SECOND = 512 << 10;
 
+  /** The most that one deletion may name. Some services would list more than that. */
+  private static final int MAX_KEYS = 1_000;
+
   private final String name;
   private final String prefix;
   private final AtomicReference<@Nullable S3Client> client = new AtomicReference<>();
@@ -137,6 +140,7 @@ final class S3Bucket implements Bucket {
             .bucket(name)
             .prefix(start)
             .delimiter("/")
+            .maxKeys(MAX_KEYS)
             .startAfter(after.isEmpty() ? null : start + after)
             .build();
     // A page may be empty though more follow, as in a bucket that keeps deleted versions.
@@ -163,6 +167,12 @@ final class S3Bucket implements Bucket {
 
   @Override
   public void delete(List<String> keys) throws IOException {
+    for (int from = 0; from < keys.size(); from += MAX_KEYS) {
+      deleteAtOnce(keys.subList(from, Math.min(keys.size(), from + MAX_KEYS)));
+    }
+  }
+
+  private void deleteAtOnce(List<String> keys) throws IOException {
     List<ObjectIdentifier> objects =
         keys.stream().map(key -> ObjectIdentifier.builder().key(prefix + key).build()).toList();
     List<S3Error> errors =
@@ -198,6 +208,11 @@ final class S3Bucket implements Bucket {
         case "InvalidRange" -> new BadObjectException(key, "damaged");
         case "InvalidObjectState" ->
             new BadObjectException(key, "in a storage class that cannot be read at once");
+        // The SDK's own message adds the request's id, so no two nodes' notices would be the same.
+        case "AccessDenied" ->
+            new IOException(
+                wordsFor(verb, code, String.valueOf(refusal.awsErrorDetails().errorMessage())),
+                failure);
         default -> new IOException(wordsFor(verb, code, message), failure);
       };
     } else if (failure instanceof ApiCallTimeoutException) {
@@ -219,8 +234,8 @@ final class S3Bucket implements Bucket {
       case "InvalidAccessKeyId" -> "the access key is unknown there. Check AWS_ACCESS_KEY_ID";
       case "SignatureDoesNotMatch" -> "the secret key is wrong. Check AWS_SECRET_ACCESS_KEY";
       case "AccessDenied" ->
-          "permission to %s objects is denied. Allow s3:ListBucket, s3:GetObject, s3:PutObject and s3:DeleteObject"
-              .formatted(verb);
+          "permission to %s objects is denied (%s). A node needs s3:ListBucket, s3:GetObject, s3:PutObject and s3:DeleteObject, and with a KMS key also kms:GenerateDataKey and kms:Decrypt"
+              .formatted(verb, oneLine(message));
       case "PermanentRedirect", "AuthorizationHeaderMalformed" ->
           "the bucket is in another region. Check AWS_REGION";
       default -> "a request to %s objects failed (%s)".formatted(verb, oneLine(message));
@@ -228,6 +243,6 @@ final class S3Bucket implements Bucket {
   }
 
   private static String oneLine(String message) {
-    return "%.200s".formatted(String.valueOf(message).replaceAll("[\\s\\p{Cntrl}]+", " "));
+    return "%.400s".formatted(String.valueOf(message).replaceAll("[\\s\\p{Cntrl}]+", " "));
   }
 }

@@ -112,7 +112,7 @@ public final class NodeMetrics {
         () -> monitor.status().follows());
     metrics.gauge(
         "partitions_leaderless",
-        "Replicas here that know of no leader.",
+        "Replicas here whose partitions have no leader.",
         () -> monitor.status().leaderless());
     metrics.gauge(
         "partitions_offline",

@@ -72,6 +72,7 @@ public final class NodeMonitor {
   private final FsyncStats syncs = new FsyncStats();
   private final NodeHistory history = new NodeHistory();
   private final Timeline timeline;
+  private final FaultyRules faultyRules;
   private final Map<Kind, Integer> unlogged = new EnumMap<>(Kind.class);
   private final TreeMap<Integer, Long> neighbourSeenNanos = new TreeMap<>();
   private final List<Runnable> awaitingFresh = new ArrayList<>();
@@ -101,6 +102,7 @@ public final class NodeMonitor {
     this.replicaManager = replicaManager;
     this.cluster = cluster;
     counts = new ReplicaCounts(cluster);
+    faultyRules = new FaultyRules(loop);
     timeline = new Timeline(cluster.self());
     timeline.add(Kind.STARTED, -1, loop.nanos());
     secondBeganNanos = loop.nanos();
@@ -276,6 +278,7 @@ public final class NodeMonitor {
     List<Notice> all = allNotices();
     if (status.leadsController()) {
       all.addAll(HeldDeletions.notices(new Unheard(loop, cluster)));
+      all.addAll(faultyRules.notices(cluster.metadata()));
     }
     report =
         new NodeReport(

@@ -1,5 +1,6 @@
 package dev.keelson.security;
 
+import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import dev.keelson.access.Claim;
 import dev.keelson.access.Credential;
 import dev.keelson.access.Identity;
 import dev.keelson.access.Revocation;
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Command;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
@@ -19,7 +21,12 @@ import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.junit.jupiter.api.BeforeEach;
@@ -134,6 +141,25 @@ class DeviceRulesTest {
     String tag = ifAccountsUnchanged();
     assertThat(sendBare("PUT /v1/fleets/trucks", fleet, tag)).isEqualTo(204);
     assertThat(sendBare("PUT /v1/fleets/trucks", fleet, tag)).isEqualTo(412);
+  }
+
+  @Test
+  void ruleThatMatchesNoStreamIsRefusedAndOneThatIsStoredIsMarkedUntilRemoved() {
+    assertThat(grant("ann", "deny", "payroll ", false)).isEqualTo(400);
+    cluster.submit(
+        StoredAccounts.put(
+            new AclBinding(
+                new ResourcePattern(ResourceType.TOPIC, "payroll ", PatternType.LITERAL),
+                new AccessControlEntry(
+                    "User:ann", "*", AclOperation.READ, AclPermissionType.DENY))));
+    cluster.runFor(seconds(1));
+
+    var stored = http.connect(node).get("/v1/rules?prefix=ann").json().at("/rules/0");
+    assertThat(stored.path("fault").asText()).contains("space");
+    assertThat(http.connect(node).get("/v1/status").text("/reason")).contains("rules for ann");
+    assertThat(send("PATCH", "/v1/rules", "{\"remove\":[" + stored + "]}")).isEqualTo(204);
+    cluster.runFor(seconds(11));
+    assertThat(http.connect(node).get("/v1/status").text("/reason")).doesNotContain("rules");
   }
 
   private String ifAccountsUnchanged() {

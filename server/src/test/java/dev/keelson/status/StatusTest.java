@@ -92,6 +92,40 @@ class StatusTest {
   }
 
   @Test
+  void aDrainIsNotReportedAsALossOfLeaders() {
+    cluster.addNode();
+    cluster.runFor(seconds(5));
+    cluster.withStreams("t", 200).runFor(seconds(20));
+
+    assertThat(http.connect(cluster.node(1)).call("PUT /v1/nodes/4/drain", "").status())
+        .isEqualTo(204);
+
+    for (int i = 0; i < 100; i++) {
+      cluster.runFor(millis(300));
+      for (SimNode node : cluster.nodes()) {
+        assertThat(http.metric(node, "partitions_leaderless")).as("on node %d", node.id()).isZero();
+      }
+    }
+    assertThat(cluster.metadata().partitionsOn(4)).isZero();
+  }
+
+  @Test
+  void aNewReplicaThatAloneIsLeftReportsTheLossOfItsLeader() {
+    SimNode added = cluster.addNode();
+    cluster.runFor(seconds(20));
+    added.disk().freeze();
+    http.connect(cluster.node(1)).call("PUT /v1/nodes/3/drain", "");
+    cluster.runFor(seconds(1));
+
+    List.of(1, 2, 3).forEach(node -> cluster.node(node).cutPower());
+    cluster.runFor(seconds(15));
+
+    assertThat(http.metric(added, "partitions_leaderless"))
+        .isPositive()
+        .isEqualTo(http.metric(added, "partitions_followed"));
+  }
+
+  @Test
   void aDeadNodeDegradesTheCluster() {
     cluster.runFor(seconds(2));
     cluster.node(3).cutPower();

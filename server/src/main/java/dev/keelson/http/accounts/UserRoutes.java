@@ -4,6 +4,7 @@ import static dev.keelson.http.accounts.AccountChanges.itemsOf;
 import static dev.keelson.http.accounts.AccountChanges.require;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.keelson.access.Accounts;
 import dev.keelson.access.Credential;
 import dev.keelson.access.StoredAccounts;
@@ -40,14 +41,19 @@ public final class UserRoutes {
 
   record Password(@Nullable String password, @Nullable List<String> mechanisms) {}
 
-  /** One of Kafka's ACLs, with its words in lower case. */
+  /**
+   * One of Kafka's ACLs, with its words in lower case.
+   *
+   * @param fault why a stored rule does not do what it seems to. A request's is ignored.
+   */
   public record Rule(
       @Nullable String user,
       @Nullable String permission,
       @Nullable String operation,
       @Nullable String type,
       @Nullable String name,
-      boolean prefix) {
+      boolean prefix,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String fault) {
 
     public static Rule of(AclBinding rule) {
       return new Rule(
@@ -56,7 +62,8 @@ public final class UserRoutes {
           wordFor(rule.entry().operation()),
           wordFor(rule.pattern().resourceType()),
           rule.pattern().name(),
-          rule.pattern().patternType() == PatternType.PREFIXED);
+          rule.pattern().patternType() == PatternType.PREFIXED,
+          StoredAccounts.fault(rule));
     }
 
     AclBinding binding() {

@@ -1,6 +1,8 @@
 package dev.keelson.status.streams;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.ReplicaStatus;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -41,7 +43,25 @@ public final class ReplicaCounts {
   }
 
   private boolean lacksLeader(ReplicaStatus follower) {
-    return follower.leader() < 0 ? !follower.betweenLeaders() : !cluster.isUp(follower.leader());
+    boolean hearsNone =
+        follower.leader() < 0 ? !follower.betweenLeaders() : !cluster.isUp(follower.leader());
+    return hearsNone && !isOnlyLeftOut(follower);
+  }
+
+  /**
+   * A leader does not speak to a replica that it has removed, or has yet to add. Such a replica
+   * goes by what the cluster says of the partition, since it may be the only one left to report.
+   */
+  private boolean isOnlyLeftOut(ReplicaStatus replica) {
+    Placement placement = cluster.metadata().placement(replica.partitionId());
+    LeaderAndEpoch leader = cluster.leaderOf(replica.partitionId());
+    if (placement == null || leader == null) {
+      return true;
+    } else if (replica.voter() && placement.replicas().contains(cluster.self())) {
+      return false;
+    }
+    // With no epoch, that node has only been proposed as the leader.
+    return leader.epoch() > 0 && leader.node() != cluster.self() && cluster.isUp(leader.node());
   }
 
   public long storedBytes() {

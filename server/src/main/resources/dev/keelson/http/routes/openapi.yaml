@@ -1432,6 +1432,7 @@ components:
         type: {type: string, default: topic, description: "`topic`, `group` or `cluster`."}
         name: {type: string, description: "A stream, `STREAM/KEY` or a group. `{device}` stands for a device's own name."}
         prefix: {type: boolean, default: false}
+        fault: {type: string, readOnly: true, description: "Why this rule, which an earlier release stored, does not do what it seems to."}
 
     Fleet:
       type: object

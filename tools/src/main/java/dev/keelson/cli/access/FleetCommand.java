@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.access.Fleet;
-import dev.keelson.access.StoredAccounts;
 import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.cli.common.Confirmation;
 import dev.keelson.cli.common.TextTable;
@@ -18,7 +17,6 @@ import dev.keelson.status.Words;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +24,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.apache.kafka.common.acl.AclBinding;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -140,14 +137,13 @@ public final class FleetCommand {
           "%s exists. Use `keelson fleet update`, or `keelson user grant '%s'`."
               .formatted(name, AccountKeys.anyDevice(name)));
     }
-    var rules = new ArrayList<UserRoutes.Rule>();
-    for (AclBinding rule : grants.rulesFor(AccountKeys.anyDevice(name))) {
-      String fault = Fleet.isName(name) ? StoredAccounts.fault(rule) : Fleet.NAME_RULE;
-      if (fault != null) {
-        throw new CommandFailure(fault);
-      }
-      rules.add(UserRoutes.Rule.of(rule));
+    if (!Fleet.isName(name)) {
+      throw new CommandFailure(Fleet.NAME_RULE);
     }
+    List<UserRoutes.Rule> rules =
+        grants.validRulesFor(AccountKeys.anyDevice(name)).stream()
+            .map(UserRoutes.Rule::of)
+            .toList();
     client.send("PUT", pathOf(name), trust.over(JsonNodeFactory.instance.objectNode()));
     report(
         api, name, client.send("PATCH", "/v1/rules", Map.of("add", rules)), "Added " + name + ".");

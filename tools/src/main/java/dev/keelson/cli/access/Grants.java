@@ -1,5 +1,7 @@
 package dev.keelson.cli.access;
 
+import dev.keelson.access.StoredAccounts;
+import dev.keelson.command.CommandFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -59,6 +61,18 @@ final class Grants {
     return rules;
   }
 
+  /** The rules to add. A node refuses each by itself, so all are checked before any is sent. */
+  List<AclBinding> validRulesFor(String user) {
+    List<AclBinding> rules = rulesFor(user);
+    for (AclBinding rule : rules) {
+      String fault = StoredAccounts.fault(rule);
+      if (fault != null) {
+        throw new CommandFailure("cannot grant '%s'. %s".formatted(rule.pattern().name(), fault));
+      }
+    }
+    return rules;
+  }
+
   static String principal(String user) {
     return "User:" + user;
   }
@@ -72,7 +86,9 @@ final class Grants {
             + " "
             + rule.pattern().resourceType();
     String star = rule.pattern().patternType() == PatternType.PREFIXED ? "*" : "";
-    return action.toLowerCase(Locale.ROOT) + " " + rule.pattern().name() + star;
+    String name = rule.pattern().name() + star;
+    return action.toLowerCase(Locale.ROOT)
+        + (StoredAccounts.fault(rule) == null ? " " + name : " '" + name + "' (NOT A VALID NAME)");
   }
 
   private static AclBinding allow(

@@ -77,7 +77,7 @@ public final class UserCommand {
             user + " exists. Use `keelson user password` or `keelson user grant`.");
       }
       var earlier = new ArrayList<>(admin.rules(user));
-      earlier.removeAll(grants.rulesFor(user));
+      earlier.removeAll(grants.validRulesFor(user));
       if (!earlier.isEmpty()) {
         confirmation.requireFor(
             "give %s the rules that this name has already, such as '%s'"
@@ -122,7 +122,7 @@ public final class UserCommand {
       @Mixin Grants grants,
       @Mixin UserAdmin admin) {
     try (admin) {
-      admin.grant(chosen(grants, user));
+      admin.grant(chosen(grants.validRulesFor(user)));
       admin.print(about(user), "Granted to " + user + ".");
     }
   }
@@ -133,7 +133,7 @@ public final class UserCommand {
       @Mixin Grants grants,
       @Mixin UserAdmin admin) {
     try (admin) {
-      var absent = new ArrayList<>(chosen(grants, user));
+      var absent = new ArrayList<>(chosen(grants.rulesFor(user)));
       absent.removeAll(admin.revoke(absent));
       if (!absent.isEmpty()) {
         throw new CommandFailure(
@@ -192,8 +192,7 @@ public final class UserCommand {
     return mechanisms;
   }
 
-  private static List<AclBinding> chosen(Grants grants, String user) {
-    List<AclBinding> rules = grants.rulesFor(user);
+  private static List<AclBinding> chosen(List<AclBinding> rules) {
     if (rules.isEmpty()) {
       throw new CommandFailure("say what, with --write, --read, --manage, --group or --monitor.");
     }

@@ -128,7 +128,7 @@ const LISTS = {
     columns: [
       { title: 'For', kind: 'name', cell: ({ user }) => user },
       { title: 'Right', cell: ({ permission, operation }) => badge(`${permission} ${operation}`, permission === 'allow' ? 'good' : 'bad') },
-      { title: 'On', kind: 'name', cell: resourceOf },
+      { title: 'On', kind: 'name', cell: rule => (rule.fault ? [`“${resourceOf(rule)}” `, badge('invalid name', 'bad'), h('div', {}, quiet(rule.fault))] : resourceOf(rule)) },
     ],
     buttons: (rule, change) => button('Remove', `the rule of ${rule.user}`, () =>
       confirm('Remove this rule?', `${rule.user}: ${rule.permission} ${rule.operation} on ${resourceOf(rule)}`, 'Remove',
@@ -143,9 +143,10 @@ const LISTS = {
         type !== 'cluster' && field('Name', input('name', { required: true }), 'With * at its end it is a prefix. scans/{device} is each device’s own key in scans.'),
       ],
       action: () => 'Add',
-      submit({ name, ...rest }) {
+      submit(values) {
+        const { name, ...rest } = filledIn(values);
         const prefix = name?.length > 1 && name.endsWith('*');
-        return change('PATCH', '/v1/rules', { add: [{ ...filledIn(rest), name: prefix ? name.slice(0, -1) : name, prefix }] });
+        return change('PATCH', '/v1/rules', { add: [{ ...rest, name: prefix ? name.slice(0, -1) : name, prefix }] });
       },
     })],
   },
