@@ -111,7 +111,7 @@ class ArchitectureTest {
 
   /** The store's real files and threads, which the simulator replaces. */
   private static final String REAL_DISK =
-      "dev\\.keelson\\.store\\.disk\\.(FileDisk|FileIdentity|MarkFiles|PacedWriteback|RoomWait|DiskThreads|FaultyDisk|VolumeCaps).*";
+      "dev\\.keelson\\.store\\.disk\\.(FileDisk|FileIdentity|MarkFiles|PacedWriteback|RoomWait|UnsyncedFiles|DiskThreads|FaultyDisk|VolumeCaps).*";
 
   /**
    * Wraps work for an executor that it is given in a {@code FutureTask}, to be able to cancel it.

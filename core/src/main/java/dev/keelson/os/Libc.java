@@ -1,5 +1,6 @@
 package dev.keelson.os;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.FunctionDescriptor;
@@ -9,7 +10,7 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One function of the C library that returns an int, for the few system calls that the JDK does not
+ * One function of the C library that returns a number, for the few system calls that the JDK does not
  * offer. Making one takes milliseconds, so callers keep it. A function that this system lacks
  * returns -1, as a call that failed does.
  */
@@ -33,6 +34,11 @@ public final class Libc {
             .orElse(null);
   }
 
+  /** A function that returns a pointer, for {@link #callForLong}. */
+  public static Libc returningLong(String function, MemoryLayout... arguments) {
+    return new Libc(function, FunctionDescriptor.of(JAVA_LONG, arguments));
+  }
+
   /** A function that C declares with an ellipsis after its first {@code fixedArguments}. */
   public static Libc variadic(String function, int fixedArguments, MemoryLayout... arguments) {
     return new Libc(
@@ -49,8 +55,12 @@ public final class Libc {
   }
 
   public int call(Object... arguments) {
+    return (int) callForLong(arguments);
+  }
+
+  public long callForLong(Object... arguments) {
     try {
-      return handle == null ? -1 : (int) handle.invokeWithArguments(arguments);
+      return handle == null ? -1 : ((Number) handle.invokeWithArguments(arguments)).longValue();
     } catch (Throwable e) {
       throw new LinkageError("cannot call " + function + " in the C library", e);
     }

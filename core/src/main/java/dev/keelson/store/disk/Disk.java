@@ -41,8 +41,16 @@ public interface Disk {
     void sync() throws IOException;
   }
 
-  /** Opens a file for reading and writing, creating it if it is missing. */
+  /**
+   * Opens a file for reading and writing, creating it if it is missing. If a write does not reach
+   * the device, the file's next sync fails, even if the file was closed in between.
+   */
   File openOrCreate(String name) throws IOException;
+
+  /** As {@link #openOrCreate}, for hints, which need no sync. A write may be lost unnoticed. */
+  default File openHints(String name) throws IOException {
+    return openOrCreate(name);
+  }
 
   /** Whether a write is waiting for room. It does not block, so any loop may ask. */
   default boolean waitsForRoom() {
@@ -95,10 +103,7 @@ public interface Disk {
     }
   }
 
-  /**
-   * As {@link #syncTogether} for open files, whose own descriptors are sure to hear of a failed
-   * write.
-   */
+  /** As {@link #syncTogether}, for open files. */
   void syncOpenFiles(List<File> files) throws IOException;
 
   /**

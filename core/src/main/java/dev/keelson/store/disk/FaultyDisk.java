@@ -101,6 +101,12 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public File openHints(String name) throws IOException {
+    beforeCall();
+    return new FaultyFile(name, disk.openHints(name));
+  }
+
+  @Override
   public File open(String name) throws IOException {
     beforeCall();
     return new FaultyFile(name, disk.open(name));

@@ -43,18 +43,16 @@ public final class FileDisk implements Disk, Closeable {
 
   private static final int PIECE_BYTES = 256 << 10;
 
-  /** A file system may refuse a write while it still reports a little room. */
-  private static final int LAST_BYTES = 4 << 20;
-
   private final Path folder;
   private final FileChannel lock;
   private final FileStore fileSystem;
   private final PacedWriteback writeback = new PacedWriteback();
+  private final UnsyncedFiles unsynced = new UnsyncedFiles(UnsyncedFiles.MAX_FILES);
   private final FileIdentity identity = new FileIdentity();
   private final Libc statvfs = new Libc("statvfs", ADDRESS, ADDRESS);
   private final ExecutorService syncers =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-sync-", 0).daemon().factory());
-  private volatile RoomWait room = RoomWait.NONE;
+  private final RoomWait room = new RoomWait();
 
   private FileDisk(Path folder, FileChannel lock) throws IOException {
     this.folder = folder;
@@ -107,7 +105,7 @@ public final class FileDisk implements Disk, Closeable {
 
   /** Until this is called a write fails if there is no room, so that a start ends and says why. */
   public void waitForRoomFromNowOn() {
-    room = new RoomWait(() -> freeBytes() < LAST_BYTES || freeFiles() == 0);
+    room.waitFromNowOn();
   }
 
   @Override
@@ -117,13 +115,21 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public File openOrCreate(String name) throws IOException {
-    return new ChannelFile(
-        room.persist(() -> FileChannel.open(folder.resolve(name), CREATE, READ, WRITE)), room);
+    return new SyncedFile(folder.resolve(name), openToWrite(name));
+  }
+
+  @Override
+  public File openHints(String name) throws IOException {
+    return new ChannelFile(openToWrite(name), room);
+  }
+
+  private FileChannel openToWrite(String name) throws IOException {
+    return room.persist(() -> FileChannel.open(folder.resolve(name), CREATE, READ, WRITE));
   }
 
   @Override
   public File open(String name) throws IOException {
-    return new ChannelFile(FileChannel.open(folder.resolve(name), READ), RoomWait.NONE);
+    return new SyncedFile(folder.resolve(name), FileChannel.open(folder.resolve(name), READ));
   }
 
   @Override
@@ -135,7 +141,8 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    room.persist(() -> Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+    unsynced.renamed(folder.resolve(from), folder.resolve(to));
   }
 
   @Override
@@ -155,6 +162,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void delete(String name) throws IOException {
     Files.deleteIfExists(folder.resolve(name));
+    unsynced.release(folder.resolve(name));
   }
 
   @Override
@@ -262,7 +270,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public @Nullable File openMark() {
     try {
-      return new ChannelFile(MarkFiles.open(MarkFiles.SHARED_MEMORY, folder), RoomWait.NONE);
+      return new ChannelFile(MarkFiles.open(MarkFiles.SHARED_MEMORY, folder), new RoomWait());
     } catch (IOException e) {
       LOG.warn(
           "This node cannot keep its log's high-water mark in {} ({}). So after every restart, as after a reboot, its replicas will wait for their partitions' other voters.",
@@ -305,6 +313,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void close() throws IOException {
     syncers.shutdown();
+    unsynced.releaseAll();
     lock.close();
   }
 
@@ -313,7 +322,51 @@ public final class FileDisk implements Disk, Closeable {
     return folder.toString();
   }
 
-  private record ChannelFile(FileChannel channel, RoomWait room) implements File {
+  /** A file whose syncs must hear of every write that has failed. */
+  private final class SyncedFile extends ChannelFile {
+    private final Path path;
+    private boolean isUnsynced;
+
+    SyncedFile(Path path, FileChannel channel) {
+      super(channel, room);
+      this.path = path;
+    }
+
+    @Override
+    public void write(ByteBuffer from, long position) throws IOException {
+      isUnsynced = true;
+      super.write(from, position);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      // Released first, so that a write which this sync misses is held anew.
+      unsynced.release(path);
+      isUnsynced = false;
+      super.sync();
+    }
+
+    @Override
+    public void close() throws IOException {
+      try {
+        if (isUnsynced && !unsynced.hold(path)) {
+          sync();
+        }
+      } finally {
+        super.close();
+      }
+    }
+  }
+
+  private static class ChannelFile implements File {
+    private final FileChannel channel;
+    private final RoomWait room;
+
+    ChannelFile(FileChannel channel, RoomWait room) {
+      this.channel = channel;
+      this.room = room;
+    }
+
     @Override
     public void read(ByteBuffer into, long position) throws IOException {
       long shift = position - into.position();

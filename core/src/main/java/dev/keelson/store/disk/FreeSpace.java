@@ -1,5 +1,6 @@
 package dev.keelson.store.disk;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.store.StoreSettings;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,19 +25,27 @@ public final class FreeSpace {
 
   private static final int RESERVE_FILES = 2 * KEPT_FILES;
 
+  /** For how many flush intervals a full disk must have had its reserve, if it has little more. */
+  private static final int INTERVALS_WITH_RESERVE = 8;
+
   private record Seen(long bytes, long files) {}
 
+  private final Loop loop;
   private final Disk disk;
   private final DiskWorkers.Worker worker;
   private final long reserveBytes;
+  private final long steadyNanos;
   private final AtomicLong freeBytes = new AtomicLong();
   private final AtomicLong freeFiles = new AtomicLong();
   private volatile boolean full;
   private volatile boolean wasShort;
+  private long belowReserveAtNanos;
 
   /** Blocks while it reads the free space for the first time. */
-  public FreeSpace(Disk disk, StoreSettings settings, DiskWorkers.Worker worker)
+  public FreeSpace(Loop loop, Disk disk, StoreSettings settings, DiskWorkers.Worker worker)
       throws IOException {
+    this.loop = loop;
+ this.steadyNanos = INTERVALS_WITH_RESERVE * settings.flushIntervalNanos();
     this.disk = disk;
     this.worker = worker;
     this.reserveBytes = settings.reserveBytes();
@@ -108,25 +117,30 @@ public final class FreeSpace {
 
   /** Tells whether a {@link #refresh} would find the disk full, and forgets no claim. */
   public void peek(Consumer<Boolean> isFull) {
-    worker.call(this::look, seen -> isFull.accept(isFull(seen)));
+    worker.call(this::look, seen -> isFull.accept(judge(seen)));
   }
 
-  /**
-   * A full disk stays full until it has a quarter more than the reserve, so that the state does not
-   * flap.
-   */
   private void update(Seen seen) {
     freeBytes.set(seen.bytes);
     freeFiles.set(seen.files);
     wasShort = false;
-    full = isFull(seen);
+    full = judge(seen);
   }
 
-  private boolean isFull(Seen seen) {
-    return isBelow(seen.bytes, reserveBytes) || isBelow(seen.files, RESERVE_FILES);
+  /**
+   * Whether the disk is full. So that the state does not flap, it stays full until it has a quarter
+   * more than the reserve, or has kept the reserve for some time. That quarter may never come, since
+   * a limit on size frees nothing without new messages.
+   */
+  private boolean judge(Seen seen) {
+    if (isBelow(seen, 1)) {
+      belowReserveAtNanos = loop.nanos();
+      return true;
+    }
+    return full && isBelow(seen, 1.25) && loop.nanos() - belowReserveAtNanos < steadyNanos;
   }
 
-  private boolean isBelow(long free, long reserve) {
-    return free < reserve + (full ? reserve / 4 : 0);
+  private boolean isBelow(Seen seen, double reserves) {
+    return seen.bytes < (long) (reserves * (double) reserveBytes) || seen.files < (long) (reserves * RESERVE_FILES);
   }
 }

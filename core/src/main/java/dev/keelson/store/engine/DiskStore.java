@@ -99,7 +99,7 @@ public final class DiskStore implements Store {
     this.mark = start.mark();
     this.wal =
         new Wal(loop, disk, settings, workers, checkpoint.salt(), checkpoint.replayFrom(), mark);
-    this.space = new FreeSpace(disk, settings, workers.flush.getFirst());
+    this.space = new FreeSpace(loop, disk, settings, workers.flush.getFirst());
     var checkpointFiles = new CheckpointFiles(disk, settings, start.fingerprintNumber());
     this.checkpointer =
         new Checkpointer(

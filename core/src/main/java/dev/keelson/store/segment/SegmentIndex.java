@@ -107,7 +107,7 @@ final class SegmentIndex {
   /** Writes the slots of the entries passed. */
   void write() throws IOException {
     if (!passed.isEmpty()) {
-      try (Disk.File file = disk.openOrCreate(segment.indexName())) {
+      try (Disk.File file = disk.openHints(segment.indexName())) {
         file.write(passedSlots(), firstPassedSlot * SLOT_BYTES);
       }
     }
@@ -116,7 +116,7 @@ final class SegmentIndex {
   /** As {@link #write}, unless the file has those slots already. */
   void writeIfDifferent() throws IOException {
     if (!passed.isEmpty()) {
-      try (Disk.File file = disk.openOrCreate(segment.indexName())) {
+      try (Disk.File file = disk.openHints(segment.indexName())) {
         ByteBuffer slots = passedSlots();
         if (!read(file, firstPassedSlot, passed.size()).equals(slots)) {
           file.write(slots, firstPassedSlot * SLOT_BYTES);

@@ -1,5 +1,7 @@
 package dev.keelson.store.disk;
 
+import java.util.List;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -23,5 +25,52 @@ class FileDiskTest {
     }
 
     assertThat(read.flip().position(5).equals(ByteBuffer.wrap(bytes).position(3))).isTrue();
+  }
+
+  @Test
+  void aClosedFileIsHeldUntilItIsSyncedOrDeletedAndTakesNoDescriptor(@TempDir Path folder) throws IOException {
+    try (var disk = FileDisk.lock(folder)) {
+      for (String name : List.of("synced", "paced", "deleted", "renamed", "left")) {
+        try (Disk.File file = disk.openOrCreate(name)) {
+          file.write(ByteBuffer.allocate(10), 0);
+        }
+      }
+      try (Disk.File file = disk.openHints("hints")) {
+        file.write(ByteBuffer.allocate(10), 0);
+      }
+      assertThat(held(folder)).containsExactlyInAnyOrder("synced", "paced", "deleted", "renamed", "left");
+
+      disk.syncTogether(List.of("synced"));
+      disk.syncPaced("paced", 0, Disk.UNPACED);
+      disk.delete("deleted");
+      disk.rename("renamed", "moved");
+      assertThat(held(folder)).containsExactlyInAnyOrder("moved", "left");
+
+      disk.syncTogether(List.of("moved"));
+      assertThat(held(folder)).containsExactly("left");
+    }
+    assertThat(held(folder)).isEmpty();
+  }
+
+  @Test
+  void onlySoManyFilesAreHeld(@TempDir Path folder) throws IOException {
+    var unsynced = new UnsyncedFiles(1);
+    Path first = Files.createFile(folder.resolve("first"));
+    Path second = Files.createFile(folder.resolve("second"));
+
+    assertThat(unsynced.hold(first)).isTrue();
+    assertThat(unsynced.hold(second)).isFalse();
+    unsynced.release(first);
+    assertThat(unsynced.hold(second)).isTrue();
+    unsynced.releaseAll();
+  }
+
+  /** The folder's files whose inodes the kernel must keep for this process's mappings. */
+  private static List<String> held(Path folder) throws IOException {
+    String prefix = folder.toRealPath() + "/";
+    return Files.readAllLines(Path.of("/proc/self/maps")).stream()
+        .filter(line -> line.contains(prefix))
+        .map(line -> line.substring(line.indexOf(prefix) + prefix.length()))
+        .toList();
   }
 }

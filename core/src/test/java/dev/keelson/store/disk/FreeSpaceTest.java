@@ -24,7 +24,7 @@ class FreeSpaceTest {
 
   private FreeSpace spaceOf(Disk seen) throws IOException {
     var worker = DiskWorkers.open(disk.queues(), loop, _ -> {}).maintenance;
-    return new FreeSpace(seen, settings, worker);
+    return new FreeSpace(loop, seen, settings, worker);
   }
 
   /** The disk, but for one method. */

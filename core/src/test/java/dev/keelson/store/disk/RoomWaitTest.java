@@ -1,52 +1,86 @@
 package dev.keelson.store.disk;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoomWaitTest {
-  private int looks;
-  private int attempts;
+  private static final int EIO = 5;
+  private static final int ENOSPC = 28;
+  private static final int EDQUOT = 122;
 
-  @Test
-  void aWriteThatFindsTheDiskFullIsMadeAgainOnceThereIsRoom() throws IOException {
-    var room = new RoomWait(() -> ++looks < 4);
-
-    assertThat(room.persist(() -> failOnce("No space left on device"))).isEqualTo(2);
-    assertThat(looks).isEqualTo(4);
-  }
-
-  @Test
-  void theWaitCanBeSeenWhileItLasts() throws IOException {
-    var seen = new ArrayList<Boolean>();
-    var room = new AtomicReference<>(RoomWait.NONE);
-    room.set(new RoomWait(() -> seen.add(requireNonNull(room.get()).isWaiting()) && ++looks < 2));
-
-    requireNonNull(room.get()).persist(() -> failOnce("No space left on device"));
-
-    assertThat(seen).containsExactly(false, true);
-    assertThat(requireNonNull(room.get()).isWaiting()).isFalse();
-  }
+  private final RoomWait room = new RoomWait();
+  private final List<Boolean> waitingAtEachTry = new ArrayList<>();
 
   @ParameterizedTest
-  @CsvSource({"Input/output error, true", "No space left on device, false"})
-  void anyOtherFailureStands(String error, boolean isFull) {
-    var room = new RoomWait(() -> isFull && ++looks < 4);
+  @ValueSource(ints = {ENOSPC, EDQUOT})
+  void aWriteThatFindsNoRoomWaitsVisiblyAndIsMadeAgain(int errno) throws IOException {
+    room.waitFromNowOn();
 
-    assertThatThrownBy(() -> room.persist(() -> failOnce(error))).hasMessage(error);
+    assertThat(room.persist(() -> failOnce(errno))).isEqualTo(2);
+
+    assertThat(waitingAtEachTry).containsExactly(false, true);
+    assertThat(room.isWaiting()).isFalse();
   }
 
-  private int failOnce(String error) throws IOException {
-    if (++attempts == 1) {
-      throw new IOException(error);
+  @Test
+  void anyOtherFailureStands() {
+    room.waitFromNowOn();
+
+    assertThatThrownBy(() -> room.persist(() -> failOnce(EIO))).hasMessage(RoomWait.wordsFor(EIO));
+  }
+
+  @Test
+  void aStartDoesNotWait() {
+    assertThatThrownBy(() -> room.persist(() -> failOnce(ENOSPC))).isInstanceOf(IOException.class);
+  }
+
+  /** The words are German where Debian's libc-l10n is installed. */
+  @Test
+  void aFullDiskIsRecognisedInAnotherLanguage() throws IOException, InterruptedException {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    var command =
+        new ProcessBuilder(
+            java, "-cp", System.getProperty("java.class.path"), WriteToAFullDevice.class.getName());
+    command.environment().put("LC_ALL", "C.UTF-8");
+    command.environment().put("LANGUAGE", "de");
+
+    Process process = command.redirectErrorStream(true).start();
+
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  static final class WriteToAFullDevice {
+    private WriteToAFullDevice() {}
+
+    static void main() throws IOException {
+      var room = new RoomWait();
+      room.waitFromNowOn();
+      room.persist(
+          () -> {
+            try (var out = new FileOutputStream(room.isWaiting() ? "/dev/null" : "/dev/full")) {
+              out.write(0);
+              return true;
+            }
+          });
     }
-    return attempts;
+  }
+
+  private int failOnce(int errno) throws IOException {
+    waitingAtEachTry.add(room.isWaiting());
+    if (waitingAtEachTry.size() == 1) {
+      throw new IOException(RoomWait.wordsFor(errno));
+    }
+    return waitingAtEachTry.size();
   }
 }

@@ -66,6 +66,21 @@ class DiskSpaceTest {
   }
 
   @Test
+  void diskThatRegainsOnlyItsReserveStopsBeingFullAfterAWhile() {
+    rig.logInSegments();
+    long withReserveBytes = rig.disk.usedBytes() + rig.settings.reserveBytes();
+    rig.disk.setCapacityBytes(withReserveBytes * 9 / 10);
+    rig.runUntil(() -> rig.store.isFull());
+
+    rig.disk.setCapacityBytes(withReserveBytes + rig.settings.reserveBytes() / 10);
+
+    rig.runMillis(200);
+    assertThat(rig.store.isFull()).as("full, so as not to flap").isTrue();
+    rig.runMillis(1_600);
+    assertThat(rig.store.isFull()).isFalse();
+  }
+
+  @Test
   void diskThatSomethingElseHasFilledToTheBrimIsWaitedOut() {
     StoredLog log = rig.logInSegments();
     rig.disk.setCapacityBytes(rig.disk.usedBytes());
