@@ -1,7 +1,7 @@
 package dev.keelson.os;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -10,8 +10,8 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One function of the C library that returns a number, for the few system calls that the JDK does not
- * offer. Making one takes milliseconds, so callers keep it. A function that this system lacks
+ * One function of the C library that returns a number, for the few system calls that the JDK does
+ * not offer. Making one takes milliseconds, so callers keep it. A function that this system lacks
  * returns -1, as a call that failed does.
  */
 public final class Libc {

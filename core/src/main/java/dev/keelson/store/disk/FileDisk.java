@@ -141,7 +141,8 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    room.persist(() -> Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+    room.persist(
+        () -> Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
     unsynced.renamed(folder.resolve(from), folder.resolve(to));
   }
 

@@ -45,7 +45,7 @@ public final class FreeSpace {
   public FreeSpace(Loop loop, Disk disk, StoreSettings settings, DiskWorkers.Worker worker)
       throws IOException {
     this.loop = loop;
- this.steadyNanos = INTERVALS_WITH_RESERVE * settings.flushIntervalNanos();
+    this.steadyNanos = INTERVALS_WITH_RESERVE * settings.flushIntervalNanos();
     this.disk = disk;
     this.worker = worker;
     this.reserveBytes = settings.reserveBytes();
@@ -129,8 +129,8 @@ public final class FreeSpace {
 
   /**
    * Whether the disk is full. So that the state does not flap, it stays full until it has a quarter
-   * more than the reserve, or has kept the reserve for some time. That quarter may never come, since
-   * a limit on size frees nothing without new messages.
+   * more than the reserve, or has kept the reserve for some time. That quarter may never come,
+   * since a limit on size frees nothing without new messages.
    */
   private boolean judge(Seen seen) {
     if (isBelow(seen, 1)) {
@@ -141,6 +141,7 @@ public final class FreeSpace {
   }
 
   private boolean isBelow(Seen seen, double reserves) {
-    return seen.bytes < (long) (reserves * (double) reserveBytes) || seen.files < (long) (reserves * RESERVE_FILES);
+    return seen.bytes < (long) (reserves * (double) reserveBytes)
+        || seen.files < (long) (reserves * RESERVE_FILES);
   }
 }

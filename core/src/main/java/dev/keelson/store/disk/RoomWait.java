@@ -1,22 +1,23 @@
 package dev.keelson.store.disk;
 
-import java.util.List;
-import java.nio.charset.Charset;
-import java.lang.foreign.MemorySegment;
-import dev.keelson.os.Libc;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import dev.keelson.loop.Nanos;
+import dev.keelson.os.Libc;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.charset.Charset;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds a disk thread whose write has found the file system or a quota full. {@link FreeSpace} cannot rule
- * that out, since another program may take the room between a look and a write. To the rest of the
- * node the disk then is full, and seems frozen. Such a write has lost nothing, and can be made
- * again. That is not so of a sync, or of any other error.
+ * Holds a disk thread whose write has found the file system or a quota full. {@link FreeSpace}
+ * cannot rule that out, since another program may take the room between a look and a write. To the
+ * rest of the node the disk then is full, and seems frozen. Such a write has lost nothing, and can
+ * be made again. That is not so of a sync, or of any other error.
  */
 final class RoomWait {
   private static final Logger LOG = LoggerFactory.getLogger(RoomWait.class);
@@ -64,7 +65,8 @@ final class RoomWait {
           } else if (!waits) {
             waits = true;
             waiting.incrementAndGet();
-            LOG.warn("The disk or its quota is full, and a write waits. Make room: {}", e.getMessage());
+            LOG.warn(
+                "The disk or its quota is full, and a write waits. Make room: {}", e.getMessage());
           }
         }
         LockSupport.parkNanos(RECHECK_NANOS);

@@ -1,12 +1,12 @@
 package dev.keelson.store.disk;
 
-import java.util.List;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +28,8 @@ class FileDiskTest {
   }
 
   @Test
-  void aClosedFileIsHeldUntilItIsSyncedOrDeletedAndTakesNoDescriptor(@TempDir Path folder) throws IOException {
+  void aClosedFileIsHeldUntilItIsSyncedOrDeletedAndTakesNoDescriptor(@TempDir Path folder)
+      throws IOException {
     try (var disk = FileDisk.lock(folder)) {
       for (String name : List.of("synced", "paced", "deleted", "renamed", "left")) {
         try (Disk.File file = disk.openOrCreate(name)) {
@@ -38,7 +39,8 @@ class FileDiskTest {
       try (Disk.File file = disk.openHints("hints")) {
         file.write(ByteBuffer.allocate(10), 0);
       }
-      assertThat(held(folder)).containsExactlyInAnyOrder("synced", "paced", "deleted", "renamed", "left");
+      assertThat(held(folder))
+          .containsExactlyInAnyOrder("synced", "paced", "deleted", "renamed", "left");
 
       disk.syncTogether(List.of("synced"));
       disk.syncPaced("paced", 0, Disk.UNPACED);
