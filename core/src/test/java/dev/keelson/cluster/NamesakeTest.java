@@ -1,5 +1,6 @@
 package dev.keelson.cluster;
 
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,6 +62,31 @@ class NamesakeTest {
       assertThat(leadership().endOffset()).isEqualTo(3L * life);
       assertThat(readAt("scans", 1)).isInstanceOf(ReadResult.Batches.class);
     }
+  }
+
+  @Test
+  void namesakeNeverTellsOfAnEarlierOffsetThoughItsDisksAreSlow() {
+    operator.save("scans", "a");
+    operator.save("scans", "b");
+    delete("scans");
+    cluster.nodes().forEach(node -> node.disk().setSyncNanos(millis(20)));
+
+    cluster.submit(
+        new Command.CreateTopics(
+            List.of(new Command.NewTopic("scans", 1, 3, TopicSettings.DEFAULT))));
+
+    long partitionId = requireNonNull(cluster.metadata().topic("scans")).partitionId(0);
+    var offsets = new ArrayList<Long>();
+    for (int passed = 0; passed < 1_000; passed++) {
+      for (SimNode node : cluster.nodes()) {
+        LeaderHandle leadership = node.leadership(partitionId);
+        if (leadership != null) {
+          offsets.addAll(List.of(leadership.startOffset(), leadership.endOffset()));
+        }
+      }
+      cluster.runFor(millis(1));
+    }
+    assertThat(offsets).containsOnly(3L);
   }
 
   @Test

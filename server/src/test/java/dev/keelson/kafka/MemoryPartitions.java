@@ -181,6 +181,10 @@ final class MemoryPartitions implements Partitions {
     final List<Runnable> watchers = new ArrayList<>();
     final List<Runnable> diskReads = new ArrayList<>();
     boolean onDisk;
+
+    /** The most that a read gives, as when the node paces reads from disk. */
+    int chunkBytes = Integer.MAX_VALUE;
+
     boolean deposed;
     boolean losesPlaceInTrim;
     boolean startsAfterAJump;
@@ -270,7 +274,7 @@ final class MemoryPartitions implements Partitions {
         done.accept(new ReadResult.OutOfRange(startOffset, endOffset, ReadHistory.UNTOLD));
         return;
       }
-      List<ByteBuffer> found = find(offset, maxBytes);
+      List<ByteBuffer> found = find(offset, Math.min(maxBytes, chunkBytes));
       var result =
           new ReadResult.Batches(found, startOffset, endOffset, onDisk, ReadHistory.UNTOLD);
       if (onDisk) {

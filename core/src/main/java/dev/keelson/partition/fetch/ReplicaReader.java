@@ -51,7 +51,7 @@ final class ReplicaReader implements PartitionReader {
   private final List<RecoveryPoint.Cut> cuts;
   private final ReadHistory history;
 
-  /** A reader of an earlier stream with this name is led here, even before the log has got here. */
+  /** See {@link Replica#firstOffset}. A reader of an earlier stream with this name is led here. */
   private final long firstOffset;
 
   private final StoredLog.Recent recent;
@@ -89,18 +89,19 @@ final class ReplicaReader implements PartitionReader {
     this.epochs = replica.state().epochs().copy();
     Assignment assignment = replica.assignment();
     this.cuts = assignment == null ? List.of() : assignment.recovery().knownCuts();
-    this.firstOffset = assignment == null ? 0 : assignment.recovery().firstOffset();
+    this.firstOffset = replica.firstOffset();
     this.epoch = replica.state().logEpoch().number();
     onCommit();
-    this.history = epochs.history(endOffset, cuts);
+    this.history = epochs.history(replica.state().endOffset(), cuts);
     watchedOffset = endOffset;
     leaseEndNanos = loop.nanos();
   }
 
   void onCommit() {
     PartitionState state = replica.state();
-    if (startOffset != state.startOffset()) {
-      startOffset = state.startOffset();
+    long start = Math.max(state.startOffset(), firstOffset);
+    if (startOffset != start) {
+      startOffset = start;
     }
     if (purgeBelow != state.cleanup().purgeBelow()) {
       purgeBelow = state.cleanup().purgeBelow();
@@ -114,7 +115,7 @@ final class ReplicaReader implements PartitionReader {
       firstOpenOffset = state.firstOpenOffset();
     }
     readableIndex = replica.log().commitIndex(); // First, so that it covers any end that is read.
-    endOffset = state.endOffset();
+    endOffset = Math.max(state.endOffset(), firstOffset);
     commitIndex = readableIndex; // Last, so that any end that is read covers it.
   }
 
@@ -175,8 +176,6 @@ final class ReplicaReader implements PartitionReader {
       done.accept(new ReadResult.Unavailable());
     } else if (offset < start) {
       done.accept(readBefore(start, offset));
-    } else if (offset > endOffset() && offset <= firstOffset) {
-      done.accept(new ReadResult.Unavailable());
     } else if (offset > endOffset()) {
       readIndex(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, isolation, done));
     } else if (offset >= end) {

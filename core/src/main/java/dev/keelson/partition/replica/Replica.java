@@ -128,6 +128,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private boolean awaitsVoters;
   private long resumeOffset = Long.MAX_VALUE;
 
+  private long trimmedInTerm = -1;
+
   /**
    * Whether the log has lost nothing since this replica was last elected. If it has, a follower may
    * hold other messages of that epoch than those that would take their offsets, so the epoch ends.
@@ -286,6 +288,14 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return Math.max(state.startOffset(), tiered.startOffset());
   }
 
+  /**
+   * Lower offsets were those of earlier streams with this one's name. The partition starts and ends
+   * no lower, even before its log has got here.
+   */
+  public long firstOffset() {
+    return assignment == null ? 0 : assignment.recovery().firstOffset();
+  }
+
   public void assign(Assignment next) {
     listener.onActivity();
     assignment = next;
@@ -419,11 +429,15 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
       ByteBuffer gap = BatchFilter.gap(from, resumeOffset);
       Payload.stamp(gap, from, state.logEpoch().number());
       raft.propose(Entry.Kind.DATA, Payload.records(gap), 0, gap);
-      if (state.logEndOffset() == resumeOffset
-          && resumeOffset == assignment.recovery().firstOffset()
-          && raft.isAccepting()) {
-        // The offsets of earlier streams must not count as this one's messages.
-        raft.propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.Trim(resumeOffset).encode());
+    }
+    // The offsets of earlier streams must not count as this one's messages. A leader may have got
+    // the gap from its predecessor without the trim.
+    if (trimmedInTerm != raft.term()
+        && raft.isAccepting()
+        && state.logEndOffset() >= resumeOffset) {
+      trimmedInTerm = raft.term();
+      if (state.startOffset() < firstOffset()) {
+        raft.propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.Trim(firstOffset()).encode());
       }
     }
   }

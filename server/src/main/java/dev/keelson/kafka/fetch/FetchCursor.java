@@ -124,6 +124,7 @@ final class FetchCursor {
 
   private @Nullable ByteBuffer emptyEnding;
   private boolean reading;
+  private long readBeganIn;
 
   /** Its place in the line for room for a large batch, if any. */
   private Loop.@Nullable Timer reservation;
@@ -352,12 +353,14 @@ final class FetchCursor {
   }
 
   /**
-   * An answer does not wait for a read that would only top it up. So the little that such a read
-   * gave would take a whole fetch of its own. See journal/archive-tiering.md.
+   * A prompt consumer's answer does not wait for a read that would only top it up. So the little
+   * that such a read gave would take a whole fetch of its own. See journal/archive-tiering.md.
    */
   private boolean hasStagedEnough() {
     long leftBytes = maxBytes - (long) stagedBytes;
-    if (cold && stagedBytes >= LongPoll.MAX_MIN_BYTES) {
+    if (cold && poll.fillsAnswer()) {
+      return stagedBytes > 0 && leftBytes <= maxBytes / 8;
+    } else if (cold && stagedBytes >= LongPoll.MAX_MIN_BYTES) {
       return leftBytes < LongPoll.ANSWER_BYTES;
     }
     return stagedBytes > 0 && leftBytes <= 0;
@@ -467,7 +470,7 @@ final class FetchCursor {
       case Routing.Here here -> watch(here.leadership().reader(), false);
       case Routing.Route _ when triesFollower -> {
         reading = true;
-        poll.diskReadBegan();
+        readBeganIn = poll.diskReadBegan();
         context.partitions().openFollower(partitionId, this::onFollower);
       }
       case Routing.Elsewhere(LeaderAndEpoch leader) -> {
@@ -491,7 +494,7 @@ final class FetchCursor {
   private void onFollower(@Nullable PartitionReader opened) {
     reading = false;
     if (closed) {
-      poll.diskReadEnded();
+      poll.diskReadEnded(readBeganIn);
       return;
     }
     boolean isWell =
@@ -503,7 +506,7 @@ final class FetchCursor {
       hasTriedFollower = true;
       poll.revisit(this);
     }
-    poll.diskReadEnded();
+    poll.diskReadEnded(readBeganIn);
   }
 
   /** False if no other node is known to lead. One that seems down may only be cut off from here. */
@@ -631,7 +634,7 @@ final class FetchCursor {
     serving.read(offset, bytes, poll.isolation(), result -> found(serving, offset, result));
     if (reading) {
       cold = true;
-      poll.diskReadBegan();
+      readBeganIn = poll.diskReadBegan();
     }
   }
 
@@ -679,7 +682,7 @@ final class FetchCursor {
       }
     }
     if (cold) {
-      poll.diskReadEnded();
+      poll.diskReadEnded(readBeganIn);
     }
   }
 

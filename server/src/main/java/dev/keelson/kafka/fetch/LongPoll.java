@@ -1,5 +1,7 @@
 package dev.keelson.kafka.fetch;
 
+import static dev.keelson.kafka.fetch.DiskWait.UNCLAIMED_NANOS;
+
 import dev.keelson.kafka.budget.Alarm;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
@@ -18,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a session's fetches, one after another. A fetch visits only the cursors to which something
- * has happened, in turn, so that none is starved. A read that must wait for the disk does not hold
- * up the rest: its batches go in a later answer. A consumer that replays has its next batches read
- * while it works on the last.
+ * has happened, in turn, so that none is starved. A read that must wait for the disk holds up the
+ * rest only as {@link DiskWait} allows, and otherwise its batches go in a later answer. A consumer
+ * that replays has its next batches read while it works on the last.
  *
  * <p>It belongs to its connection's loop. Only {@link #onChanged} is called from elsewhere.
  */
@@ -45,15 +47,9 @@ final class LongPoll {
   private static final long MAX_WAIT_NANOS = Nanos.seconds(30);
   private static final long BRIEF_WAIT_NANOS = Nanos.millis(10);
   private static final long BRIEF_FOR_NANOS = Nanos.millis(100);
-  private static final long MAX_DISK_WAIT_NANOS = Nanos.millis(500);
 
   /** Of more cursors than this in line for a visit, few would get theirs in one fetch. */
   private static final int MAX_CONFIRMED_AHEAD = 1_024;
-
-  private static final long UNCLAIMED_NANOS = Nanos.seconds(1);
-
-  /** What is read ahead for a client that takes longer to come back might be let go unclaimed. */
-  private static final long PROMPT_NANOS = UNCLAIMED_NANOS / 2;
 
   /** Beyond this many reads from disk, only cursors that have been keeping up try a small one. */
   private static final int LARGE_DISK_READS = 2;
@@ -102,6 +98,7 @@ final class LongPoll {
   private int diskReads;
 
   private final FetchRounds rounds;
+  private final DiskWait diskWait;
   private final NearReplicas near;
 
   /** Whether the last response came from the disk, for a client that had been prompt to ask. */
@@ -119,6 +116,7 @@ final class LongPoll {
     this.loop = context.loop();
     this.deadline = new Alarm(loop, this::checkDeadline);
     this.rounds = new FetchRounds(loop);
+    this.diskWait = new DiskWait(loop, context.responseBudget());
     this.near = new NearReplicas(loop, context.routing());
     this.pace = new Alarm(loop, serve);
   }
@@ -140,6 +138,7 @@ final class LongPoll {
     isolation = request.isolation();
     deadlineNanos = loop.nanos() + waitNanos;
     rounds.begin(context.partitions().takeTicket(), fetch.mayOmit());
+    diskWait.onFetch();
     hasHadTurn = false;
     near.setClient(request.rack(), request.comparesReplicas());
     if (call.client().has(Quirk.STAYS_WITH_DEAD_FOLLOWER) && request.wanted().size() > 0) {
@@ -221,6 +220,7 @@ final class LongPoll {
   private void makeWay() {
     briefUntilNanos = loop.nanos() + BRIEF_FOR_NANOS;
     deadlineNanos = loop.nanos();
+    diskWait.end();
     notBeforeNanos = Math.min(notBeforeNanos, deadlineNanos);
     serve();
   }
@@ -239,7 +239,7 @@ final class LongPoll {
   private void answerOrWait(Fetch current) {
     long dueNanos =
         diskReads > 0 && stagedBytes == 0
-            ? Math.max(deadlineNanos, current.startNanos() + MAX_DISK_WAIT_NANOS)
+            ? Math.max(deadlineNanos, current.startNanos() + DiskWait.USUAL_LIMIT_NANOS)
             : deadlineNanos;
     // When memory is wanted, no fetch may sit on what it has read while it waits for more.
     boolean enough =
@@ -249,6 +249,8 @@ final class LongPoll {
             && (stagedBytes > 0 || diskReads == 0);
     if (awaitsRounds() || (readsOn && stagedBytes == 0)) {
       return;
+    } else if (!urgent && diskWait.waits()) {
+      deadline.ringBy(diskWait.untilNanos());
     } else if (urgent || enough || loop.nanos() >= dueNanos) {
       answer();
     } else {
@@ -282,8 +284,11 @@ final class LongPoll {
     Call call = current.call();
     int passBytes = Math.clamp(current.maxBytes(), 1, roomBytes());
     boolean ahead = mayReadAhead();
-    int roomBytes =
-        ahead ? Math.min(stagedBytes + passBytes, READ_AHEAD_ANSWERS * passBytes) : passBytes;
+    int mostBytes = ahead ? READ_AHEAD_ANSWERS * passBytes : passBytes;
+    if (diskWait.hasRead() && diskWait.fillsAnswer()) {
+      mostBytes = Math.max(mostBytes, Math.min(current.maxBytes(), REPLAY_ANSWER_BYTES));
+    }
+    int roomBytes = Math.min(stagedBytes + passBytes, mostBytes);
     int largeReads = ahead ? LARGE_READS_AHEAD : LARGE_DISK_READS;
     for (int left = toVisit.size(); left > 0 && stagedBytes < roomBytes; left--) {
       if (context.responseBudget().isFull()) {
@@ -310,7 +315,6 @@ final class LongPoll {
     fetch = null;
     urgent = false;
     List<FetchCursor> listed = current.listed() == null ? toReport : current.listed();
-    boolean prompt = current.startNanos() - notBeforeNanos < PROMPT_NANOS;
     toReport.forEach(cursor -> cursor.unstageIfWithdrawn(current.call()));
     if (near.isHere() && current.listed() != null && context.partitions().isCutOff()) {
       listed.forEach(FetchCursor::sendToLeader); // This node is about to hang up.
@@ -322,7 +326,8 @@ final class LongPoll {
     boolean replays =
         chooseBatches(
             EmptyRange.Form.of(current.call()), Math.min(current.maxBytes(), REPLAY_ANSWER_BYTES));
-    replaying = replays && prompt;
+    replaying = replays && diskWait.isPrompt();
+    diskWait.onAnswer(replays);
     if (!toReport.isEmpty()) {
       // The next fetch's rounds will take up a part of the interval too.
       notBeforeNanos = loop.nanos() + Math.max(0, intervalNanos(replays) - rounds.waitedNanos());
@@ -409,9 +414,12 @@ final class LongPoll {
   private void checkDeadline() {
     if (fetch != null) {
       serve();
-    } else if (loop.nanos() - notBeforeNanos < UNCLAIMED_NANOS) {
+    } else if (loop.nanos() - notBeforeNanos < UNCLAIMED_NANOS || diskWait.keepsUnclaimed()) {
       expectFetch();
     } else {
+      if (stagedBytes > 0) {
+        diskWait.onUnclaimedLetGo();
+      }
       toReport.forEach(FetchCursor::unstage);
     }
   }
@@ -498,11 +506,19 @@ final class LongPoll {
     wake();
   }
 
-  void diskReadBegan() {
-    diskReads++;
+  /** Whether a cursor that reads from disk should top its batches up to the client's limit. */
+  boolean fillsAnswer() {
+    return diskWait.fillsAnswer();
   }
 
-  void diskReadEnded() {
+  /** Returns what {@link #diskReadEnded} must be given. */
+  long diskReadBegan() {
+    diskReads++;
+    return diskWait.onReadBegan();
+  }
+
+  void diskReadEnded(long beganIn) {
+    diskWait.onReadEnded(beganIn);
     diskReads--;
     wake();
     expectFetch();

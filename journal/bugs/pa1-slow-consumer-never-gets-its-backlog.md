@@ -1,0 +1,23 @@
+# PA1 and PA2: A slow consumer never gets its backlog, or gets it in small pieces
+
+**Found by** a tester, which is a model.
+
+**How it showed.** A Java consumer took 1.5 s a poll, and read a live partition and one with a backlog on disk. In 30 s it got 300 live messages and 0 of the 2,905 that waited.
+With no live partition, it got 189 KiB of the 1,024 that it asked for, whenever anyone published to that node.
+
+**Cause.** A fetch was answered as soon as any partition had a message. A read from disk then waited for the next fetch, and was let go after a second. And the pace cuts a read to about 190 KiB. Only consumers that came back at once had several gathered.
+
+**Fix.** `DiskWait` has three rules.
+
+| rule | without it |
+|---|---|
+| A fetch waits for the reads that it began, and reads on until it is full, for up to half the consumer's last pause and 0.5 s. | Answers are small. |
+| Once a consumer has come back after over a second, its batches are kept while the node has memory to spare. | A read of over 0.5 s, as from a bucket, is never delivered. |
+| Each time that they cannot be kept, the wait doubles, up to 8 s, until batches from disk have been sent. | The same, on a node that is short of memory. |
+
+**Not chosen.** A fixed wait for those who pause for over 0.5 s would leave a consumer that pauses for 0.3 s with small answers. To keep every consumer's batches would hold memory for those that never return.
+
+**What is left.** If memory stays short and each read takes over 8 s, a slow consumer with a live partition still gets no backlog.
+An HTTP read and an MQTT feed each wait for their own read of one partition, and keep what it gives, so they did not have the fault.
+
+**Tests.** `SlowConsumerTest`.
