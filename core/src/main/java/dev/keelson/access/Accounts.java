@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ReturnedStreams;
-import dev.keelson.schema.Feature;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -193,20 +192,13 @@ public final class Accounts {
                 AclOperation.DESCRIBE, name, nameForRules(name), Rules.Keys.ALL);
   }
 
-  /** Below that level, some node may know a password only by {@link Credential#anchor}. */
-  boolean knowsPasswordsBySalt() {
-    return cluster.metadata().isOn(Feature.CLAIMS_BY_SALT);
-  }
-
   /**
    * A device's claim, as one that outlives a renewal of its authority or a restatement of its key.
    */
   Claim byKey(Claim claim) {
     String fleet = requireNonNull(AccountKeys.fleetOf(claim.user()));
     Long anchor = trusted(decoded(), fleet).anchors().get(claim.anchor());
-    return anchor != null && cluster.metadata().isOn(Feature.CLAIMS_BY_KEY)
-        ? claim.restingOn(anchor)
-        : claim;
+    return anchor != null ? claim.restingOn(anchor) : claim;
   }
 
   String nameForRules(String topic) {

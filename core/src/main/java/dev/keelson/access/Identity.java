@@ -29,10 +29,7 @@ public final class Identity implements Rights {
 
   /** The claim, in the form in which it may be stored. */
   public Claim claim() {
-    if (stamp != null) {
-      return accounts.byKey(claim);
-    }
-    return accounts.knowsPasswordsBySalt() ? claim.bySalt() : claim;
+    return stamp != null ? accounts.byKey(claim) : claim.bySalt();
   }
 
   /** A user's name, or {@code FLEET:DEVICE}. */

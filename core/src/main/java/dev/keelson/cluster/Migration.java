@@ -16,14 +16,33 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The cluster <i>gathers</i> until every node is up on this release, or is declared dead. It
- *       takes no message and no change, so the nodes can still go back to their old release.
+ *       takes no message and no change, so the nodes can still go back to 0.4.0 or 0.5.0.
  *   <li>The controller sets the base level as the target. Each node marks its folder, serves again,
- *       and reports once none of its logs has a hole. No deletion is granted meanwhile.
+ *       and reports. {@linkplain #isFromBeforeGrants From below level 4} it first waits until none
+ *       of its logs has a hole. No deletion is granted meanwhile.
  *   <li>When all have reported, the level rises.
  * </ol>
  */
 public final class Migration {
+  private static final int FIRST_LEVEL_WITH_GRANTS = 4;
+
   private Migration() {}
+
+  /**
+   * Whether the cluster is migrating from below level 4. Such a cluster has no grants to delete, no
+   * claims to partition ids and no record of paused cleanup, and its logs may have holes.
+   */
+  public static boolean isFromBeforeGrants(Metadata metadata) {
+    return metadata.isMigrating() && metadata.featureLevel().current() < FIRST_LEVEL_WITH_GRANTS;
+  }
+
+  /**
+   * Whether messages must not be copied to the bucket or to a returned stream yet. The nodes may
+   * still go back to their old release, or have yet to agree where each partition starts.
+   */
+  public static boolean holdsUpCopies(Metadata metadata) {
+    return isGathering(metadata) || isFromBeforeGrants(metadata);
+  }
 
   public static boolean isGathering(Metadata metadata) {
     return metadata.isMigrating() && metadata.featureLevel().target() < Feature.BASE_LEVEL;
@@ -46,8 +65,12 @@ public final class Migration {
     }
     String subject = "the migration from feature level " + metadata.featureLevel().current();
     if (!isGathering(metadata)) {
-      return "%s waits for nodes %s to compare their logs with every other replica and copy what they lack, and retention and compaction wait with it: keep every node running, with room on its disk"
-          .formatted(subject, metadata.unpreparedNodes());
+      String step =
+          isFromBeforeGrants(metadata)
+              ? "compare their logs with every other replica and copy what they lack"
+              : "mark their data folders";
+      return "%s waits for nodes %s to %s, and retention and compaction wait with it: keep every node running, with room on its disk"
+          .formatted(subject, metadata.unpreparedNodes(), step);
     }
     // With no controller nobody can register, but a link shows just as well who has been upgraded.
     List<Integer> absent =

@@ -35,8 +35,8 @@ import java.util.stream.Stream;
  * It covers every older stream, even one that a merge has yet to bring back. A stream's own value
  * overrides that with a bit for each of its settings that is paused.
  *
- * <p>A third value names the history for which the others hold. A folder from below the base level
- * may have been recovered without them, so its migration {@linkplain #record records} the pause.
+ * <p>A third value names the history for which the others hold. A folder from below level 4 may
+ * have been recovered without them, so its migration {@linkplain #record records} the pause.
  */
 public final class PausedCleanup {
   /** The operator's word that the settings of all streams are right. */

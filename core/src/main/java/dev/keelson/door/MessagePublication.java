@@ -10,7 +10,6 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.state.Fence;
 import dev.keelson.record.Home;
 import dev.keelson.record.Refusal;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -179,17 +178,11 @@ public abstract class MessagePublication extends Publication {
 
   @Override
   protected final void onLookedUp() {
-    // A count from before the feature came on is not among the earlier counts, so look again.
-    boolean areKeysSpread =
-        session.door().cluster.metadata().isOn(Feature.KEYS_SPREAD)
-            && lookup.partitionId() >= 0
-            && requireNonNull(topic()).partitions() > 1
-            && lookup.lookUp();
     if (lookup.partitionId() < 0) {
       send(List.of(lookup));
     } else {
       Topic topic = requireNonNull(topic());
-      survey = new Survey(session, topic, areKeysSpread, namedPartition, numbering);
+      survey = new Survey(session, topic, namedPartition, numbering);
       onFound(topic, lookup.partitionId(), this::build);
     }
   }

@@ -79,12 +79,7 @@ final class Survey {
   private final Set<Absence> absences = new HashSet<>();
   private boolean mayFillHoles;
 
-  Survey(
-      ClientSession session,
-      Topic topic,
-      boolean areKeysSpread,
-      long namedPartition,
-      Numbering numbering) {
+  Survey(ClientSession session, Topic topic, long namedPartition, Numbering numbering) {
     door = session.door();
     quota = session.quota();
     this.topic = topic;
@@ -92,7 +87,7 @@ final class Survey {
     this.numbering = numbering;
     if (namedPartition > 0) {
       spreads = List.of(0);
-    } else if (areKeysSpread && topic.partitions() > 1) {
+    } else if (topic.partitions() > 1) {
       int first = Math.min(numbering.firstSpread(), topic.partitions());
       spreads = topic.spreads();
       spreads.removeIf(earlier -> earlier < first);

@@ -26,7 +26,6 @@ import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Transaction;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -157,9 +156,7 @@ public final class Groups {
           cluster.metadata().nodes().stream()
               .filter(node -> node.state() == Node.State.ACTIVE)
               .count();
-      // Release 0.3.0 looks for every group in the first eight.
-      boolean mayHaveMore = cluster.metadata().isOn(Feature.PACKED_OFFSETS);
-      int count = (int) Math.max(GroupRoom.FEWEST_PARTITIONS, mayHaveMore ? nodes : 0);
+      int count = (int) Math.max(GroupRoom.FEWEST_PARTITIONS, nodes);
       var topic = new NewTopic(TOPIC, count, NewTopic.DEFAULT_REPLICAS, settings);
       cluster.submit(
           Actor.KEELSON,
@@ -335,7 +332,6 @@ public final class Groups {
     var untyped = (GroupReply<ApiMessage>) reply;
     pieces.send(
         request,
-        cluster.metadata().isOn(Feature.PACKED_OFFSETS),
         (piece, after, done) ->
             forward(partitionId, connection, caller, requester, piece, after, version, done),
         untyped);

@@ -66,15 +66,13 @@ final class Pieces {
     return count(commit.topics(), OffsetCommitRequestTopic::partitions) > ITEMS;
   }
 
-  /** {@code canResume} if every coordinator understands {@link Envelope#after}. */
-  void send(ApiMessage request, boolean canResume, Sender sender, GroupReply<ApiMessage> reply) {
+  void send(ApiMessage request, Sender sender, GroupReply<ApiMessage> reply) {
     switch (request) {
       case OffsetCommitRequestData commit when areNeededFor(commit) ->
           commitNext(split(commit), new OffsetCommitResponseData(), sender, reply);
-      case OffsetFetchRequestData fetch when fetch.topics() == null && canResume ->
+      case OffsetFetchRequestData fetch when fetch.topics() == null ->
           readAll(fetch, new OffsetFetchResponseData(), sender, reply);
-      case ListGroupsRequestData list when canResume ->
-          readAll(list, new ListGroupsResponseData(), sender, reply);
+      case ListGroupsRequestData list -> readAll(list, new ListGroupsResponseData(), sender, reply);
       case OffsetFetchRequestData fetch
           when fetch.topics() != null
               && count(fetch.topics(), OffsetFetchRequestTopic::partitionIndexes) > ITEMS ->

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.keelson.access.Accounts;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.door.ClientSession;
 import dev.keelson.door.Numbering;
 import dev.keelson.loop.Nanos;
@@ -27,11 +26,9 @@ import dev.keelson.mqtt.state.StateReply;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.ReasonCode;
-import dev.keelson.partition.state.Fence;
 import dev.keelson.quota.QuotaMeter;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -70,10 +67,6 @@ public final class Conversation {
   private static final ReasonCode UNPRINTABLE =
       ReasonCode.REFUSED.because(
           "A property has a control character, such as a tab or a line break.");
-
-  /** Only an operator can end this, so the client is told. */
-  public static final ReasonCode FEATURE_OFF =
-      ReasonCode.UNAVAILABLE.because(Verdict.FEATURE_OFF.explanation());
 
   private static final ReasonCode SESSION_AWAITED =
       ReasonCode.UNAVAILABLE.because(
@@ -125,9 +118,6 @@ public final class Conversation {
   private long askedFilterBytes;
 
   private long stoodStillNanos;
-
-  /** Whether the connection is displaced, and no fence keeps its messages before the next one's. */
-  private boolean dropsMessages;
 
   private boolean willResume;
   private boolean hasPublished;
@@ -217,8 +207,6 @@ public final class Conversation {
                     .allowKey(AclOperation.WRITE, to.stream(), requireNonNullElse(to.key(), ""));
     if (!broker.parts().door().hasCaughtUp()) {
       close(ReasonCode.UNAVAILABLE);
-    } else if (!broker.metadata().isOn(Feature.MQTT_SESSIONS)) {
-      close(FEATURE_OFF);
     } else if (will != null && to == null) {
       close(UNMAPPED);
     } else if (will != null && !will.arePropertiesPrintable()) {
@@ -389,24 +377,11 @@ public final class Conversation {
 
   /** As {@link #takesPacket}, for a PUBLISH. */
   public boolean takesPublish(int qos) {
-    if (dropsMessages) {
-      return true;
-    } else if (!takesPacket() || !(qos == 2 ? inflow.isIdle() : inflow.hasRoom())) {
+    if (!takesPacket() || !(qos == 2 ? inflow.isIdle() : inflow.hasRoom())) {
       return false;
     } else if (hold != null
         && broker.state().stoodStillNanos() - stoodStillNanos > LONG_PAUSE_NANOS) {
       makeSureOf(hold);
-      return false;
-    } else if (hold != null
-        && standing.fence() == Fence.NONE
-        && broker.metadata().isOn(Feature.SESSION_FENCES)) { // The level has been raised since.
-      isBusy = true;
-      renewStanding(
-          Fence.NONE,
-          _ -> {
-            isBusy = false;
-            peer.resume();
-          });
       return false;
     }
     QuotaMeter quota = door.quota();
@@ -461,9 +436,6 @@ public final class Conversation {
   // Messages from the client.
 
   public void publish(int packetId, ApplicationMessage sent, int packetBytes) {
-    if (dropsMessages) {
-      return;
-    }
     door.quota().chargeRequest(packetBytes);
     door.quota().chargePublished(packetBytes);
     Destination to = broker.topics.destinationOf(sent.topic());
@@ -523,7 +495,6 @@ public final class Conversation {
             message,
             stream,
             broker.parts().door().partitionFor(to.stream(), to.keyBytes()),
-            broker.metadata().isOn(Feature.TICKETS_WITH_SPREADS),
             name(),
             broker.loop().random());
     Runnable add =
@@ -843,7 +814,6 @@ public final class Conversation {
       fail(StateReply.Plain.LOST);
       return;
     }
-    dropsMessages = standing.fence() == Fence.NONE;
     ReasonCode reason = reasonForLoss();
     Runnable end = () -> close(reason);
     broker.loop().schedule(SessionHold.LAST_MESSAGES_NANOS / 2, () -> peer.execute(end));

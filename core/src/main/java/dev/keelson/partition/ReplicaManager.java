@@ -44,8 +44,8 @@ public interface ReplicaManager {
     /** Changes after any partition's milestone has. */
     long contentVersion();
 
-    /** Whether the cluster has yet to reach {@link Feature#BASE_LEVEL}. */
-    boolean isMigrating();
+    /** Whether the cluster is migrating from a level at which logs may have holes. */
+    boolean isComparingLogs();
 
     /** Whether the operator has given the node up, and it has not been seen since. */
     boolean isDead(int node);

@@ -10,8 +10,6 @@ import java.util.List;
  * answers with the runs of {@code nodes} that it knows.
  */
 public record Introduction(List<DurableMark> runs, List<Integer> nodes) {
-  /** The first wire version that has this request. */
-  public static final int WIRE_VERSION = 6;
 
   public ByteBuffer encode() {
     var out = new Encoder().bytes(ByteBuffer.wrap(DurableMark.encodeAll(runs)));

@@ -16,7 +16,6 @@ import java.util.function.LongSupplier;
  * <p>These numbers ride on the frames that go anyway, so a busy link needs no packet for them.
  */
 public final class LinkRounds {
-  public static final int WIRE_VERSION = 5;
 
   /** What one end tells the other. Notes may overtake each other, so only the highest counts. */
   public record Note(long ticket, long echo, long departures) {

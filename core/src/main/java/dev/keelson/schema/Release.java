@@ -5,15 +5,15 @@ import java.util.regex.Pattern;
 /**
  * The program that a node runs, and what that program can speak and read.
  *
- * @param version for people, such as 0.2.0. No decision rests on it.
+ * @param version for people, such as 0.6.0. No decision rests on it.
  * @param wireVersions two nodes use the highest that both have, on the link between them
  * @param featureLevels the node runs only in a cluster whose level is among these
  */
 public record Release(String version, Range wireVersions, Range featureLevels) {
   /** docs/formats.md says when to add a version. */
-  public static final Range WIRE_VERSIONS = new Range(4, 7);
+  public static final Range WIRE_VERSIONS = new Range(6, 7);
 
-  private static final int FIRST_WIRE_VERSION_THAT_MIGRATES = 5;
+  private static final int FIRST_WIRE_VERSION_THAT_MIGRATES = 7;
   private static final Pattern VERSION = Pattern.compile("[ -~]{1,64}");
 
   /** All that this build can do. */

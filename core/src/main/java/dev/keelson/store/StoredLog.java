@@ -5,7 +5,6 @@ import dev.keelson.raft.Log;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
@@ -34,22 +33,16 @@ public interface StoredLog extends Log {
    * How a log is compacted.
    *
    * @param replicatedIndex the last entry that no follower still needs from this log
-   * @param maySupersede whether every node can read what {@link RecordFormat#supersede} gives
    */
   record Compaction(
-      CompactionPolicy policy,
-      RecordFormat format,
-      LongSupplier replicatedIndex,
-      Settler settler,
-      BooleanSupplier maySupersede) {
+      CompactionPolicy policy, RecordFormat format, LongSupplier replicatedIndex, Settler settler) {
     /** For a log that has no transactions. */
     public Compaction(CompactionPolicy policy, RecordFormat format, LongSupplier replicatedIndex) {
       this(
           policy,
           format,
           replicatedIndex,
-          (_, toOffset, done) -> done.accept(payload -> payload, toOffset),
-          () -> true);
+          (_, toOffset, done) -> done.accept(payload -> payload, toOffset));
     }
   }
 

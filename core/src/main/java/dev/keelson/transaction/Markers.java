@@ -9,7 +9,6 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.TransactionalBatches;
-import dev.keelson.schema.Feature;
 import dev.keelson.transaction.TransactionalId.Decision;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -29,7 +28,7 @@ record Markers(Loops loops, Partitions partitions, Cluster cluster, Groups group
     Metadata metadata = cluster.metadata();
     Transaction transaction = decision.transaction();
     if (decision.commits() ? metadata.isGone(partitionId) : metadata.isDeleted(partitionId)) {
-      if (decision.commits() && metadata.isOn(Feature.RESTORED_TRANSACTIONS)) {
+      if (decision.commits()) {
         cluster.backup().keepCommit(partitionId, transaction.toHex(), done);
       } else {
         done.accept(true);

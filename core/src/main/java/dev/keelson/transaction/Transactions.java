@@ -28,7 +28,6 @@ import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 import dev.keelson.transaction.TransactionReply.Description;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -144,11 +143,6 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   /** A sentence for a client, or null if the cluster can have transactions. */
   public @Nullable String whyOff() {
     Topic topic = cluster.metadata().topic(Topic.TRANSACTIONS);
-    if (!cluster.metadata().isOn(Feature.TRANSACTIONS)) {
-      return "This cluster has no transactions until its feature level is raised to "
-          + Feature.TRANSACTIONS.level()
-          + ".";
-    }
     return topic == null || topic.settings().internal()
         ? null
         : "This cluster has no transactions while a stream has the name "
@@ -193,15 +187,11 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   /**
    * Where a client that repeats no request should go on with the described ID, or null if it should
-   * ask again. That is this node if a transaction is open. But a node of 0.4.0 trusts only a
-   * transaction's first connection, so beside one a client leaves that only once its coordinator
-   * has moved.
+   * ask again. That is this node if a transaction is open.
    */
   public @Nullable Node nodeFor(String id, TransactionReply described) {
-    boolean mayMove =
-        described.namesTransaction() || cluster.metadata().isOn(Feature.COMMITS_AT_ANY_NODE);
     Node node =
-        mayMove && described.openTransaction().isPresent()
+        described.openTransaction().isPresent()
             ? cluster.metadata().node(cluster.self())
             : nodeFor(id);
     return described.error() == Errors.NONE ? node : null;

@@ -16,8 +16,6 @@ import dev.keelson.cluster.transfer.FragmentJoiner;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.record.RecordBatches;
-import dev.keelson.schema.Feature;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.store.StoreSettings;
@@ -40,13 +38,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LargeMetadataTest {
   private static final int VALUES = 600;
 
-  private int level = Feature.LEVELS.max();
   private Simulation cluster = start();
 
   private Simulation start() {
     return Simulation.setup(3)
         .maxReplicas(node -> node < 5 ? 100_000 : 1_000)
-        .releases(_ -> Release.ofThisBuild("test").limitedTo(level))
         .store(
             node ->
                 new StoreSettings(
@@ -196,35 +192,6 @@ class LargeMetadataTest {
     assertThat(cluster.node(1).metadata().topic("late")).isNotNull();
     assertThat(cluster.readAll("late")).containsExactly("parcel");
     assertThat(cluster.nodes()).allMatch(node -> hasAll(node, 0));
-  }
-
-  @Test
-  void ceilingOfLevelFourHoldsUntilTheLevelIsRaised() {
-    level = Feature.BASE_LEVEL;
-    cluster = start();
-    int taken =
-        (int) IntStream.range(0, VALUES).takeWhile(key -> put(key, 0) == Verdict.DONE).count();
-    assertThat(taken).isBetween(370, 384);
-    assertThat(cluster.nodes()).allMatch(node -> node.store().note("cluster.metadata") == null);
-
-    level = Feature.LEVELS.max();
-    cluster
-        .nodes()
-        .forEach(
-            node -> {
-              node.crash();
-              node.start();
-              cluster.runFor(seconds(5));
-            });
-    cluster.submit(new Command.SetFeatureLevel(Feature.LARGE_METADATA.level()));
-    cluster.await("the level", () -> controller().metadata().isOn(Feature.LARGE_METADATA));
-    fill(1);
-    cluster.runFor(seconds(2));
-    cluster.nodes().forEach(SimNode::cutPower);
-    cluster.node(1).start();
-    cluster.runFor(seconds(2));
-
-    assertThat(hasAll(cluster.node(1), 1)).isTrue();
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.keelson.cluster;
 
 import static dev.keelson.cluster.Operator.setAsideOn;
 import static dev.keelson.cluster.Stories.DONE;
-import static dev.keelson.cluster.Stories.controllerOf;
 import static dev.keelson.cluster.Stories.stopAndExpectAllSaved;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
@@ -14,10 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.FeatureLevel;
-import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.ReadResult;
-import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.schema.Release;
@@ -30,7 +27,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,13 +35,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Clusters that are stopped at feature level 1, and started on this release. The old state is made
- * with the present code, by lowering the level and having replicas expire by themselves. {@code
- * FolderFixtureIT} opens what the real builds wrote.
+ * Clusters that are stopped below the base level, and started on this release. The old state is
+ * made with the present code, by lowering the level and having replicas expire by themselves.
+ * {@code FolderFixtureIT} opens what the real builds wrote.
  */
 @Tag("long")
 class MigrationTest {
-  private static final Release OLD = new Release("old", new Range(4, 4), new Range(1, 4));
+  private static final Release OLD = new Release("old", new Range(4, 6), new Range(1, 6));
   private static final int COUNT = 50;
 
   private Release release = OLD;
@@ -239,7 +235,7 @@ class MigrationTest {
     cluster.submit(new Command.DrainNode(6));
     cluster.await("the drain", () -> cluster.metadata().partitionsOn(6) == 0);
     assertThat(cluster.submit(new Command.RemoveNode(6))).isEqualTo(DONE);
-    assertThat(cluster.submit(new Command.SetFeatureLevel(5))).isEqualTo(DONE);
+
     cluster.runFor(seconds(30));
     assertThat(cluster.readAll("parcels.returned")).isEqualTo(saved);
   }
@@ -289,6 +285,28 @@ class MigrationTest {
     cluster.await("the end of the grants", () -> cluster.metadata().cleanupGrants().isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void clusterThatHasGrantsWaitsForEveryNodeAndIsGrantedNothing(int level) {
+    create(-1);
+    lowerTheLevelTo(level);
+    saveSome();
+    stopAll();
+
+    start(1, 2, 3, 4, 5);
+    cluster.runFor(seconds(5));
+    var publish = cluster.publish(cluster.node(4), "parcels", "early");
+    cluster.runFor(seconds(30));
+
+    assertThat(publish.isSaved()).isFalse();
+    assertThat(progress()).contains("from feature level " + level + " waits for nodes [6]");
+    start(6);
+    awaitMigration();
+    assertThat(cluster.metadata().cleanupGrants()).isEmpty();
+    assertThat(PausedCleanup.isOn(cluster.metadata())).isFalse();
+    assertThat(cluster.readAll("parcels")).startsWith(saved.toArray(String[]::new));
+  }
+
   @Test
   void oldRecoveryOfTheControllerPausesCleanup() {
     create(30_000);
@@ -299,7 +317,7 @@ class MigrationTest {
     operator.recover(cluster.node(1));
     operator.awaitWhole();
     operator.resumeCleanup(cluster.node(1));
-    lowerTheLevel(new Change.ValueDeleted("paused-cleanup-history"));
+    lowerTheLevelTo(1, new Change.ValueDeleted("paused-cleanup-history"));
     saveSome();
     stopAll();
 
@@ -351,7 +369,7 @@ class MigrationTest {
 
   private void createAtLevelOne(long retentionMillis) {
     create(retentionMillis);
-    lowerTheLevel();
+    lowerTheLevelTo(1);
   }
 
   private void create(long retentionMillis) {
@@ -361,16 +379,12 @@ class MigrationTest {
   }
 
   /** The replicas keep the assignments that they have, and so go on taking messages. */
-  private void lowerTheLevel(Change... also) {
-    cluster.runFor(seconds(3));
-    SimNode controller = controllerOf(cluster);
-    long version = controller.metadata().version();
-    var changes = new ArrayList<>(List.of(also));
-    changes.add(new FeatureLevel(1, 1, version + 1));
-    var delta = new MetadataUpdate.Delta(version + 1, version, changes);
-    var batch = RecordBatches.build(new SimpleRecord(0, null, delta.encode()));
-    requireNonNull(controller.leadership(Cluster.CONTROLLER_PARTITION)).append(batch, _ -> {});
-    cluster.runFor(seconds(2));
+  private void lowerTheLevelTo(int level, Change... also) {
+    Stories.commitUnchecked(
+        cluster,
+        version ->
+            Stream.concat(Stream.of(also), Stream.of(new FeatureLevel(level, level, version)))
+                .toList());
     assertThat(cluster.nodes()).allMatch(node -> Migration.isGathering(node.metadata()));
   }
 

@@ -2,11 +2,11 @@ package dev.keelson.cluster;
 
 import static dev.keelson.cluster.UpgradeTest.NEW;
 import static dev.keelson.cluster.UpgradeTest.OLD;
+import static dev.keelson.cluster.UpgradeTest.isRaised;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.schema.Feature;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.Dice;
 import dev.keelson.sim.SimNode;
@@ -76,23 +76,21 @@ class RandomUpgradeTest {
       }
     }
     cluster.awaitReady().runFor(seconds(3));
-    assertThat(cluster.submit(new Command.SetFeatureLevel(5))).isEqualTo(Stories.DONE);
+    assertThat(cluster.submit(new Command.SetFeatureLevel(7))).isEqualTo(Stories.DONE);
     cluster.await(
         "the level to rise",
-        () ->
-            cluster.nodes().stream()
-                .allMatch(node -> node.metadata().isOn(Feature.RETURNED_STREAMS)));
+        () -> cluster.nodes().stream().allMatch(node -> isRaised(node.metadata())));
     Stories.stopAndExpectAllSaved(cluster, producers);
   }
 
   private void act(Simulation cluster, Dice dice, SimNode node) {
     long durationNanos = dice.scaled(millis(5), seconds(2));
     switch (dice.below(8)) {
-      case 0, 1 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(5));
-      case 2 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(4));
+      case 0, 1 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(7));
+      case 2 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(6));
       case 3 -> {
         // The downgrade comes within the few milliseconds that a raise takes.
-        Stories.submitAndCarryOn(dice.pick(cluster.nodes()), new Command.SetFeatureLevel(5));
+        Stories.submitAndCarryOn(dice.pick(cluster.nodes()), new Command.SetFeatureLevel(7));
         cluster.runFor(dice.scaled(10_000, millis(20)));
         restart(node, OLD, dice.chance(0.5));
         cluster.after(durationNanos, () -> restart(node, NEW, false));
@@ -129,7 +127,7 @@ class RandomUpgradeTest {
     node.start();
     if (!node.isRunning()) {
       assertThat(release).isEqualTo(OLD);
-      assertThat(node.exitReason()).contains("is at feature level 5");
+      assertThat(node.exitReason()).contains("is at feature level 7");
       assertThat(node.disk().contents()).isEqualTo(before);
     } else if (release.equals(OLD) && earlyMembers.contains(node.id())) {
       oldMembers.add(node);
@@ -137,8 +135,8 @@ class RandomUpgradeTest {
   }
 
   private void check(SimNode observer) {
-    if (observer.metadata().isOn(Feature.RETURNED_STREAMS)) {
-      assertThat(oldMembers).as("members on the old release at level 5").isEmpty();
+    if (isRaised(observer.metadata())) {
+      assertThat(oldMembers).as("members on the old release at level 7").isEmpty();
       assertThat(observer.metadata().nodes()).allMatch(node -> node.release().equals(NEW));
     } else {
       observer.metadata().nodes().forEach(node -> earlyMembers.add(node.id()));

@@ -2,17 +2,24 @@ package dev.keelson.cluster;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** What the simulator stories of this package have in common. */
 public final class Stories {
@@ -87,5 +94,31 @@ public final class Stories {
           cluster.runFor(millis(49));
           return done.getAsBoolean();
         });
+  }
+
+  /** Puts changes into the controller's log, as an earlier release could have decided them. */
+  public static void commitUnchecked(Simulation cluster, LongFunction<List<Change>> atVersion) {
+    cluster.runFor(seconds(3));
+    SimNode controller = controllerOf(cluster);
+    long version = controller.metadata().version();
+    var delta = new MetadataUpdate.Delta(version + 1, version, atVersion.apply(version + 1));
+    var batch = RecordBatches.build(new SimpleRecord(0, null, delta.encode()));
+    requireNonNull(controller.leadership(Cluster.CONTROLLER_PARTITION)).append(batch, _ -> {});
+    cluster.runFor(seconds(2));
+  }
+
+  /** Turns an empty stream into one from below level 6, whose producers' keys are not linked. */
+  public static void unlinkProducerKeys(Simulation cluster, String stream) {
+    Topic made = requireNonNull(cluster.metadata().topic(stream));
+    var old =
+        new Topic(
+            made.name(),
+            made.id(),
+            made.partitionIds(),
+            made.settings(),
+            made.earlierCounts(),
+            false);
+    commitUnchecked(cluster, _ -> List.of(new Change.TopicPut(old)));
+    assertThat(cluster.metadata().topic(stream)).isEqualTo(old);
   }
 }

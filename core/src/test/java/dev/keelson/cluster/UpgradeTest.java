@@ -8,8 +8,8 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.Change.FeatureLevel;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.Setup;
@@ -24,13 +24,13 @@ import org.junit.jupiter.api.Test;
 
 /** Clusters whose nodes run different releases. */
 class UpgradeTest {
-  static final Release OLD = new Release("old", new Range(4, 4), new Range(4, 4));
-  static final Release NEW = new Release("new", new Range(4, 5), new Range(4, 5));
+  static final Release OLD = new Release("old", new Range(6, 6), new Range(6, 6));
+  static final Release NEW = new Release("new", new Range(6, 7), new Range(6, 7));
 
   /** Has dropped what the old one speaks. */
-  private static final Release FAR_AHEAD = new Release("far", new Range(5, 6), new Range(5, 6));
+  private static final Release FAR_AHEAD = new Release("far", new Range(7, 8), new Range(7, 8));
 
-  private static final Command RAISE = new Command.SetFeatureLevel(5);
+  private static final Command RAISE = new Command.SetFeatureLevel(7);
 
   private final Map<Integer, Release> releases = new HashMap<>();
 
@@ -78,6 +78,10 @@ class UpgradeTest {
     }
   }
 
+  static boolean isRaised(Metadata metadata) {
+    return metadata.featureLevel().current() == 7;
+  }
+
   private static CommandResult refusal(Verdict verdict) {
     return new CommandResult.Decided(List.of(verdict));
   }
@@ -88,12 +92,12 @@ class UpgradeTest {
 
   @Test
   void aNewClusterStartsAtTheHighestLevelOfItsFounders() {
-    assertThat(setup(NEW, NEW, NEW).start().metadata().isOn(Feature.RETURNED_STREAMS)).isTrue();
+    assertThat(isRaised(setup(NEW, NEW, NEW).start().metadata())).isTrue();
   }
 
   @Test
   void oneOldFounderHoldsTheLevelDown() {
-    assertThat(setup(NEW, NEW, OLD).start().metadata().isOn(Feature.RETURNED_STREAMS)).isFalse();
+    assertThat(isRaised(setup(NEW, NEW, OLD).start().metadata())).isFalse();
   }
 
   @Test
@@ -118,12 +122,12 @@ class UpgradeTest {
     restartOn(OLD, cluster.node(2));
     assertThat(cluster.submit(RAISE)).isEqualTo(refusal(Verdict.LEVEL_UNSUPPORTED));
     restartOn(NEW, cluster.node(2));
-    assertThat(cluster.metadata().isOn(Feature.RETURNED_STREAMS)).isFalse();
+    assertThat(isRaised(cluster.metadata())).isFalse();
     assertThat(cluster.submit(RAISE)).isEqualTo(DONE);
 
-    awaitLevel(cluster, 5);
+    awaitLevel(cluster, 7);
     stopAndExpectAllSaved(cluster, producers);
-    assertThat(cluster.submit(new Command.SetFeatureLevel(4)))
+    assertThat(cluster.submit(new Command.SetFeatureLevel(6)))
         .isEqualTo(refusal(Verdict.LEVEL_CANNOT_FALL));
   }
 
@@ -131,28 +135,28 @@ class UpgradeTest {
   void eachLinkUsesTheHighestWireVersionOfItsTwoEnds() {
     Simulation cluster = setup(NEW, NEW, OLD).start().withStream("scans");
 
-    assertThat(cluster.node(1).core().peers().wireVersionWith(2)).isEqualTo(5);
-    assertThat(cluster.node(1).core().peers().wireVersionWith(3)).isEqualTo(4);
-    assertThat(cluster.node(3).core().peers().wireVersionWith(1)).isEqualTo(4);
+    assertThat(cluster.node(1).core().peers().wireVersionWith(2)).isEqualTo(7);
+    assertThat(cluster.node(1).core().peers().wireVersionWith(3)).isEqualTo(6);
+    assertThat(cluster.node(3).core().peers().wireVersionWith(1)).isEqualTo(6);
   }
 
   @Test
   void onceTheLevelIsRaisedAnOldReleaseLeavesTheFolderAlone() {
     Simulation cluster = upgraded();
     cluster.submit(RAISE);
-    cluster.await("the level to rise", () -> cluster.metadata().isOn(Feature.RETURNED_STREAMS));
+    cluster.await("the level to rise", () -> isRaised(cluster.metadata()));
     // Most nodes have yet to hear of that.
     cluster.nodes().forEach(SimNode::cutPower);
 
     for (SimNode node : cluster.nodes()) {
       Map<String, ByteBuffer> before = node.disk().contents();
       startOn(OLD, node);
-      assertThat(node.exitReason()).contains("is at feature level 5");
+      assertThat(node.exitReason()).contains("is at feature level 7");
       assertThat(node.disk().contents()).isEqualTo(before);
     }
 
     cluster.nodes().forEach(node -> startOn(NEW, node));
-    awaitLevel(cluster.awaitReady(), 5);
+    awaitLevel(cluster.awaitReady(), 7);
   }
 
   @Test
@@ -169,7 +173,7 @@ class UpgradeTest {
     node.host().rejoin();
 
     cluster.await("the raise to end", () -> !cluster.metadata().featureLevel().isRising());
-    awaitLevel(cluster, 4);
+    awaitLevel(cluster, 6);
     cluster.nodes().forEach(each -> restartOn(OLD, each));
     assertThat(cluster.nodes()).allMatch(SimNode::isRunning);
   }
@@ -181,12 +185,12 @@ class UpgradeTest {
     slow.disk().freeze();
     cluster.submit(RAISE);
     cluster.runFor(seconds(5));
-    assertThat(cluster.metadata().isOn(Feature.RETURNED_STREAMS)).isFalse();
+    assertThat(isRaised(cluster.metadata())).isFalse();
 
     controllerOf(cluster).restart();
     slow.disk().thaw();
 
-    awaitLevel(cluster, 5);
+    awaitLevel(cluster, 7);
   }
 
   @Test
@@ -197,10 +201,10 @@ class UpgradeTest {
     cluster.submit(RAISE);
     cluster.runFor(seconds(1));
 
-    assertThat(cluster.submit(new Command.SetFeatureLevel(4))).isEqualTo(DONE);
+    assertThat(cluster.submit(new Command.SetFeatureLevel(6))).isEqualTo(DONE);
     slow.disk().thaw();
 
-    awaitLevel(cluster, 4);
+    awaitLevel(cluster, 6);
     cluster.nodes().forEach(each -> restartOn(OLD, each));
     assertThat(cluster.nodes()).allMatch(SimNode::isRunning);
   }
@@ -215,7 +219,7 @@ class UpgradeTest {
     SimNode joiner = cluster.addNode();
     cluster.awaitReady();
 
-    awaitLevel(cluster, 4);
+    awaitLevel(cluster, 6);
     assertThat(joiner.isRunning()).isTrue();
   }
 
@@ -223,7 +227,7 @@ class UpgradeTest {
   void anOldNodeCannotJoinAfterARaise() {
     Simulation cluster = upgraded();
     cluster.submit(RAISE);
-    awaitLevel(cluster, 5);
+    awaitLevel(cluster, 7);
 
     releases.put(4, OLD);
     SimNode joiner = cluster.addNode();
@@ -231,10 +235,10 @@ class UpgradeTest {
 
     assertThat(joiner.exitReason())
         .startsWith(
-            "the cluster is at feature level 5, but this node (Keelson old) supports level 4.");
+            "the cluster is at feature level 7, but this node (Keelson old) supports level 6.");
     assertThat(cluster.metadata().node(4)).isNull();
     restartOn(NEW, joiner);
-    assertThat(joiner.metadata().isOn(Feature.RETURNED_STREAMS)).isTrue();
+    assertThat(isRaised(joiner.metadata())).isTrue();
   }
 
   @Test
@@ -245,14 +249,14 @@ class UpgradeTest {
     SimNode joiner = cluster.addNode();
     cluster.runFor(seconds(5));
 
-    assertThat(joiner.exitReason()).contains("level 4", "run `keelson feature raise` first");
+    assertThat(joiner.exitReason()).contains("level 6", "run `keelson feature raise` first");
     assertThat(cluster.metadata().node(4)).isNull();
   }
 
   @Test
   void aNodeWithNoWireVersionInCommonStopsAndTheOthersGoOn() {
     Simulation cluster = setup(OLD, OLD, OLD).start().withStream("scans");
-    var foreign = new Release("far", new Range(5, 6), OLD.featureLevels());
+    var foreign = new Release("far", new Range(7, 8), OLD.featureLevels());
 
     cluster.node(3).crash();
     startOn(foreign, cluster.node(3));
@@ -263,7 +267,7 @@ class UpgradeTest {
 
     assertThat(List.of(cluster.node(3), cluster.node(4)))
         .extracting(SimNode::exitReason)
-        .allMatch(reason -> reason.contains("runs Keelson old (wire version 4)"));
+        .allMatch(reason -> reason.contains("runs Keelson old (wire version 6)"));
     stopAndExpectAllSaved(cluster, sendForASecond(cluster));
   }
 

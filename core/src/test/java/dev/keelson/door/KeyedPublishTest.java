@@ -49,7 +49,7 @@ class KeyedPublishTest {
       IntStream.range(0, 40).mapToObj(i -> "parcel-" + i % 20 + "=" + i).toArray(String[]::new);
 
   private final String[] sentBeforeRestore = SCANS.clone();
-  private KeyedStream stream = new KeyedStream(1, 3, 6, 5);
+  private KeyedStream stream = new KeyedStream(1, 3, 6, true);
 
   @Test
   void aKeyGoesWhereKafkasJavaProducerPutsIt() {
@@ -243,13 +243,13 @@ class KeyedPublishTest {
   }
 
   @Test
-  void aDeviceGoesOnCountingWhenTheFeatureLevelIsRaised() {
-    stream = new KeyedStream(1, 3, 6, 4);
+  void aDeviceGoesOnCountingWhenItsKeysAreFirstSpread() {
+    stream = new KeyedStream(1, 3, 1, true);
     Client client = stream.connect(1);
     client.publish(0, SCANS);
     assertThat(stream.read(0)).containsExactly(SCANS);
 
-    stream.cluster.submit(new Command.SetFeatureLevel(5));
+    stream.growTo(6);
     stream.cluster.runFor(seconds(3));
 
     assertEachIsADuplicate();
@@ -667,6 +667,9 @@ class KeyedPublishTest {
     cluster.node(3).start();
     cluster.runFor(seconds(5));
     new Operator(cluster).recover(cluster.node(3));
+    // Two nodes that met before either had heard of the recovery would go on with the old history.
+    cluster.node(1).host().rejoin();
+    cluster.runFor(seconds(3));
     cluster.network().heal();
     new Operator(cluster).awaitWhole();
     cluster.node(3).crash();

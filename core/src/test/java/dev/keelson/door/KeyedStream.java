@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.Outcome;
@@ -14,38 +15,28 @@ import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.Refusal;
 import dev.keelson.record.decode.RecordReader;
-import dev.keelson.schema.Range;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** A simulated cluster with the stream "scans", whose messages are written {@code KEY=TEXT}. */
 final class KeyedStream {
-  private static final Release OLD = new Release("old", new Range(4, 4), new Range(4, 4));
-  static final Release NEW = new Release("new", new Range(4, 5), new Range(4, 5));
 
   final Simulation cluster;
-  private final Map<Integer, Release> releases = new HashMap<>();
 
-  /** Below level 5, the nodes run the new release, but the level has yet to be raised. */
-  KeyedStream(long seed, int nodes, int partitions, int level) {
+  /** A stream that {@code isOld} was made below level 6. */
+  KeyedStream(long seed, int nodes, int partitions, boolean isOld) {
     cluster =
         Simulation.setup(nodes)
             .seed(seed)
-            .releases(node -> releases.getOrDefault(node, level < 5 ? OLD : NEW))
             .start()
             .withTopics(
                 List.of(new Command.NewTopic("scans", partitions, 3, TopicSettings.DEFAULT)));
-    for (SimNode node : level < 5 ? cluster.nodes() : List.<SimNode>of()) {
-      releases.put(node.id(), NEW);
-      node.restart();
-      cluster.awaitReady().runFor(seconds(2));
+    if (isOld) {
+      Stories.unlinkProducerKeys(cluster, "scans");
     }
   }
 

@@ -8,6 +8,7 @@ import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.ReturnedStreams;
+import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.Outcome;
 import dev.keelson.record.Home;
@@ -102,13 +103,15 @@ class PublishAfterLossTest {
   @Test
   @KnownBug(id = "OP5b", failsWith = "each message once")
   void appendLeavesOutRetriesFromAfterAGrowthInAStreamOfLevel5() {
-    beginWith(2, Simulation.setup(5).releases(_ -> KeyedStream.NEW).start());
+    beginWith(2);
+    Stories.unlinkProducerKeys(cluster, "scans");
     assertOnceAfterALossAGrowthAndAnAppend();
   }
 
   @Test
   void appendLeavesOutRetriesFromAfterTheFirstGrowthInAStreamOfLevel5() {
-    beginWith(1, Simulation.setup(5).releases(_ -> KeyedStream.NEW).start());
+    beginWith(1);
+    Stories.unlinkProducerKeys(cluster, "scans");
     assertOnceAfterALossAGrowthAndAnAppend();
   }
 

@@ -43,7 +43,7 @@ class RandomKeyedPublishTest {
 
   private static void run(int seed, boolean grows) {
     var dice = new Dice(new SplittableRandom(seed));
-    var stream = new KeyedStream(seed, 4, dice.between(1, 3), dice.between(4, 5));
+    var stream = new KeyedStream(seed, 4, dice.between(1, 3), dice.chance(0.5));
     Simulation cluster = stream.cluster;
     List<Device> devices =
         IntStream.range(0, 6).mapToObj(i -> new Device(stream, dice, "truck" + i)).toList();
@@ -61,7 +61,7 @@ class RandomKeyedPublishTest {
       cluster.runFor(dice.scaled(millis(100), seconds(2)));
       cure.run();
       cluster.awaitReady().runFor(seconds(1));
-      cluster.submit(new Command.SetFeatureLevel(5));
+
       cluster.runFor(dice.scaled(millis(10), seconds(1)));
     }
     devices.forEach(device -> device.makesMore = false);

@@ -12,8 +12,6 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.GroupRoom;
 import dev.keelson.partition.Partitions;
-import dev.keelson.schema.Range;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
@@ -42,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that take several {@link Pieces}. */
@@ -179,16 +176,11 @@ class LargeGroupTest {
     assertThat(fetch(null)).hasSize(2 * PARTITIONS + GroupCluster.PARTITIONS);
   }
 
-  @ParameterizedTest
-  @CsvSource({"4, 8", "5, 10"})
-  void tenNodesGetTenPartitionsOnlyOnceNoEarlierReleaseCanBeAmongThem(int level, int partitions) {
-    var ten =
-        new GroupCluster(
-            Simulation.setup(10)
-                .releases(_ -> new Release("any", new Range(4, level), new Range(4, level)))
-                .start());
+  @Test
+  void tenNodesGetTenPartitions() {
+    var ten = new GroupCluster(Simulation.ofNodes(10));
 
-    assertThat(ten.groupsOn(ten.coordinator()).partitionIds()).hasSize(partitions);
+    assertThat(ten.groupsOn(ten.coordinator()).partitionIds()).hasSize(10);
   }
 
   private void createTopics() {

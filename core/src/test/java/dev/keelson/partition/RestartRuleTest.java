@@ -21,8 +21,6 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.raft.Raft;
-import dev.keelson.schema.Range;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -751,20 +749,7 @@ class RestartRuleTest extends OnePartition {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void originalDoesNotMisleadReplicasThatWereAddedAfterItsCloneRan(boolean newcomersRestart) {
-    addReplicasAfterACloneRanAndStartItsOriginal(Simulation.setup(8), newcomersRestart);
-  }
-
-  @Test
-  @KnownBug(id = "CO11", failsWith = "LEADER_HAS_ALL_COMMITTED")
-  void originalDoesNotMisleadNewReplicasOnTheEarlierRelease() {
-    var earlier = new Release("earlier", new Range(4, 5), new Range(4, 5));
-    addReplicasAfterACloneRanAndStartItsOriginal(
-        Simulation.setup(8)
-            .releases(id -> id < 7 ? Release.ofThisBuild("this").limitedTo(5) : earlier),
-        false);
-  }
-
-  private void addReplicasAfterACloneRanAndStartItsOriginal(Setup setup, boolean newcomersRestart) {
+    Setup setup = Simulation.setup(8);
     var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 6)));
     cluster = setup.start().withTopics(List.of(scans));
     suspect = cluster.node(5);

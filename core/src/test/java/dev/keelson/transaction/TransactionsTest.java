@@ -17,9 +17,6 @@ import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.Transaction;
 import dev.keelson.record.RecordBatches;
-import dev.keelson.schema.Range;
-import dev.keelson.schema.Release;
-import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -1042,18 +1039,6 @@ class TransactionsTest {
     assertThat(read()).containsExactly("credit");
   }
 
-  @Test
-  @KnownBug(id = "TH1", failsWith = "the committed message")
-  void aCommitReachesADeletedStreamAtLevelFive() {
-    var range = new Range(4, 5);
-    var setup = Simulation.setup(3).releases(_ -> new Release("any", range, range));
-    after(end(writeAndDeleteTheStream(setup), true));
-    restoreTheStream();
-    cluster.runFor(seconds(90));
-
-    assertThat(read()).as("the committed message").containsExactly("credit");
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {0, 200, 400, 600})
   void aCommitSurvivesThoughTheLastCutPrecedesItsMarkerInTheRestoredStream(int millis) {
@@ -1088,11 +1073,7 @@ class TransactionsTest {
   }
 
   private Holder writeAndDeleteTheStream() {
-    return writeAndDeleteTheStream(Simulation.setup(3));
-  }
-
-  private Holder writeAndDeleteTheStream(Setup setup) {
-    use(setup.archive(bucket -> bucket.graceNanos = seconds(600)).start());
+    use(Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(600)).start());
     Holder holder = init("a", TIMEOUT_MILLIS);
     write(holder, 0, "credit");
     cluster.submit(

@@ -155,7 +155,7 @@ public record NodeStatus(
             millis < 1_000
                 ? "node %d cannot use the archive".formatted(node)
                 : "the archive is %s behind node %d".formatted(Words.span(millis), node);
-        notices.add(new Notice(archive.isExpectedToWork(), what + ": " + problem));
+        notices.add(new Notice(true, what + ": " + problem));
       }
       if (archive.isSearching()) {
         notices.add(

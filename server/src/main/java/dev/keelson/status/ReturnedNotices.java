@@ -3,7 +3,6 @@ package dev.keelson.status;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.schema.Feature;
 import dev.keelson.status.NodeStatus.Notice;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,16 +27,12 @@ public final class ReturnedNotices {
           "node %d has set aside messages of %s, and "
               .formatted(node, Words.list(List.copyOf(waiting.keySet()), "and"));
       String obstacle = waiting.values().stream().max(String::compareTo).orElseThrow();
-      // A rolling upgrade waits for a healthy cluster, and comes before the raise.
       notices.add(
-          metadata.isOn(Feature.RETURNED_STREAMS)
-              ? new Notice(
-                  true,
-                  text
-                      + "has yet to return those that were lost"
-                      + (obstacle.isEmpty() ? "" : " (" + obstacle + ")"))
-              : new Notice(
-                  false, text + "returns those that were lost after 'keelson feature raise'"));
+          new Notice(
+              true,
+              text
+                  + "has yet to return those that were lost"
+                  + (obstacle.isEmpty() ? "" : " (" + obstacle + ")")));
     }
     return notices;
   }

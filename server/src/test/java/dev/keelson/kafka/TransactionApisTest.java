@@ -13,8 +13,6 @@ import dev.keelson.group.Groups;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
-import dev.keelson.schema.Range;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimBatches;
@@ -607,16 +605,7 @@ class TransactionApisTest {
   }
 
   @Test
-  @KnownBug(id = "KA6", failsWith = "CONCURRENT_TRANSACTIONS")
-  void theOlderProtocolCommitsAtOnceOnANewerConnectionAtLevelFive() {
-    useLevel(5);
-
-    assertThat(commitOnANewConnection()).containsOnly(Errors.NONE);
-  }
-
-  @Test
-  void aClientThatAsksItsCoordinatorCommitsAtOnceOnANewerConnectionAtLevelFive() {
-    useLevel(5);
+  void aClientThatAsksItsCoordinatorCommitsAtOnceOnANewerConnection() {
     SimNode coordinator = cluster.node(client.findCoordinator());
     commitOneAndWriteTwo();
     cluster.runFor(millis(300));
@@ -660,26 +649,8 @@ class TransactionApisTest {
     assertThat(chosen.errorsOf(1, ending(true))).containsOnly(Errors.NONE);
   }
 
-  /** A node of 0.4.0 trusts only the connection that the transaction began on. */
   @Test
-  void duringAnUpgradeEveryNodeNamesTheCoordinatorOfAnOpenTransaction() {
-    useLevel(5);
-    int coordinator = client.findCoordinator();
-    commitOneAndWriteTwo();
-
-    assertThat(cluster.nodes().stream().map(node -> new Client(node).findCoordinator()))
-        .containsOnly(coordinator);
-  }
-
-  private void useLevel(int level) {
-    var range = new Range(4, level);
-    use(Simulation.setup(3).racks(3).releases(_ -> new Release("any", range, range)).start());
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {5, 6})
-  void aClientThatLooksUpItsMovedCoordinatorCommitsAtOnceOnAnOldConnection(int level) {
-    useLevel(level);
+  void aClientThatLooksUpItsMovedCoordinatorCommitsAtOnceOnAnOldConnection() {
     List<Client> idle = cluster.nodes().stream().map(Client::new).toList();
     commitOneAndWriteTwo();
     int former = client.findCoordinator();

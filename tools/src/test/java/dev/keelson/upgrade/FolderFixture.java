@@ -12,6 +12,7 @@ import dev.keelson.node.Version;
 import dev.keelson.schema.Feature;
 import dev.keelson.security.SecureCluster;
 import dev.keelson.security.setup.Keyring;
+import dev.keelson.store.checkpoint.CheckpointFiles;
 import dev.keelson.store.checkpoint.FolderFingerprint;
 import dev.keelson.store.disk.FileDisk;
 import java.io.IOException;
@@ -111,7 +112,7 @@ public final class FolderFixture {
    */
   private static void passForTheOriginal(Path folder) throws IOException {
     var bytes = ByteBuffer.wrap(Files.readAllBytes(folder.resolve("a.checkpoint")));
-    boolean hasSections = bytes.getInt(Long.BYTES) - 3 >= Feature.CHECKPOINT_SECTIONS.level();
+    boolean hasSections = bytes.getInt(Long.BYTES) - 3 >= CheckpointFiles.FIRST_LEVEL_WITH_SECTIONS;
     int end = bytes.limit() - Integer.BYTES;
     int body = 20 + (hasSections ? Long.BYTES : 0);
     while (hasSections && body + bytes.getLong(body - Long.BYTES) < end) {

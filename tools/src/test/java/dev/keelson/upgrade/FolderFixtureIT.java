@@ -169,7 +169,7 @@ class FolderFixtureIT {
       }
       assertThat(FolderFixture.publishAsDevice(cluster, 2))
           .containsPattern("\"offset\":" + (isCopy ? JUMPED : "2") + "\\b");
-      if (FolderFixture.levelOf(cluster) >= LevelSixContents.LEVEL) {
+      if (LevelSixContents.areAmong(kept)) {
         LevelSixContents.checkOnce(cluster);
       }
       assertThat(cluster.nodes().logs()).doesNotContain("damage", "may have lost data");
@@ -181,7 +181,7 @@ class FolderFixtureIT {
   }
 
   private static void assertThatExpiredMessagesReturn(SecureCluster cluster) throws Exception {
-    cluster.keelson("feature raise --yes");
+
     Map<String, Object> settings = cluster.kafkaSettings(cluster.admin());
     settings.putAll(
         Map.of(

@@ -19,12 +19,15 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * these is written before a checkpoint, and round 1 after it.
  */
 final class LevelSixContents {
-  static final int LEVEL = 6;
 
   private static final int ROUNDS = 2;
   private static final String SESSION = "mosquitto_sub -c -i crane-1 -q 2 -t jobs/# ";
 
   private LevelSixContents() {}
+
+  static boolean areAmong(List<String> facts) {
+    return facts.stream().anyMatch(fact -> fact.startsWith("stream jobs"));
+  }
 
   static void prepare(SecureCluster cluster) throws Exception {
     cluster.keelson("stream create jobs --partitions 1");

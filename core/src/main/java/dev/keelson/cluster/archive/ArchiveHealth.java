@@ -6,7 +6,6 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.archive.Archive;
-import dev.keelson.schema.Feature;
 import org.jspecify.annotations.Nullable;
 
 /** What one node has to tell the operator about the archive. */
@@ -39,11 +38,6 @@ public record ArchiveHealth(Loop loop, Cluster cluster, @Nullable Archive archiv
       return "its uploads have yet to catch up";
     }
     return client.isHanging() ? "it does not answer" : null;
-  }
-
-  /** Until then the cluster is being upgraded, which a degraded status would hold up. */
-  public boolean isExpectedToWork() {
-    return cluster.metadata().isOn(Feature.ARCHIVED_OBJECTS);
   }
 
   public long behindMillis() {

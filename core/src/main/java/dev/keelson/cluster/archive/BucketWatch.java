@@ -7,6 +7,7 @@ import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.archive.Signatures.Match;
 import dev.keelson.cluster.archive.Signatures.Site;
 import dev.keelson.cluster.metadata.Metadata;
@@ -14,7 +15,6 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.schema.Feature;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -137,13 +137,10 @@ public final class BucketWatch {
             hasPermissions = true;
             step();
           });
-    } else if (!cluster.isReady()) {
+    } else if (!cluster.isReady() || Migration.holdsUpCopies(cluster.metadata())) {
       stepSoon();
     } else if (client.isTrusted() && ticks < checkAtTick) {
       return;
-    } else if (!cluster.metadata().isOn(Feature.ARCHIVED_OBJECTS)) {
-      client.distrust(
-          "it needs feature level 5. Run `keelson feature raise` once every node is upgraded");
     } else {
       checkOrClaim(MARKER.get(cluster.metadata(), ValueFamily.ONLY));
     }

@@ -12,13 +12,11 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataUpdate.Snapshot;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.ValueFamily;
-import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.peer.node.Peers;
-import dev.keelson.schema.Feature;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,16 +73,7 @@ public final class Restores {
 
   /** Brings back what has expired of a stream, as far as its retention would now keep that. */
   public void restoreExpired(Topic topic, Consumer<RestoreResult> done) {
-    order(
-        "expired " + topic.id(),
-        done,
-        (run, _) -> {
-          if (cluster.metadata().isOn(Feature.ARCHIVED_OBJECTS)) {
-            expired.restore(run, topic);
-          } else {
-            run.refuse(Verdict.FEATURE_OFF.explanation());
-          }
-        });
+    order("expired " + topic.id(), done, (run, _) -> expired.restore(run, topic));
   }
 
   /** Brings back the last deleted stream of that name, as {@code newName}. */
@@ -128,14 +117,7 @@ public final class Restores {
           Topic topic = last.topic().withName(newName);
           var plan =
               new RestorePlan(
-                  run,
-                  client,
-                  old,
-                  List.of(topic),
-                  null,
-                  lastJumpOfTerms(),
-                  cluster.metadata().isOn(Feature.RESTORED_TRANSACTIONS),
-                  whenPlanned);
+                  run, client, old, List.of(topic), null, lastJumpOfTerms(), true, whenPlanned);
           expired.awaitFinalPoints(
               run,
               topic,

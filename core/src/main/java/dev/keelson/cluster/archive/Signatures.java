@@ -3,7 +3,6 @@ package dev.keelson.cluster.archive;
 import dev.keelson.archive.Bucket;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Node;
-import dev.keelson.schema.Feature;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -42,10 +41,7 @@ record Signatures(Bucket bucket, String clusterFolder) {
       return Site.SAME;
     }
     for (Node peer : upPeers) {
-      Match theirs = ofAddress(peer);
-      // A peer of 0.4.0 uses the bucket wherever it is.
-      boolean cannotSign = peer.release().featureLevels().max() < Feature.ARCHIVE_FLOORS.level();
-      if (theirs == Match.SAME || (theirs == Match.OMITTED && cannotSign)) {
+      if (ofAddress(peer) == Match.SAME) {
         return hasAnyMoved(members) ? Site.PARTLY_MOVED : Site.SAME;
       }
     }

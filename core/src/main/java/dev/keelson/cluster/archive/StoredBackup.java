@@ -26,11 +26,6 @@ import java.util.function.Consumer;
 public final class StoredBackup implements BackupView {
   private static final long PATIENCE_NANOS = Nanos.seconds(8);
 
-  /** A controller whose release knows only lower levels stores changes only now and then. */
-  private static final int PROMPT_LEVEL = 6;
-
-  private static final long UNPROMPTED_NANOS = Nanos.seconds(15);
-
   private static final String COMMIT = "commit-";
 
   private record Commit(String folder, String name, Consumer<Boolean> isSettled) {}
@@ -190,20 +185,13 @@ public final class StoredBackup implements BackupView {
 
   private void await(long version, long beganNanos, Consumer<Boolean> isStored) {
     long waitedNanos = loop.nanos() - beganNanos;
-    if (storedVersion >= version || waitedNanos >= patienceNanos()) {
+    if (storedVersion >= version || waitedNanos >= PATIENCE_NANOS) {
       isStored.accept(storedVersion >= version);
     } else {
       look();
       long pauseNanos = Math.clamp(waitedNanos / 2, Nanos.millis(5), Nanos.millis(500));
       loop.schedule(pauseNanos, () -> await(version, beganNanos, isStored));
     }
-  }
-
-  private long patienceNanos() {
-    boolean mayStoreLate =
-        cluster.metadata().nodes().stream()
-            .anyMatch(node -> node.release().featureLevels().max() < PROMPT_LEVEL);
-    return PATIENCE_NANOS + (mayStoreLate ? UNPROMPTED_NANOS : 0);
   }
 
   private void look() {

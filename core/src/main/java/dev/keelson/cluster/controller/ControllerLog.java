@@ -141,7 +141,7 @@ public final class ControllerLog {
    */
   private void append(ByteBuffer update, Consumer<Boolean> done) {
     bytesSinceSnapshot += update.remaining();
-    appendFrom(0, Fragment.cut(update, cache.metadata()), done);
+    appendFrom(0, Fragment.cut(update), done);
   }
 
   /** After a failure the fragments that were saved are read back, since the last may yet follow. */

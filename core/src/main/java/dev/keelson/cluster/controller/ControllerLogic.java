@@ -32,7 +32,6 @@ import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.returned.Ledger;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -284,13 +283,7 @@ final class ControllerLogic {
     // Kafka reserves the lowest ids, and avoids those whose base 64 starts with a dash.
     var id = new UUID(random.nextLong(1, Long.MAX_VALUE), random.nextLong());
     return grow(
-        new Topic(
-            topic.name(),
-            id,
-            List.of(),
-            topic.settings(),
-            List.of(),
-            delta.committed().isOn(Feature.LINKED_PRODUCER_KEYS)),
+        new Topic(topic.name(), id, List.of(), topic.settings(), List.of(), true),
         topic.partitions(),
         replicas,
         topic.placedOn());
@@ -314,9 +307,7 @@ final class ControllerLogic {
   private Verdict restore(RestoredTopic restored) {
     Topic topic = restored.topic();
     int replicas = Math.min(Collections.max(restored.replicas()), nodesInService());
-    if (!delta.committed().isOn(Feature.ARCHIVED_OBJECTS)) {
-      return Verdict.FEATURE_OFF;
-    } else if (delta.topic(topic.name()) != null || delta.topic(topic.id()) != null) {
+    if (delta.topic(topic.name()) != null || delta.topic(topic.id()) != null) {
       return Verdict.ALREADY_EXISTS;
     } else if (isReserved(topic.name()) || delta.committed().topic(topic.id()) != null) {
       return Verdict.BEING_DELETED;
@@ -469,8 +460,7 @@ final class ControllerLogic {
                       beginning)
                   .withPinned(byHand)));
     }
-    var grown = topic.grownTo(partitionIds, delta.committed().isOn(Feature.KEYS_SPREAD));
-    return done(new Change.TopicPut(grown));
+    return done(new Change.TopicPut(topic.grownTo(partitionIds)));
   }
 
   private Placement firstPlacement(long partitionId, List<Integer> nodes) {
@@ -665,9 +655,6 @@ final class ControllerLogic {
   }
 
   private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {
-    if (ValueFamily.FLEETS.owns(key) && !delta.committed().isOn(Feature.FLEETS)) {
-      return Verdict.FEATURE_OFF;
-    }
     boolean isLateStart =
         STARTS.owns(key) && !STARTS.decode(value).mayReplace(STARTS.get(delta, STARTS.nameIn(key)));
     if (isLateStart
@@ -694,7 +681,7 @@ final class ControllerLogic {
     }
     Node known = delta.node(node.id());
     if ((known == null || known.state() == State.REMOVED)
-        && node.maxReplicas() < Room.replicasDisplacedBy(delta.sizeBytes(), delta.committed())) {
+        && node.maxReplicas() < Room.replicasDisplacedBy(delta.sizeBytes())) {
       return Verdict.NO_CAPACITY;
     }
     State state =

@@ -42,11 +42,13 @@ final class FeatureLevelRules {
     if (Migration.isGathering(delta.committed())) {
       if (!delta.nodes().isEmpty() && Migration.absentNodes(delta.committed(), isUp).isEmpty()) {
         delta.add(new FeatureLevel(level.current(), Feature.BASE_LEVEL, delta.version()));
-        PausedCleanup.record(delta);
+        if (Migration.isFromBeforeGrants(delta.committed())) {
+          PausedCleanup.record(delta);
+        }
       }
     } else if (level.isRising() && delta.committed().unpreparedNodes().isEmpty()) {
       settleAt(level.target());
-      if (delta.committed().isMigrating()) {
+      if (Migration.isFromBeforeGrants(delta.committed())) {
         delta.add(delta.committed().cleanupGrantedToAll(delta.version()));
       }
     }

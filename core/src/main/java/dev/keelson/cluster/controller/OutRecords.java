@@ -9,7 +9,6 @@ import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.peer.identity.Absences;
 import dev.keelson.peer.identity.Absences.Out;
-import dev.keelson.schema.Feature;
 import java.util.List;
 
 /**
@@ -44,7 +43,7 @@ public final class OutRecords {
         delta.add(OUT.delete(out.node()));
       }
     }
-    if (metadata.isOn(Feature.WITNESSES) && metadata.nodes().size() >= FEWEST_NODES) {
+    if (!metadata.isMigrating() && metadata.nodes().size() >= FEWEST_NODES) {
       suspected.stream()
           .filter(node -> metadata.node(node) != null && !OUT.has(metadata, node))
           .filter(node -> metadata.partitionsOn(node) > 0)

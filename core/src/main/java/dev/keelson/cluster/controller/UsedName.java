@@ -10,7 +10,6 @@ import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.placement.NameEnds;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.function.LongToIntFunction;
 
@@ -47,8 +46,7 @@ record UsedName(int nextEpoch) {
   static RecoveryPoint beginningOf(Topic topic, MetadataDelta delta) {
     int epoch = topic.settings().internal() ? 0 : firstEpochFor(topic.name(), delta);
     // Only Keelson writes to the others, and it counts on their beginning at 0.
-    boolean continues = !topic.settings().isReadOnly() && delta.committed().isOn(Feature.NAME_ENDS);
-    long end = continues ? new NameEnds(delta).endOf(Hash.of(topic.name())) : 0;
+    long end = topic.settings().isReadOnly() ? 0 : new NameEnds(delta).endOf(Hash.of(topic.name()));
     // A reader of the whole of the former stream is thus told from one at the new stream's start.
     long offset = end == 0 ? 0 : end + 1;
     return epoch == 0 ? RecoveryPoint.NONE : RecoveryPoint.beginningAt(epoch, offset);

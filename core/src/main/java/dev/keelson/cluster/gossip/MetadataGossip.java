@@ -154,7 +154,7 @@ final class MetadataGossip {
   /** Answers with one fragment, and keeps the update for as long as the node asks for more. */
   private ByteBuffer offer(int node, ByteBuffer update, boolean isSnapshot, int index) {
     withdrawOffer(node);
-    List<ByteBuffer> fragments = Fragment.cut(update, cache.metadata());
+    List<ByteBuffer> fragments = Fragment.cut(update);
     if (index < fragments.size() - 1) {
       offers.put(
           node,

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.metadata.Change.FeatureLevel;
@@ -92,7 +93,7 @@ final class FolderMarker {
     boolean isDue =
         level.isRising()
             && durable.equals(new FolderLevel(level.target(), level.version()))
-            && !(cache.metadata().isMigrating() && hasHoles)
+            && !(Migration.isFromBeforeGrants(cache.metadata()) && hasHoles)
             && self != null
             && self.incarnation() == peers.incarnation()
             && !cache.metadata().isPrepared(self);

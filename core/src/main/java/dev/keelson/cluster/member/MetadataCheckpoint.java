@@ -7,7 +7,6 @@ import dev.keelson.cluster.transfer.Fragment;
 import dev.keelson.cluster.transfer.MetadataNotes;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -71,10 +70,7 @@ final class MetadataCheckpoint {
       return;
     }
     saving = true;
-    long noteBytes =
-        Math.min(
-            cache.metadata().sizeBytes(),
-            cache.metadata().isOn(Feature.LARGE_METADATA) ? Fragment.MAX_BYTES : Long.MAX_VALUE);
+    long noteBytes = Math.min(cache.metadata().sizeBytes(), Fragment.MAX_BYTES);
     if (store.roomBytes() < Math.min(2 * noteBytes, store.capacityBytes() / 4)) {
       loop.schedule(MIN_GAP_NANOS, this::saveAgain);
       return;
@@ -96,11 +92,11 @@ final class MetadataCheckpoint {
           loop.schedule(0, this::saveAgain);
           loop.schedule(gapNanos, this::save);
         };
-    if (notes.shouldAdd(deltas, cache.metadata())) {
-      notes.add(deltas, cache.metadata(), saved);
+    if (notes.shouldAdd(deltas)) {
+      notes.add(deltas, saved);
     } else {
       MetadataUpdate.Snapshot.of(cache.metadata())
-          .encodeInSlices(loop, snapshot -> notes.replace(snapshot, cache.metadata(), saved));
+          .encodeInSlices(loop, snapshot -> notes.replace(snapshot, saved));
     }
   }
 

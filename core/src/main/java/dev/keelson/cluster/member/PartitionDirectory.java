@@ -3,6 +3,7 @@ package dev.keelson.cluster.member;
 import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.gossip.Gossip;
@@ -74,8 +75,8 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   }
 
   @Override
-  public boolean isMigrating() {
-    return cluster.metadata().isMigrating();
+  public boolean isComparingLogs() {
+    return Migration.isFromBeforeGrants(cluster.metadata());
   }
 
   @Override

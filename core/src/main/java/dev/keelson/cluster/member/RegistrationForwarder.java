@@ -116,8 +116,7 @@ final class RegistrationForwarder {
       return new ControllerReply.Decided(cache.version(), List.of(verdict));
     }
     if (verdict == Verdict.NO_CAPACITY) {
-      return new ControllerReply.TooSmall(
-          Room.replicasDisplacedBy(cache.metadata().sizeBytes(), cache.metadata()));
+      return new ControllerReply.TooSmall(Room.replicasDisplacedBy(cache.metadata().sizeBytes()));
     }
     if (verdict == Verdict.LEVEL_UNSUPPORTED) {
       int level = cache.metadata().featureLevel().current();

@@ -1,6 +1,5 @@
 package dev.keelson.cluster.metadata;
 
-import dev.keelson.schema.Feature;
 import java.util.stream.IntStream;
 
 /**
@@ -11,10 +10,7 @@ import java.util.stream.IntStream;
  *     needs
  */
 public record Room(int metadataPercent, int replicasPercent) {
-  /**
-   * What every node has room for. Without {@link Feature#LARGE_METADATA} it is all, since a
-   * snapshot must then fit in one record batch, with the nodes, receipts and audit records.
-   */
+  /** What every node has room for. */
   private static final long BASE_BYTES = 6 << 20;
 
   /** Even an administrator's topics leave this much for users, rules and quotas. */
@@ -41,7 +37,7 @@ public record Room(int metadataPercent, int replicasPercent) {
   public static final int ORDINARY_USERS_PERCENT = 80;
 
   public static Room of(Metadata metadata) {
-    int displaced = replicasDisplacedBy(metadata.sizeBytes(), metadata);
+    int displaced = replicasDisplacedBy(metadata.sizeBytes());
     long replicasPercent =
         metadata.nodes().stream()
             .filter(node -> node.state() != Node.State.DRAINING)
@@ -59,12 +55,12 @@ public record Room(int metadataPercent, int replicasPercent) {
 
   /** How large the metadata may be, beside the replicas of the node that has least to spare. */
   public static long maxBytes(Metadata metadata) {
-    return bytesFor(spareReplicas(metadata).min().orElse(0), metadata);
+    return bytesFor(spareReplicas(metadata).min().orElse(0));
   }
 
   /** The same by the node that has most to spare, for what one overfull node must not hold up. */
   public static long maxBytesForUrgentValues(Metadata metadata) {
-    return bytesFor(spareReplicas(metadata).max().orElse(0), metadata);
+    return bytesFor(spareReplicas(metadata).max().orElse(0));
   }
 
   private static IntStream spareReplicas(Metadata metadata) {
@@ -72,16 +68,13 @@ public record Room(int metadataPercent, int replicasPercent) {
         .mapToInt(node -> Math.max(0, node.maxReplicas() - metadata.partitionsOn(node.id())));
   }
 
-  private static long bytesFor(long spareReplicas, Metadata metadata) {
-    return BASE_BYTES
-        + (metadata.isOn(Feature.LARGE_METADATA)
-            ? Math.min(spareReplicas * BYTES_PER_REPLICA, MAX_EXTRA_BYTES)
-            : 0);
+  private static long bytesFor(long spareReplicas) {
+    return BASE_BYTES + Math.min(spareReplicas * BYTES_PER_REPLICA, MAX_EXTRA_BYTES);
   }
 
   /** How many fewer replicas each node can run beside metadata of this size. */
-  public static int replicasDisplacedBy(long sizeBytes, Metadata metadata) {
+  public static int replicasDisplacedBy(long sizeBytes) {
     long beyondBytes = Math.max(0, sizeBytes + BYTES_KEPT_FROM_TOPICS - BASE_BYTES);
-    return metadata.isOn(Feature.LARGE_METADATA) ? (int) (beyondBytes / BYTES_PER_REPLICA) : 0;
+    return (int) (beyondBytes / BYTES_PER_REPLICA);
   }
 }

@@ -57,12 +57,10 @@ public record Topic(
     return new Topic(name, id, partitionIds, newSettings, earlierCounts, linksProducerKeys);
   }
 
-  /**
-   * The present count becomes one of the {@link #earlierCounts} if keys have been spread over it.
-   */
-  public Topic grownTo(List<Long> allIds, boolean areKeysSpread) {
+  /** A present count above 1 becomes one of the {@link #earlierCounts}. */
+  public Topic grownTo(List<Long> allIds) {
     var counts = new ArrayList<>(earlierCounts);
-    if (areKeysSpread && partitions() > 1) {
+    if (partitions() > 1) {
       counts.add(partitions());
     }
     return new Topic(

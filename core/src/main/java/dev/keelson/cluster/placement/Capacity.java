@@ -38,7 +38,7 @@ public final class Capacity {
   /** New replicas may fill only that share of each node, beside this much more metadata. */
   public Capacity(
       MetadataDelta delta, IntPredicate isAvailable, int usablePercent, long addedBytes) {
-    displaced = Room.replicasDisplacedBy(delta.sizeBytes() + addedBytes, delta.committed());
+    displaced = Room.replicasDisplacedBy(delta.sizeBytes() + addedBytes);
     this.usablePercent = usablePercent;
     this.delta = delta;
     this.isAvailable = isAvailable;

@@ -10,7 +10,6 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -103,9 +102,7 @@ public final class NameEnds {
 
   /** Adds what was raised to the delta. */
   public void store() {
-    if (delta.committed().isOn(Feature.NAME_ENDS)) {
-      changed.forEach((hash, ends) -> delta.add(ValueFamily.NAME_ENDS.put(hash, ends.encode())));
-    }
+    changed.forEach((hash, ends) -> delta.add(ValueFamily.NAME_ENDS.put(hash, ends.encode())));
   }
 
   private Ends endsBeside(long nameHash) {

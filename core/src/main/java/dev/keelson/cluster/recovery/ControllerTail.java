@@ -4,6 +4,7 @@ import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.AccountKeys;
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.controller.ControllerLog;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
@@ -158,7 +159,7 @@ final class ControllerTail {
 
   /** The controllers that wrote an older folder made no claims to ids. */
   private boolean hasUniqueIds() {
-    return !metadata.isMigrating();
+    return !Migration.isFromBeforeGrants(metadata);
   }
 
   private List<Change> settingsThatKeepMore(List<Change> changes) {

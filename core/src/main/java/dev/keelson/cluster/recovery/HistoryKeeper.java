@@ -126,7 +126,7 @@ public final class HistoryKeeper implements Gossip.HistoryGate {
           } else if (foundsControllerOf(theirs)) {
             // The controller that would merge the changes may need this node's vote.
             adopt.run();
-            cut(ours, theirs, this::submit);
+            cut(ours, this::submit);
           } else {
             holdBack(ours, from, theirs, decline);
           }
@@ -164,7 +164,7 @@ public final class HistoryKeeper implements Gossip.HistoryGate {
                     OFFER_TIMEOUT_NANOS,
                     ByteBuffer::hasRemaining,
                     answer -> isTaken.accept(Boolean.TRUE.equals(answer)));
-    cut(ours, theirs, fragments -> upload(fragments, send, _ -> askAgain.run()));
+    cut(ours, fragments -> upload(fragments, send, _ -> askAgain.run()));
   }
 
   /**
@@ -182,7 +182,7 @@ public final class HistoryKeeper implements Gossip.HistoryGate {
 
   /** Has the controller merge metadata of an earlier history that no node brings. Tries once. */
   public void merge(Metadata earlier, Consumer<Boolean> isMerged) {
-    cut(earlier, cache.metadata(), fragments -> upload(fragments, this::passOn, isMerged));
+    cut(earlier, fragments -> upload(fragments, this::passOn, isMerged));
   }
 
   private void submit(List<ByteBuffer> fragments) {
@@ -196,9 +196,9 @@ public final class HistoryKeeper implements Gossip.HistoryGate {
         });
   }
 
-  private void cut(Metadata ours, Metadata theirs, Consumer<List<ByteBuffer>> then) {
+  private void cut(Metadata ours, Consumer<List<ByteBuffer>> then) {
     MetadataUpdate.Snapshot.of(ours)
-        .encodeInSlices(loop, bytes -> then.accept(Fragment.cut(bytes, theirs)));
+        .encodeInSlices(loop, bytes -> then.accept(Fragment.cut(bytes)));
   }
 
   private void upload(

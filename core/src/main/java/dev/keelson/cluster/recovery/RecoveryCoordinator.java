@@ -21,7 +21,6 @@ import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 import dev.keelson.store.CopiedFolder;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
@@ -111,7 +110,7 @@ public final class RecoveryCoordinator implements Recoveries {
 
   @Override
   public String doubtedStart() {
-    return peers.isInDoubt() && cluster.metadata().isOn(Feature.WITNESSES) ? vouching.start() : "";
+    return peers.isInDoubt() ? vouching.start() : "";
   }
 
   @Override

@@ -9,7 +9,6 @@ import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.milestone.AppendMark;
 import dev.keelson.record.RecordBatches;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -72,11 +71,7 @@ record ReturnedAppender(
     ledger.appendedOffset = appendedOffset;
     ledger.originOffset = origin.endOffset();
     Runnable revise = () -> attempt.submit(ledger.nextRevision(), then);
-    if (attempt.cluster().metadata().isOn(Feature.APPEND_MARKS)) {
-      attempt.mark(origin, returnedPartitionId, appendedOffset, revise);
-    } else {
-      revise.run();
-    }
+    attempt.mark(origin, returnedPartitionId, appendedOffset, revise);
   }
 
   private void beginWindow() {

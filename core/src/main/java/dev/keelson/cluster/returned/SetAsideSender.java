@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
@@ -17,7 +18,6 @@ import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
-import dev.keelson.schema.Feature;
 import dev.keelson.store.SetAsideFiles;
 import dev.keelson.store.SetAsideFiles.Name;
 import java.util.HashMap;
@@ -92,8 +92,7 @@ final class SetAsideSender {
   }
 
   boolean hasWork() {
-    return files.stream().anyMatch(this::isDue)
-        && cluster.metadata().isOn(Feature.RETURNED_STREAMS);
+    return files.stream().anyMatch(this::isDue) && !Migration.holdsUpCopies(cluster.metadata());
   }
 
   /** Takes each partition as far as it can go now. */
@@ -250,10 +249,8 @@ final class SetAsideSender {
       String name = origin.name().substring(0, kept) + suffix;
       if (metadata.topic(name) == null && metadata.pendingDeletions().of(name).isEmpty()) {
         var settings =
-            TopicSettings.forReturned(new TopicSettings.Origin(origin.id(), origin.name()));
-        if (metadata.isOn(Feature.TIERED_RETURNS)) {
-          settings = settings.withLocalRetentionOf(origin.settings());
-        }
+            TopicSettings.forReturned(new TopicSettings.Origin(origin.id(), origin.name()))
+                .withLocalRetentionOf(origin.settings());
         return new Command.CreateTopics(
             List.of(new NewTopic(name, origin.partitions(), NewTopic.DEFAULT_REPLICAS, settings)));
       }

@@ -1,17 +1,14 @@
 package dev.keelson.cluster.transfer;
 
-import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.List;
 
 /**
- * A part of an encoded {@link MetadataUpdate}. An update that is not cut stands for itself, and is
- * all that 0.3.0 can read, so the others need {@link Feature#LARGE_METADATA}.
+ * A part of an encoded {@link MetadataUpdate}. An update that is not cut stands for itself.
  *
  * @param version the update's
  */
@@ -21,10 +18,10 @@ public record Fragment(long version, int totalBytes, int offset, ByteBuffer byte
   /** Stands where an update has its own format. */
   private static final int FORMAT = MetadataUpdate.FORMAT + 1;
 
-  /** The encoded fragments of an update, as large as this metadata's feature level allows. */
-  public static List<ByteBuffer> cut(ByteBuffer update, Metadata metadata) {
+  /** The encoded fragments of an update. */
+  public static List<ByteBuffer> cut(ByteBuffer update) {
     int total = update.remaining();
-    if (total <= MAX_BYTES || !metadata.isOn(Feature.LARGE_METADATA)) {
+    if (total <= MAX_BYTES) {
       return List.of(update);
     }
     long version = MetadataUpdate.versionOf(update);

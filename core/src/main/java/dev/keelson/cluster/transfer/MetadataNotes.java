@@ -1,9 +1,7 @@
 package dev.keelson.cluster.transfer;
 
-import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,22 +17,21 @@ import java.util.stream.IntStream;
  * A snapshot of the metadata and the deltas since, in the store's notes. Each note is a list of
  * {@link Fragment}s.
  *
- * <p>With {@link Feature#LARGE_METADATA} the notes are a numbered row, to whose end deltas are
- * added. A new snapshot goes to a second row, a note at a time, and a head says which row counts.
- * Below that level one note has the whole snapshot, and another all the deltas.
+ * <p>The notes are a numbered row, to whose end deltas are added. A new snapshot goes to a second
+ * row, a note at a time, and a head says which row counts. A folder from below level 5 has the
+ * whole snapshot in one note, and all the deltas in another.
  */
 public final class MetadataNotes {
   private static final String HEAD = "cluster.metadata";
   private static final List<String> OF_LEVEL_4 = List.of("cluster.snapshot", "cluster.deltas");
 
-  /** The row of {@link #OF_LEVEL_4}. The others are 0 and 1. */
-  private static final int UNCUT = -1;
-
   /** The last note is written again with each addition, until it has this much. */
   private static final int FULL_NOTE_BYTES = 16 << 10;
 
   private final Store store;
-  private int row = UNCUT;
+
+  /** 0 or 1. */
+  private int row;
 
   /** How many notes of the row are full. The next has the {@link #tail}. */
   private int fullNotes;
@@ -75,42 +72,32 @@ public final class MetadataNotes {
   }
 
   /** Whether these deltas are better added than replaced by a snapshot. */
-  public boolean shouldAdd(Collection<ByteBuffer> deltas, Metadata metadata) {
-    boolean isCut = row != UNCUT;
-    return !deltas.isEmpty()
-        && isCut == metadata.isOn(Feature.LARGE_METADATA)
-        && deltaBytes + bytesOf(deltas) < snapshotBytes / (isCut ? 2 : 8);
+  public boolean shouldAdd(Collection<ByteBuffer> deltas) {
+    return !deltas.isEmpty() && deltaBytes + bytesOf(deltas) < snapshotBytes / 2;
   }
 
   /** The caller starts one change at a time. A power cut leaves it whole or not at all. */
-  public void add(Collection<ByteBuffer> deltas, Metadata metadata, Runnable whenDurable) {
+  public void add(Collection<ByteBuffer> deltas, Runnable whenDurable) {
     deltaBytes += bytesOf(deltas);
     write(
-        deltas.stream()
-            .flatMap(delta -> Fragment.cut(delta, metadata).stream())
-            .toList()
-            .iterator(),
+        deltas.stream().flatMap(delta -> Fragment.cut(delta).stream()).toList().iterator(),
         whenDurable);
   }
 
   /** As {@link #add}, in place of all that is stored. */
-  public void replace(ByteBuffer snapshot, Metadata metadata, Runnable whenDurable) {
-    byte[] head = store.note(HEAD);
-    int unusedRow = head == null ? 0 : 1 - new Decoder(ByteBuffer.wrap(head)).integer();
-    row = metadata.isOn(Feature.LARGE_METADATA) ? unusedRow : UNCUT;
+  public void replace(ByteBuffer snapshot, Runnable whenDurable) {
+    row = store.note(HEAD) == null ? 0 : 1 - row;
     fullNotes = 0;
     tail.clear();
     tailBytes = 0;
     snapshotBytes = snapshot.remaining();
     deltaBytes = 0;
     write(
-        Fragment.cut(snapshot, metadata).iterator(),
+        Fragment.cut(snapshot).iterator(),
         () -> {
-          if (row != UNCUT) {
-            OF_LEVEL_4.forEach(this::empty);
-            emptyFrom(0, 1 - row);
-            emptyFrom(usedNotes(), row);
-          }
+          OF_LEVEL_4.forEach(this::empty);
+          emptyFrom(0, 1 - row);
+          emptyFrom(usedNotes(), row);
           whenDurable.run();
         });
   }
@@ -118,22 +105,20 @@ public final class MetadataNotes {
   /** Waits for the disk after each fragment's worth, so that publishes are not held up. */
   private void write(Iterator<ByteBuffer> fragments, Runnable whenDurable) {
     long writtenBytes = 0;
-    while (fragments.hasNext() && (row == UNCUT || writtenBytes < Fragment.MAX_BYTES)) {
+    while (fragments.hasNext() && writtenBytes < Fragment.MAX_BYTES) {
       tail.add(fragments.next());
       writtenBytes += tail.getLast().remaining();
     }
     tailBytes += writtenBytes;
     String key = keyOf(row, fullNotes);
     byte[] note = encode(tail);
-    if (row == UNCUT ? fullNotes == 0 : tailBytes >= FULL_NOTE_BYTES) {
+    if (tailBytes >= FULL_NOTE_BYTES) {
       fullNotes++;
       tail.clear();
       tailBytes = 0;
     }
     if (fragments.hasNext()) {
       store.putNote(key, note, () -> write(fragments, whenDurable));
-    } else if (row == UNCUT) {
-      store.putNote(key, note, whenDurable);
     } else {
       store.putNote(key, note, () -> {});
       var head = new Encoder().number(row).number(usedNotes()).number(snapshotBytes);
@@ -160,7 +145,7 @@ public final class MetadataNotes {
   }
 
   private static String keyOf(int row, int index) {
-    return row == UNCUT ? OF_LEVEL_4.get(index) : HEAD + "/" + row + "/" + index;
+    return HEAD + "/" + row + "/" + index;
   }
 
   private static byte[] encode(List<ByteBuffer> fragments) {

@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class GroupRecordTable {
   private static final int HELD_PER_FREE = 4;
 
-  /** What a pending offset would take on a successor that makes an object of each. */
-  private static final int UNPACKED_PENDING_BYTES = 400;
-
   private record Open(String group, Transaction transaction) {}
 
   /** What one group takes. */
@@ -75,8 +72,6 @@ public final class GroupRecordTable {
   private String actingUser = "";
   private long refusals;
   private long weightBytes;
-  private long recordBytes;
-  private long offsetCount;
   private long latestMillis;
 
   public GroupRecordTable(long limitBytes) {
@@ -85,15 +80,7 @@ public final class GroupRecordTable {
 
   /** What it holds already stays, even if that is more. */
   public void resize(GroupRoom newRoom) {
-    long growthBytes = (long) surchargeBytes(newRoom) - surchargeBytes(room);
     room = newRoom;
-    if (growthBytes != 0) {
-      pendingCounts.forEach((open, count) -> chargePending(open.group, count * growthBytes, 0));
-    }
-  }
-
-  private static int surchargeBytes(GroupRoom room) {
-    return room.packsPending() ? 0 : UNPACKED_PENDING_BYTES;
   }
 
   GroupRoom room() {
@@ -126,7 +113,6 @@ public final class GroupRecordTable {
 
   private void applyOffset(GroupRecordKey key, @Nullable Offset offset) {
     Offset before = offsets.get(key);
-    offsetCount += (offset == null ? 0 : 1) - (before == null ? 0 : 1);
     chargeMetadata(key.group(), metadataBytes(offset) - metadataBytes(before));
     store(key, offset);
   }
@@ -145,8 +131,7 @@ public final class GroupRecordTable {
     long ofCount =
         (pendingCounts.size() - wereOpen)
             * (GroupRecord.OVERHEAD_BYTES + 2L * key.group().length());
-    chargePending(
-        key.group(), ofMetadata + ofCount + (long) added * surchargeBytes(room), ofMetadata);
+    chargePending(key.group(), ofMetadata + ofCount, ofMetadata);
     store(key, offset);
   }
 
@@ -164,7 +149,6 @@ public final class GroupRecordTable {
   }
 
   void removeOffsets(String group) {
-    offsetCount -= offsets.sizeOf(group);
     chargeMetadata(group, -usageOf(group).metadataBytes);
     offsets.removeAll(group);
   }
@@ -197,7 +181,6 @@ public final class GroupRecordTable {
     usage.bytes += bytes;
     usage.recordBytes += ofRecords;
     usage.metadataBytes += ofMetadata;
-    recordBytes += ofRecords;
 
     weightBytes += bytes;
     Holding holding = holdingsByGroup.get(group);
@@ -303,9 +286,8 @@ public final class GroupRecordTable {
         (double) usedBytes() / room.partitionBytes(), (double) summaries.size() / room.groups());
   }
 
-  /** The weight, or what it would be on a successor that makes an object of each offset. */
   long usedBytes() {
-    return room.isPacked() ? weightBytes : recordBytes + GroupRecord.OVERHEAD_BYTES * offsetCount;
+    return weightBytes;
   }
 
   private Usage usageOf(String group) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.Assignment.ReplicaSlot;
-import dev.keelson.schema.Feature;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -14,11 +13,8 @@ import java.util.stream.Stream;
  * What the groups in one partition of the internal topic may hold.
  *
  * @param recordBytes for one group's members and its offsets' metadata, which one answer must hold
- * @param isPacked false while a coordinator of release 0.3.0 may have to load the partition
- * @param packsPending false while one of release 0.4.0 may have to
  */
-public record GroupRoom(
-    long partitionBytes, long recordBytes, boolean isPacked, boolean packsPending) {
+public record GroupRoom(long partitionBytes, long recordBytes) {
   /** The internal topic has one partition for each node that is there at its creation, or this. */
   public static final int FEWEST_PARTITIONS = 8;
 
@@ -30,13 +26,12 @@ public record GroupRoom(
   }
 
   static GroupRoom of(long partitionBytes) {
-    return new GroupRoom(partitionBytes, GroupLimits.groupBytes(partitionBytes), true, true);
+    return new GroupRoom(partitionBytes, GroupLimits.groupBytes(partitionBytes));
   }
 
-  /** The room on a node that holds all of {@link #FEWEST_PARTITIONS}, and in release 0.3.0. */
+  /** The room on a node that holds all of {@link #FEWEST_PARTITIONS}. */
   public static GroupRoom basic(long nodeBytes) {
-    long bytes = Math.min(GroupLimits.MAX_PARTITION_BYTES, nodeBytes / FEWEST_PARTITIONS);
-    return new GroupRoom(bytes, GroupLimits.groupBytes(bytes), false, false);
+    return of(Math.min(GroupLimits.MAX_PARTITION_BYTES, nodeBytes / FEWEST_PARTITIONS));
   }
 
   /**
@@ -49,7 +44,7 @@ public record GroupRoom(
   public static GroupRoom of(long partitionId, Metadata metadata, long nodeBytes) {
     GroupRoom basic = basic(nodeBytes);
     Topic topic = metadata.topicOf(partitionId);
-    if (topic == null || !metadata.isOn(Feature.PACKED_OFFSETS)) {
+    if (topic == null) {
       return basic;
     }
     Map<Integer, Integer> replicasByNode = new HashMap<>();
@@ -59,11 +54,7 @@ public record GroupRoom(
           .forEach(node -> replicasByNode.computeIfPresent(node, (_, n) -> n + 1));
     }
     int sharers = replicasByNode.values().stream().reduce(2, Math::max);
-    return new GroupRoom(
-        nodeBytes / sharers,
-        basic.recordBytes(),
-        true,
-        metadata.isOn(Feature.PACKED_PENDING_OFFSETS));
+    return new GroupRoom(nodeBytes / sharers, basic.recordBytes());
   }
 
   private static Stream<Integer> nodesOf(long partitionId, Metadata metadata) {
@@ -80,8 +71,6 @@ public record GroupRoom(
   }
 
   long groups() {
-    return isPacked
-        ? Math.max(GroupLimits.GROUPS_PER_PARTITION, partitionBytes / BYTES_PER_GROUP)
-        : GroupLimits.GROUPS_PER_PARTITION;
+    return Math.max(GroupLimits.GROUPS_PER_PARTITION, partitionBytes / BYTES_PER_GROUP);
   }
 }

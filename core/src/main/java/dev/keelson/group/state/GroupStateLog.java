@@ -69,8 +69,7 @@ public final class GroupStateLog {
 
   /** Saves what the table holds already. */
   void save(GroupRecordKey key, @Nullable GroupRecord record) {
-    if ((key.kind() == Kind.OFFSET && record != null && table.room().isPacked())
-        || (key.kind() == Kind.PENDING && table.room().packsPending())) {
+    if ((key.kind() == Kind.OFFSET && record != null) || key.kind() == Kind.PENDING) {
       (run != null && run.takes(key) ? run : beginRun(key.group(), key.kind(), false))
           .add(key, (GroupRecord.Offset) record);
     } else {
@@ -80,12 +79,8 @@ public final class GroupStateLog {
   }
 
   public void removeOffsets(String group) {
-    if (table.room().isPacked()) {
-      table.removeOffsets(group);
-      beginRun(group, Kind.OFFSET, true);
-    } else {
-      table.offsetKeys(group).forEach(key -> put(key, null));
-    }
+    table.removeOffsets(group);
+    beginRun(group, Kind.OFFSET, true);
   }
 
   private OffsetRun beginRun(String group, Kind kind, boolean replacesAll) {

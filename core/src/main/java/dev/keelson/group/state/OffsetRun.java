@@ -12,10 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Offsets of one group, saved as one message. Each begins with a bit for each field that is not as
  * the previous offset predicts, and has only those fields, numbers as differences. So an offset in
- * a commit takes about 5 bytes. It needs {@code Feature.PACKED_OFFSETS}.
+ * a commit takes about 5 bytes.
  *
- * <p>A run of pending offsets also has their transactions, and can remove offsets. It needs {@code
- * Feature.PACKED_PENDING_OFFSETS}.
+ * <p>A run of pending offsets also has their transactions, and can remove offsets.
  */
 final class OffsetRun {
   /** The number with which the message begins, where a single change has its own format's. */

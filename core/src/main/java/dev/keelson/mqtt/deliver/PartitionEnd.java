@@ -3,7 +3,6 @@ package dev.keelson.mqtt.deliver;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.milestone.Milestones;
-import dev.keelson.schema.Feature;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -34,8 +33,8 @@ record PartitionEnd(long offset, Milestones milestones) {
         sources,
         partitionId,
         end -> {
-          if (end.isEmpty() || !sources.cluster().metadata().isOn(Feature.MILESTONES)) {
-            answer.accept(end.map(offset -> new PartitionEnd(offset, Milestones.NONE)));
+          if (end.isEmpty()) {
+            answer.accept(Optional.empty());
           } else {
             sources
                 .partitions()

@@ -83,16 +83,14 @@ public final class Unreleased {
       ApplicationMessage message,
       @Nullable Topic stream,
       int partition,
-      boolean isAtLevel6,
       SessionName session,
       RandomGenerator random) {
-    // Below level 6 the digest covers No Local's mark, which a repeat may have gained or lost.
-    ApplicationMessage bare = message.without(ApplicationMessage.SESSION);
-    int digest = digestOf(isAtLevel6 ? bare : message);
+    // In a ticket from below level 6, the digest covers No Local's mark.
+    int digest = digestOf(message.without(ApplicationMessage.SESSION));
     Ticket ticket = byPacketId.get(packetId);
     busy = null;
     if (ticket == null
-        || (ticket.digest() != digestOf(bare)
+        || (ticket.digest() != digest
             && ticket.digest()
                 != digestOf(
                     message.hasHeader(ApplicationMessage.SESSION::equals)
@@ -108,7 +106,7 @@ public final class Unreleased {
               busy.next(),
               digest,
               ApplicationMessage.number(message.text(ApplicationMessage.EXPIRY_SECONDS)),
-              isAtLevel6 ? place.partitions() : 1);
+              place.partitions());
       byPacketId.put(packetId, ticket);
     }
     String user = session.user();

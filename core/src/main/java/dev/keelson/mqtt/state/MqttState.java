@@ -29,7 +29,6 @@ import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -306,7 +305,6 @@ public final class MqttState {
               room,
               requireNonNull(wills),
               new ShareLeaver(loops.shardOf(partitionId), this, sharesIn),
-              () -> cluster.metadata().isOn(Feature.SESSION_FENCES),
               isRevoked,
               new StreamReads(loops.shardOf(partitionId), partitions, pages),
               settled,

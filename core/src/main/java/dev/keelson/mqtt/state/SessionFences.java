@@ -6,7 +6,6 @@ import dev.keelson.partition.state.Fences;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import java.util.function.BooleanSupplier;
 
 /**
  * Gives out the fences under which one partition's sessions write to streams. A session's fence is
@@ -21,20 +20,13 @@ final class SessionFences {
 
   private final StateClock clock;
   private final ChangeLog log;
-  private final BooleanSupplier isOn;
   private Fences fences = Fences.NONE;
   private long savedMillis;
   private long leap = 1 << 10;
 
-  SessionFences(StateClock clock, ChangeLog log, BooleanSupplier isOn) {
+  SessionFences(StateClock clock, ChangeLog log) {
     this.clock = clock;
     this.log = log;
-    this.isOn = isOn;
-  }
-
-  /** Whether the cluster's feature level has fences. If not, nothing is written. */
-  boolean isOn() {
-    return !fences.equals(Fences.NONE) || isOn.getAsBoolean();
   }
 
   void replay(Decoder value) {
@@ -44,7 +36,7 @@ final class SessionFences {
 
   /** It may be used once the log has saved all that has been changed so far. */
   long of(SessionName name) {
-    return isOn() ? fences.in(Fence.laneOf(name.hash())) : Fence.NONE;
+    return fences.in(Fence.laneOf(name.hash()));
   }
 
   void raise(SessionName name) {
@@ -60,16 +52,14 @@ final class SessionFences {
   }
 
   void saveTimeEvery(long periodMillis) {
-    if (isOn() && clock.millis() >= savedMillis + periodMillis) {
+    if (clock.millis() >= savedMillis + periodMillis) {
       save();
     }
   }
 
   private void raiseBy(SessionName name, long generations) {
-    if (isOn()) {
-      fences = fences.with(Fence.later(of(name), generations));
-      save();
-    }
+    fences = fences.with(Fence.later(of(name), generations));
+    save();
   }
 
   private void save() {

@@ -193,8 +193,7 @@ final class SessionKeeper {
 
   /**
    * A will that says "offline" must come before what the client publishes once it is back. If the
-   * will's stream is down, the client is let in after a while, and the will stays owed. Below
-   * feature level 6 the client waits.
+   * will's stream is down, the client is let in after a while, and the will stays owed.
    */
   private boolean mustPublishWillFirst(SessionName name, StoredSession left, SessionTerms next) {
     if (left.terms().will() == null) {
@@ -209,8 +208,7 @@ final class SessionKeeper {
               nowMillis()));
       return true;
     }
-    return left.dueMillis() <= nowMillis()
-        && (!fences.isOn() || nowMillis() < left.dueMillis() + WILL_PATIENCE_MILLIS);
+    return left.dueMillis() <= nowMillis() && nowMillis() < left.dueMillis() + WILL_PATIENCE_MILLIS;
   }
 
   /** Returns how long the newcomer is to wait. */

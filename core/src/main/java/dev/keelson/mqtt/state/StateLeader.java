@@ -20,7 +20,6 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -56,7 +55,6 @@ final class StateLeader {
       StateRoom room,
       WillPublisher wills,
       ShareLeaver shareLeaver,
-      BooleanSupplier areFencesOn,
       Predicate<String> isRevoked,
       StreamReads streams,
       SettledMetadata metadata,
@@ -67,7 +65,7 @@ final class StateLeader {
     this.leadership = leadership;
     this.room = room;
     log = new ChangeLog(loop, leadership);
-    fences = new SessionFences(clock, log, areFencesOn);
+    fences = new SessionFences(clock, log);
     sessions =
         new SessionKeeper(
             clock,

@@ -15,7 +15,6 @@ import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -102,7 +101,8 @@ public final class FetchRouter {
             Request::decode,
             (from, request, reply) ->
                 fetchLocally(
-                    request, result -> reply.accept(encode(withinAllowance(from, result)))));
+                    request,
+                    result -> reply.accept(ReadResultCodec.encode(withinAllowance(from, result)))));
     links
         .rpc()
         .respond(
@@ -433,9 +433,5 @@ public final class FetchRouter {
         read(reader, ticket, request, done);
       }
     }
-  }
-
-  private ByteBuffer encode(ReadResult result) {
-    return ReadResultCodec.encode(result, directory.isOn(Feature.READ_POSITIONS));
   }
 }

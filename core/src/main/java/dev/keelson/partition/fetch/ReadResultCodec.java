@@ -13,23 +13,24 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The reply to a forwarded read: flags, the start and end offsets, perhaps the history, and the
- * batches. An empty reply is {@link Unavailable}.
+ * The reply to a forwarded read: flags, the start and end offsets, the history, and the batches. An
+ * empty reply is {@link Unavailable}.
  */
 final class ReadResultCodec {
   private static final int OUT_OF_RANGE = 1;
+
   private static final int HAS_HISTORY = 2;
+
   private static final int RECOVERY_BYTES = 28;
 
   private ReadResultCodec() {}
 
-  static ByteBuffer encode(ReadResult result, boolean withHistory) {
-    int flags = withHistory ? HAS_HISTORY : 0;
+  static ByteBuffer encode(ReadResult result) {
     return switch (result) {
       case Batches(var batches, long start, long end, _, var history) ->
-          encode(flags, start, end, history, batches);
+          encode(HAS_HISTORY, start, end, history, batches);
       case OutOfRange(long start, long end, var history) ->
-          encode(flags | OUT_OF_RANGE, start, end, history, List.of());
+          encode(HAS_HISTORY | OUT_OF_RANGE, start, end, history, List.of());
       case Unavailable _ -> ByteBuffer.allocate(0);
     };
   }
@@ -39,12 +40,10 @@ final class ReadResultCodec {
     int bytes = batches.stream().mapToInt(batch -> 4 + batch.remaining()).sum();
     var out = ByteBuffer.allocate(25 + RECOVERY_BYTES * history.recoveries().size() + bytes);
     out.put((byte) flags).putLong(start).putLong(end);
-    if ((flags & HAS_HISTORY) != 0) {
-      out.putInt(history.epoch()).putInt(history.recoveries().size());
-      for (Recovery each : history.recoveries()) {
-        out.putInt(each.keptEpoch()).putLong(each.safeOffset());
-        out.putLong(each.keptOffset()).putLong(each.resumeOffset());
-      }
+    out.putInt(history.epoch()).putInt(history.recoveries().size());
+    for (Recovery each : history.recoveries()) {
+      out.putInt(each.keptEpoch()).putLong(each.safeOffset());
+      out.putLong(each.keptOffset()).putLong(each.resumeOffset());
     }
     batches.forEach(batch -> out.putInt(batch.remaining()).put(batch.duplicate()));
     return out.flip();

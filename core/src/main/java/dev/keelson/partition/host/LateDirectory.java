@@ -70,8 +70,8 @@ final class LateDirectory implements Directory {
   }
 
   @Override
-  public boolean isMigrating() {
-    return real == null || real.isMigrating();
+  public boolean isComparingLogs() {
+    return real == null || real.isComparingLogs();
   }
 
   @Override

@@ -108,11 +108,9 @@ public final class Introductions {
       }
     }
 
-    /** A node of an earlier release cannot be asked, and counts as knowing no run. */
     private void call(long member, Introduction request, Consumer<List<DurableMark>> onAnswer) {
       int node = nodeOf(member);
-      if (node == links.self()
-          || (links.isUp(node) && links.wireVersionWith(node) < Introduction.WIRE_VERSION)) {
+      if (node == links.self()) {
         onAnswer.accept(List.of());
         return;
       }

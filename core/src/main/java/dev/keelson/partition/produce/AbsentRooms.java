@@ -23,7 +23,7 @@ import java.util.function.IntToLongFunction;
  * <p>It belongs to the control loop, but any shard may {@link #take}.
  */
 final class AbsentRooms {
-  private static final int WIRE_VERSION = 6;
+
   private static final long BETWEEN_REQUESTS_NANOS = Nanos.millis(200);
 
   /**
@@ -145,9 +145,7 @@ final class AbsentRooms {
   }
 
   private void send(int peer, Loan loan) {
-    if (links.wireVersionWith(peer) >= WIRE_VERSION) {
-      links.rpc().send(peer, Service.ABSENT_ROOM, loan.encode());
-    }
+    links.rpc().send(peer, Service.ABSENT_ROOM, loan.encode());
   }
 
   void onLost(int peer) {

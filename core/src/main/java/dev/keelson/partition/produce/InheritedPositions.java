@@ -20,8 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 final class InheritedPositions {
   static final int MAX_KEPT = 10_000;
 
-  private static final int WIRE_VERSION = 5;
-
   /**
    * A producer's next batch.
    *
@@ -54,9 +52,7 @@ final class InheritedPositions {
       out.putLong(each.place).putLong(each.key).putShort(each.epoch).putInt(each.sequence);
     }
     for (int peer : links.up()) {
-      if (links.wireVersionWith(peer) >= WIRE_VERSION) {
-        links.rpc().send(peer, Service.INHERITED_POSITIONS, out.clear());
-      }
+      links.rpc().send(peer, Service.INHERITED_POSITIONS, out.clear());
     }
   }
 

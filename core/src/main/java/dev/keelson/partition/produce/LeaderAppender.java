@@ -24,7 +24,6 @@ import dev.keelson.partition.state.SpreadNumbers;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.raft.Entry;
-import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -334,9 +333,6 @@ public final class LeaderAppender {
    * False if this node has yet to hear of the settings: it could not tell their version for sure.
    */
   private boolean barEarlierAttempts(ByteBuffer question) {
-    if (!replica.isOn(Feature.FINAL_REFUSALS)) {
-      return true;
-    }
     long known = replica.metadataVersion();
     long version = Payload.judgedAt(question, known);
     if (version > replica.state().admitsSince() && version <= known) {
@@ -357,7 +353,7 @@ public final class LeaderAppender {
 
   /** A sender that was paused cannot know that it is late, so the log must keep it out. */
   private boolean passesFence(long fence) {
-    if (fence == Fence.NONE || !replica.isOn(Feature.SESSION_FENCES)) {
+    if (fence == Fence.NONE) {
       return true;
     }
     long highest = replica.state().fences().in(Fence.laneOf(fence));
@@ -510,7 +506,7 @@ public final class LeaderAppender {
     Payload.stamp(payload, offset, replica.state().logEpoch().number());
     // What this node appends by itself is a copy, which keeps the time of its first append.
     boolean isPublished = publish.epoch == PendingProduce.ANY_EPOCH;
-    if (isPublished && replica.isOn(Feature.MILESTONES)) {
+    if (isPublished) {
       noteMilestone();
     }
     long appendMillis =

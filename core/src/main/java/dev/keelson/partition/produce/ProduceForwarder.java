@@ -9,12 +9,10 @@ import dev.keelson.partition.Outcome.Reused;
 import dev.keelson.partition.Outcome.Saved;
 import dev.keelson.partition.Outcome.Unknown;
 import dev.keelson.partition.Outcome.Used;
-import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.state.Fence;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -42,12 +40,9 @@ final class ProduceForwarder {
   private static final int REUSED = 7;
   private static final int USED = 8;
 
-  // A request's flags. No batch has a fence below feature level 6.
+  // A request's flags.
   private static final int IS_FIRST = 1;
   private static final int HAS_FENCE = 2;
-
-  /** The first wire version whose leaders compare a retry's content. */
-  private static final int COMPARING_WIRE_VERSION = 5;
 
   private static final List<Reason> REASONS = List.of(Reason.values());
 
@@ -90,7 +85,6 @@ final class ProduceForwarder {
   }
 
   private final LoopLinks links;
-  private final Directory directory;
   private final ProduceService service;
 
   /** The node that took a publish, and the one from which it came here: the same, or a relay. */
@@ -101,8 +95,7 @@ final class ProduceForwarder {
 
   private final Int2ObjectHashMap<ForwardWindow> windows = new Int2ObjectHashMap<>();
 
-  ProduceForwarder(LoopLinks links, Directory directory, ProduceService service) {
-    this.directory = directory;
+  ProduceForwarder(LoopLinks links, ProduceService service) {
     this.links = links;
     this.service = service;
     links.rpc().respond(Service.FORWARD, Request::decode, this::receive);
@@ -128,10 +121,13 @@ final class ProduceForwarder {
 
   /** {@code isFirst} if no other publish to the partition is on its way from this node. */
   void send(
-      int leader, long partitionId, ByteBuffer batch, long fence, boolean isFirst, Callback done) {
-    // 0.3.0 would append a question that has records.
-    ByteBuffer payload =
-        Payload.isQuestion(batch) && !compares(leader) ? Payload.headerOf(batch) : batch;
+      int leader,
+      long partitionId,
+      ByteBuffer payload,
+      long fence,
+      boolean isFirst,
+      Callback done) {
+
     Consumer<@Nullable Reply> onReply =
         reply -> {
           if (reply == null) {
@@ -182,25 +178,12 @@ final class ProduceForwarder {
       return;
     }
 
-    int origin = request.origin;
     service.takeForwarded(
         partitionId,
         request.payload.slice(),
         request.fence,
         sendBack,
-        outcome -> reply.accept(encode(knownTo(origin, outcome))));
-  }
-
-  /** For FENCED, 0.3.0 tells a device that another producer has its ID, and nothing was stored. */
-  private Outcome knownTo(int node, Outcome outcome) {
-    return (outcome instanceof Reused || outcome instanceof Used) && !compares(node)
-        ? new Refused(Reason.FENCED)
-        : outcome;
-  }
-
-  private boolean compares(int node) {
-    return directory.isOn(Feature.PARTITION_SECTIONS)
-        || (links.isUp(node) && links.wireVersionWith(node) >= COMPARING_WIRE_VERSION);
+        outcome -> reply.accept(encode(outcome)));
   }
 
   private static ByteBuffer encode(Outcome outcome) {

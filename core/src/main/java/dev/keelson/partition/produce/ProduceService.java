@@ -41,7 +41,7 @@ public final class ProduceService {
     this.links = links;
     this.directory = directory;
     this.budget = budget;
-    this.forwarder = new ProduceForwarder(links, directory, this);
+    this.forwarder = new ProduceForwarder(links, this);
     this.appenders = appenders;
   }
 

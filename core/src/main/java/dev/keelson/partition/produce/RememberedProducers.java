@@ -15,7 +15,6 @@ import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -204,7 +203,6 @@ public final class RememberedProducers {
     long count = 0;
     long weight = 0;
     int crowded = PartitionState.MAX_PRODUCERS / 2;
-    boolean hasSections = directory.isOn(Feature.PARTITION_SECTIONS);
     anyCrowded = false;
     for (Replica replica : replicas) {
       PartitionState state = replica.state();
@@ -212,12 +210,7 @@ public final class RememberedProducers {
       weight += state.producerWeight();
       state.shrinkIfIdle(replica.log().serviceMillis());
       anyCrowded |= state.producerCount() > crowded;
-      if (replica.assignment() != null) { // Not before a migration has begun.
-        state.encodeAges();
-      }
-      if (hasSections) {
-        state.allowSections();
-      }
+      state.allowSections();
     }
     mayHaveChanged = false;
     lastCount = count;

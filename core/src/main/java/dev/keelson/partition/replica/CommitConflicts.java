@@ -6,7 +6,6 @@ import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
-import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -76,7 +75,7 @@ public final class CommitConflicts {
     if (diverged && !wasDiverged) {
       events.accept(new NodeEvent(NodeEvent.Kind.DIVERGED, replica.partitionId(), leader));
     }
-    if (diverged && !replica.isController() && directory.isOn(Feature.RETURNED_STREAMS)) {
+    if (diverged && !replica.isController() && !directory.isComparingLogs()) {
       loop.atCycleEnd(() -> giveWay(replica));
     }
   }

@@ -15,20 +15,15 @@ import java.nio.ByteBuffer;
  * @param member the follower's member id, which a recovery changes along with the log
  */
 public record ForgottenProducers(long partitionId, long term, long member, ForgottenBelow below) {
-  private static final int WIRE_VERSION_WITH_KINDS = 5;
 
   /** Goes right behind a probe, which makes the sender known as the leader. */
   static void tell(LoopLinks links, Replica leader, long follower) {
     ForgottenBelow below = leader.state().producersForgottenBelow();
     if (below.issued() > 0) {
-      boolean hasKinds = links.wireVersionWith(nodeOf(follower)) >= WIRE_VERSION_WITH_KINDS;
-      int length = (hasKinds ? 5 : 4) * Long.BYTES;
-      ByteBuffer out = links.rpc().compose(nodeOf(follower), Service.FORGOTTEN_PRODUCERS, length);
+      ByteBuffer out =
+          links.rpc().compose(nodeOf(follower), Service.FORGOTTEN_PRODUCERS, 5 * Long.BYTES);
       out.putLong(leader.partitionId()).putLong(leader.raft().term());
-      out.putLong(follower).putLong(below.issued());
-      if (hasKinds) {
-        out.putLong(below.selfNamed());
-      }
+      out.putLong(follower).putLong(below.issued()).putLong(below.selfNamed());
     }
   }
 
@@ -37,8 +32,7 @@ public record ForgottenProducers(long partitionId, long term, long member, Forgo
   }
 
   private static ForgottenBelow decodeOffsets(ByteBuffer in) {
-    long issued = RaftCodec.natural(in);
-    return new ForgottenBelow(issued, in.hasRemaining() ? RaftCodec.natural(in) : issued);
+    return new ForgottenBelow(RaftCodec.natural(in), RaftCodec.natural(in));
   }
 
   /** Whether the replica follows the log that this is true of, and has yet to learn it there. */

@@ -17,17 +17,13 @@ import java.nio.ByteBuffer;
  */
 public record LeadersDigest(
     long partitionId, long member, long term, long index, LogDigest digest) {
-  /** The first wire version that has this message. */
-  private static final int WIRE_VERSION = 5;
 
   /** Goes with each probe: a follower's log can differ only by what it had before one. */
   static void tell(LoopLinks links, StoredLog log, long term, LogDigest digest, long follower) {
-    if (links.wireVersionWith(nodeOf(follower)) >= WIRE_VERSION) {
 
-      ByteBuffer out = links.rpc().compose(nodeOf(follower), Service.LOG_DIGEST, 6 * Long.BYTES);
-      out.putLong(log.id()).putLong(follower).putLong(term);
-      out.putLong(log.lastIndex()).putLong(digest.sinceIndex()).putLong(digest.sum());
-    }
+    ByteBuffer out = links.rpc().compose(nodeOf(follower), Service.LOG_DIGEST, 6 * Long.BYTES);
+    out.putLong(log.id()).putLong(follower).putLong(term);
+    out.putLong(log.lastIndex()).putLong(digest.sinceIndex()).putLong(digest.sum());
   }
 
   public static LeadersDigest decode(ByteBuffer in) {

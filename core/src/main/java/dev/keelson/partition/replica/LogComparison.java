@@ -110,9 +110,6 @@ public final class LogComparison {
 
   private static Context contextFor(
       int receiver, long partitionId, long meetings, LoopLinks links, Membership... known) {
-    if (links.wireVersionWith(receiver) < Context.WIRE_VERSION) {
-      return Context.NONE;
-    }
     List<Integer> others =
         Stream.of(known)
             .flatMap(membership -> nodesOf(membership.members()).boxed())

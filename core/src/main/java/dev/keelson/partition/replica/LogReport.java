@@ -38,9 +38,8 @@ public record LogReport(
    * @param runs the last runs of the partition's other nodes that the sender has met
    */
   public record Context(long meetings, long metadataVersion, List<DurableMark> runs) {
-    static final int WIRE_VERSION = 5;
 
-    /** Of an earlier wire version. It takes no bytes, and fits any other report. */
+    /** Of a replica's report to itself. It takes no bytes, and fits any other report. */
     static final Context NONE = new Context(Long.MAX_VALUE, Long.MAX_VALUE, List.of());
 
     private int encodedBytes() {

@@ -16,13 +16,11 @@ import java.nio.ByteBuffer;
  * @param ages by a clock that reads 0 as they are sent
  */
 public record MessageAges(long partitionId, long member, Ages ages) {
-  /** The first wire version that has this message. */
-  private static final int WIRE_VERSION = 5;
 
   /** Goes with each probe, so the follower has saved the ages before it has the messages. */
   static void tell(LoopLinks links, StoredLog log, long follower) {
     Ages ages = log.ages().shiftedBy(-log.serviceMillis());
-    if (ages.endOffset() > 0 && links.wireVersionWith(nodeOf(follower)) >= WIRE_VERSION) {
+    if (ages.endOffset() > 0) {
       int bytes = 2 * Long.BYTES + ages.encodedBytes();
       ByteBuffer out = links.rpc().compose(nodeOf(follower), Service.MESSAGE_AGES, bytes);
       ages.encode(out.putLong(log.id()).putLong(follower));

@@ -456,8 +456,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
             policy.segmentBytes()),
         BatchFilter.INSTANCE,
         this::replicatedIndex,
-        this::settleTransactions,
-        () -> isOn(Feature.SUPERSEDED_BATCHES));
+        this::settleTransactions);
   }
 
   private void settleTransactions(

@@ -20,7 +20,6 @@ import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
-import dev.keelson.schema.Feature;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.LocalRetention;
 import dev.keelson.store.StoredLog;
@@ -570,8 +569,7 @@ public final class Tiering {
       return;
     }
     ArchiveIndex index = replica.state().archive();
-    if (replica.isOn(Feature.ARCHIVE_FLOORS)
-        && Math.min(belowOffset, index.endOffset()) > index.unbrokenFrom()) {
+    if (Math.min(belowOffset, index.endOffset()) > index.unbrokenFrom()) {
       // A deletion may take effect at any later time, even under another leader.
       propose(new PartitionCommand.Floor(belowOffset));
       isSweeping = false;

@@ -32,14 +32,6 @@ public final class CatchUpFlow {
 
   private static final long TIMEOUT_NANOS = Nanos.seconds(10);
 
-  /**
-   * From this wire version on a call names its bytes, and the answer is a pause in microseconds.
-   */
-  private static final int PAUSE_WIRE_VERSION = 5;
-
-  /** A shard of 0.3.0 divides 48 MB/s by the answer. */
-  private static final int LEADERS_FOR_WIRE_VERSION_4 = 8;
-
   /** Entries that a commit waits for need no admission, so the link may never run empty. */
   private static final long LONGEST_EMPTYING_NANOS = Nanos.millis(250);
 
@@ -94,19 +86,13 @@ public final class CatchUpFlow {
     Pace pace = control.loops().headroom().receiving;
     rpc.respond(
         Service.CATCH_UP_ACK,
-        CatchUpFlow::decodePacedBytes,
+        ByteBuffer::getInt,
         (_, bytes, reply) -> {
           pace.spend(Math.max(0, bytes), control.nanos());
           int pauseMicros = (int) (pace.delayNanos(control.nanos()) / 1_000);
-          int answer = bytes < 0 ? LEADERS_FOR_WIRE_VERSION_4 : pauseMicros;
-          reply.accept(ByteBuffer.allocate(Integer.BYTES).putInt(0, answer));
-        });
-  }
 
-  private static int decodePacedBytes(ByteBuffer in) {
-    int bytes = in.remaining() == Integer.BYTES ? in.getInt() : -1;
-    in.position(in.limit());
-    return bytes;
+          reply.accept(ByteBuffer.allocate(Integer.BYTES).putInt(0, pauseMicros));
+        });
   }
 
   /** Two chunks fit in the window, so that one is read while the other travels. */
@@ -157,15 +143,12 @@ public final class CatchUpFlow {
   }
 
   private void askForAckOf(long bytes, long askedAtNanos) {
-    boolean pauses = links.wireVersionWith(peer) >= PAUSE_WIRE_VERSION;
     links
         .rpc()
         .call(
             peer,
             Service.CATCH_UP_ACK,
-            pauses
-                ? ByteBuffer.allocate(Integer.BYTES).putInt(0, pacedBytes)
-                : ByteBuffer.allocate(0),
+            ByteBuffer.allocate(Integer.BYTES).putInt(0, pacedBytes),
             TIMEOUT_NANOS,
             ByteBuffer::getInt,
             pauseMicros -> {
@@ -180,7 +163,7 @@ public final class CatchUpFlow {
                 } else {
                   quickestTripNanos = Math.min(quickestTripNanos, tripNanos);
                 }
-                pausedUntilNanos = pauses ? loop.nanos() + Nanos.micros(pauseMicros) : 0;
+                pausedUntilNanos = loop.nanos() + Nanos.micros(pauseMicros);
               }
               onRoom.run();
             });

@@ -41,9 +41,6 @@ public final class HoleFiller {
   private static final long PAUSE_NANOS = Nanos.seconds(1);
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
 
-  /** The first wire version whose {@link Question} has an offset. */
-  private static final int SET_ASIDE_WIRE_VERSION = 5;
-
   /** Asks for a {@link Range}, once any messages below the offset have been set aside. */
   private record Question(long partitionId, long setAsideBelow) {
     ByteBuffer encode() {
@@ -52,9 +49,7 @@ public final class HoleFiller {
     }
 
     static Question decode(ByteBuffer in) {
-      var question = new Question(in.getLong(), in.remaining() == Long.BYTES ? in.getLong() : 0);
-      in.position(in.limit()); // A leader of 0.3.0 may add three numbers about its own log.
-      return question;
+      return new Question(in.getLong(), in.hasRemaining() ? in.getLong() : 0);
     }
   }
 
@@ -99,7 +94,7 @@ public final class HoleFiller {
 
   /** A snapshot would pass the leader's hole on, and destroy what the follower has of it. */
   boolean maySendSnapshot(Replica leader) {
-    return !hasHole(leader) || settled.contains(leader) || !directory.isMigrating();
+    return !hasHole(leader) || settled.contains(leader) || !directory.isComparingLogs();
   }
 
   void review(Replica replica) {
@@ -167,8 +162,7 @@ public final class HoleFiller {
         then.run();
       } else {
         int peer = nodes.next();
-        if (!links.isUp(peer)
-            || (setAsideBelow > 0 && links.wireVersionWith(peer) < SET_ASIDE_WIRE_VERSION)) {
+        if (!links.isUp(peer)) {
           end();
           return;
         }
@@ -197,7 +191,7 @@ public final class HoleFiller {
           new Range(links.self(), ownStart, replica.state().unarchivedOffset(), Long.MAX_VALUE));
       ranges.sort(Comparator.comparingLong(Range::logStartOffset));
       // Once the migration is over, the stream has kept the messages, and a tie cannot undo that.
-      int middle = (ranges.size() - (directory.isMigrating() ? 0 : 1)) / 2;
+      int middle = (ranges.size() - (directory.isComparingLogs() ? 0 : 1)) / 2;
       long expiredBelow = ranges.get(middle).logStartOffset;
       Range fullest =
           ranges.stream().filter(range -> range.endOffset >= ownStart).findFirst().orElseThrow();
@@ -223,7 +217,9 @@ public final class HoleFiller {
 
     /** Outside a migration, a new leader's hole is only a trim that it has yet to apply. */
     private boolean mayDecide() {
-      return directory.isMigrating() ? replica.raft().isLeader() : replica.raft().isEstablished();
+      return directory.isComparingLogs()
+          ? replica.raft().isLeader()
+          : replica.raft().isEstablished();
     }
 
     /** Such a follower may turn out to be the fullest, once it knows what has been committed. */

@@ -13,7 +13,6 @@ import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import dev.keelson.peer.transport.HandshakePolicy;
 import dev.keelson.peer.transport.LinkManager;
 import dev.keelson.peer.transport.PeerTable;
-import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
 import java.util.List;
 import java.util.Map;
@@ -189,9 +188,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   }
 
   public boolean mayLeaveStopMark() {
-    return compatibility.featureLevel() >= Feature.WITNESSES.level()
-        && restartWait.trustsAny()
-        && !renewing;
+    return restartWait.trustsAny() && !renewing;
   }
 
   /** Calls back once the disk has all that the next start needs, without the machine's memory. */

@@ -1,7 +1,6 @@
 package dev.keelson.peer.identity;
 
 import dev.keelson.peer.DurableMark;
-import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.PeerTable;
 import dev.keelson.peer.transport.Service;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * and the {@link Absences} that this node knows of.
  */
 public final class Witness {
-  private static final int WIRE_VERSION = 5;
 
   private record Statement(@Nullable DurableMark stopMark, Absences.Said absences) {
     static final Statement NONE = new Statement(null, Absences.Said.NOTHING);
@@ -73,10 +71,7 @@ public final class Witness {
   public void tick() {
     for (int peer : table.up()) {
       var statement = new Statement(stopMarks.toTell(peer), absences.toSay());
-      Hello hello = table.helloOf(peer);
-      if (!statement.equals(told.getOrDefault(peer, Statement.NONE))
-          && hello != null
-          && hello.release().wireVersions().contains(WIRE_VERSION)) {
+      if (!statement.equals(told.getOrDefault(peer, Statement.NONE))) {
         told.put(peer, statement);
         rpc.send(peer, Service.WITNESS, statement.encode());
       }

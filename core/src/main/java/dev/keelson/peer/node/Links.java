@@ -106,11 +106,7 @@ public final class Links implements Peers {
             health,
             sickNode,
             TICK_NANOS,
-            hello ->
-                Math.min(wireVersions.max(), hello.release().wireVersions().max())
-                        < LinkRounds.WIRE_VERSION
-                    ? null
-                    : new LinkRounds(tickets::get),
+            () -> new LinkRounds(tickets::get),
             () -> publish(false));
     loopLinks =
         loop.loops()

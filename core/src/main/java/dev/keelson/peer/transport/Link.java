@@ -12,7 +12,6 @@ import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An open link: a {@link DataConnection}, and a control connection that carries only heartbeats, so
@@ -48,7 +47,7 @@ final class Link {
   private final PeerProgress progress;
   private final MajorityClock clock;
   private final HeartbeatPace pace = new HeartbeatPace(HEARTBEAT_NANOS);
-  private final @Nullable LinkRounds rounds;
+  private final LinkRounds rounds;
 
   private volatile Heartbeat latest;
   private volatile long promisedGapNanos = HEARTBEAT_NANOS;
@@ -88,7 +87,7 @@ final class Link {
       long roundTripNanos,
       PeerProgress progress,
       MajorityClock clock,
-      @Nullable LinkRounds rounds) {
+      LinkRounds rounds) {
     this.loop = loop;
     this.peer = peer;
     this.hello = hello;
@@ -125,8 +124,7 @@ final class Link {
     return latest;
   }
 
-  /** Null if the link's wire version has none. */
-  @Nullable LinkRounds rounds() {
+  LinkRounds rounds() {
     return rounds;
   }
 

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,7 +79,7 @@ public final class LinkManager implements Relays.Dialer {
   private final PeerRpc rpc;
   private final Relays relays;
   private final Pinger pinger;
-  private final Function<Hello, @Nullable LinkRounds> newRounds;
+  private final Supplier<LinkRounds> newRounds;
   private final Runnable onLinksChanged;
   private int linksPlaced;
   private int offer;
@@ -98,7 +98,7 @@ public final class LinkManager implements Relays.Dialer {
       DiskHealth health,
       SickNodeDetector sickNode,
       long tickNanos,
-      Function<Hello, @Nullable LinkRounds> newRounds,
+      Supplier<LinkRounds> newRounds,
       Runnable onLinksChanged) {
     this.newRounds = newRounds;
     this.onLinksChanged = onLinksChanged;
@@ -285,7 +285,7 @@ public final class LinkManager implements Relays.Dialer {
             roundTripNanos,
             progress,
             table.clock(),
-            newRounds.apply(hello));
+            newRounds.get());
     owner.link = link;
     table.setLink(peer, link);
     relays.onLinkUp(node);

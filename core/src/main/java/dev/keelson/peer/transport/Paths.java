@@ -57,7 +57,7 @@ public final class Paths {
     return up.stream().filter(node -> link(node) != other.link(node)).toList();
   }
 
-  /** Null if the link is down, or its wire version has no rounds. */
+  /** Null if the link is down. */
   public @Nullable LinkRounds roundsWith(int node) {
     Link link = link(node);
     return link == null ? null : link.rounds();

@@ -34,7 +34,7 @@ import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The layout of a checkpoint: as a section from feature level 5 on, and as a whole file before.
+ * The layout of a checkpoint's sections, and of the whole file that folders have below level 5.
  * Reading trusts no length.
  */
 public final class CheckpointCodec {
@@ -54,19 +54,6 @@ public final class CheckpointCodec {
   private static final int HAS_RETAINED_DATA = -1;
 
   private CheckpointCodec() {}
-
-  /** The layout below level 5, in which logs' ages are among the notes. */
-  static void write(Checkpoint checkpoint, FolderFingerprint fingerprint, DataOutputStream out)
-      throws IOException {
-    var notes = new TreeMap<>(checkpoint.notes());
-    checkpoint.logs().forEach(log -> putAges(notes, log.image().id(), AgeNotes.of(log.image())));
-    writeNode(out, checkpoint, fingerprint, notes);
-    out.writeInt(checkpoint.logs().size());
-    for (LogChanges.Change log : checkpoint.logs()) {
-      write(out, log.image());
-      write(out, log.image().tail());
-    }
-  }
 
   private static void putAges(Map<String, byte[]> notes, long logId, byte[] ages) {
     if (ages.length > 0) {

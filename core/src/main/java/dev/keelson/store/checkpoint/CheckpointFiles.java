@@ -32,9 +32,10 @@ import org.slf4j.LoggerFactory;
  * The checkpoint on disk. Everything else is found through it, so there are two copies. Either will
  * do: nothing that the older one needs is given up until both have been replaced.
  *
- * <p>From feature level 5 a copy is a row of <i>sections</i>, each a length, a body and a checksum.
- * The first has the whole store, and each later one has what changed. A whole checkpoint is
- * committed by renaming its drafts, and a later section by writing its checksum.
+ * <p>A copy is a row of <i>sections</i>, each a length, a body and a checksum. The first has the
+ * whole store, and each later one has what changed. A whole checkpoint is committed by renaming its
+ * drafts, and a later section by writing its checksum. A copy from below feature level 5 is one
+ * body with no length.
  */
 public final class CheckpointFiles {
   /**
@@ -42,6 +43,9 @@ public final class CheckpointFiles {
    * checkpoint that is too new before it reads any more. Versions up to this one were never stable.
    */
   private static final int LAST_UNSTABLE_VERSION = 3;
+
+  /** No checkpoint is written at a lower level, even in a folder that has yet to migrate. */
+  public static final int FIRST_LEVEL_WITH_SECTIONS = 5;
 
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointFiles.class);
   private static final List<String> COPIES = List.of("a.checkpoint", "b.checkpoint");
@@ -113,16 +117,13 @@ public final class CheckpointFiles {
   }
 
   private static int levelIn(Map<String, byte[]> notes) {
-    return FolderLevel.decode(notes.get(FolderLevel.NOTE)).level();
-  }
-
-  private static boolean hasSections(int level) {
-    return level >= Feature.CHECKPOINT_SECTIONS.level();
+    return Math.max(
+        FolderLevel.decode(notes.get(FolderLevel.NOTE)).level(), FIRST_LEVEL_WITH_SECTIONS);
   }
 
   /** Whether the next checkpoint of a store with these notes may hold only what has changed. */
   boolean takesChanges(Map<String, byte[]> notes) {
-    return isIntact && hasSections(level) && level == levelIn(notes);
+    return isIntact && level == levelIn(notes);
   }
 
   /** False if the last checkpoint found that something else had deleted or cut a copy. */
@@ -159,17 +160,12 @@ public final class CheckpointFiles {
       var out =
           new DataOutputStream(
               new BufferedOutputStream(new CheckedOutputStream(files, crc), bufferBytes));
-      if (hasSections(level)) {
-        files.write(new byte[Long.BYTES]);
-        CheckpointCodec.writeSection(checkpoint, fingerprint, out);
-        out.flush();
-        files.writeAt(
-            sectionAt,
-            ByteBuffer.allocate(Long.BYTES).putLong(0, files.position - sectionAt - Long.BYTES));
-      } else {
-        CheckpointCodec.write(checkpoint, fingerprint, out);
-        out.flush();
-      }
+      files.write(new byte[Long.BYTES]);
+      CheckpointCodec.writeSection(checkpoint, fingerprint, out);
+      out.flush();
+      files.writeAt(
+          sectionAt,
+          ByteBuffer.allocate(Long.BYTES).putLong(0, files.position - sectionAt - Long.BYTES));
       checksum = (int) crc.getValue();
       files.write(bytesOf(whole ? checksum : ~checksum).array());
       length = files.position;
@@ -284,8 +280,8 @@ public final class CheckpointFiles {
     for (String name : copiesAmong(present)) {
       try (Disk.File file = disk.open(name)) {
         InputStream in = new BufferedInputStream(new Input(file), bufferBytes);
-        if (!hasSections(
-            checkHeader(ByteBuffer.wrap(in.readNBytes(HEADER_BYTES)), featureLevels))) {
+        if (checkHeader(ByteBuffer.wrap(in.readNBytes(HEADER_BYTES)), featureLevels)
+            < FIRST_LEVEL_WITH_SECTIONS) {
           return CheckpointCodec.read(in);
         }
         Sections sections = soundSections(name);

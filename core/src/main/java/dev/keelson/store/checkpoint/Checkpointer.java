@@ -298,15 +298,10 @@ public final class Checkpointer implements SegmentSyncer.Pace {
         || space.isFull();
   }
 
-  /** Time alone is no reason to write large drafts for a few changes. */
   private boolean isDue() {
-    long leastBytes =
-        wholeBytes > settings.checkpointBytes() / 2 && !files.takesChanges(node.notes())
-            ? wholeBytes
-            : 0;
     return isUrgent()
         || loop.nanos() >= dueNanos + MAX_IDLE_NANOS
-        || (loop.nanos() >= dueNanos && wal.end() - cutPosition > leastBytes);
+        || (loop.nanos() >= dueNanos && wal.end() > cutPosition);
   }
 
   /**

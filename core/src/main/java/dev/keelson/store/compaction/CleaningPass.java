@@ -82,7 +82,6 @@ final class CleaningPass {
   private final DiskLog log;
   private final LogState state;
   private final RecordFormat format;
-  private final boolean maySupersede;
   private final List<Segment> inputs;
   private final long startOffset;
   private final long cleanedOffset;
@@ -132,7 +131,6 @@ final class CleaningPass {
     this.log = log;
     this.state = log.state();
     this.format = compaction.format();
-    this.maySupersede = compaction.maySupersede().getAsBoolean();
     this.inputs = inputs;
     this.cleanedOffset = state.marks().cleanedOffset();
     if (bookmark != null
@@ -443,7 +441,7 @@ final class CleaningPass {
       if (payload == null) {
         return null;
       }
-      writer = maySupersede ? format.writer(payload) : RecordFormat.NO_WRITER;
+      writer = format.writer(payload);
       ByteBuffer filtered = format.filter(payload, this);
       return filtered == null ? null : markIfSuperseded(filtered);
     }

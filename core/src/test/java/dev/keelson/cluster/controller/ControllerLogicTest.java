@@ -23,7 +23,6 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.PlacementModel;
-import dev.keelson.partition.Partitions;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -227,21 +226,8 @@ class ControllerLogicTest {
   }
 
   @Test
-  void theLargestMetadataThatIsAllowedFitsInOneBatch() {
-    List<Verdict> verdicts = List.of();
-    for (int round = 0; !verdicts.contains(Verdict.TOO_LARGE); round++) {
-      String prefix = "depot-" + round + "-";
-      verdicts =
-          rig.submit(
-              create(IntStream.range(0, 5000).mapToObj(i -> prefix + i).toArray(String[]::new)));
-    }
-
-    assertThat(rig.metadata().topics()).hasSizeGreaterThan(45_000);
-    assertThat(rig.snapshot().remaining()).isLessThan(Partitions.MAX_BATCH_BYTES - (1 << 20));
-  }
-
-  @Test
   void ordinaryUserLeavesRoomForAnAdministratorWhoLeavesRoomForUsersAndGroups() {
+    rig.register(9, 9, 1); // The smallest node sets the ceiling.
     var tenant = new Actor("tenant", "10.0.0.7", "kafka", 1, true);
     fillMetadata(tenant);
     var longSetting =

@@ -8,11 +8,13 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.MetadataUpdate;
+import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.PlacementModel;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,9 +32,29 @@ public final class ControllerRig {
         List.of(new ReplicaSlot(1, 0), new ReplicaSlot(2, 0), new ReplicaSlot(3, 0));
     var first = new Metadata(7, 0, 0);
     first.apply(0, List.of(new Change.Placed(new Placement(0, 0, slots, List.of(), List.of()))));
+    first.apply(0, List.of(new Change.FeatureLevel(Feature.LEVELS.max(), Feature.LEVELS.max(), 0)));
     cache.replace(first);
     for (int id = 1; id <= registered; id++) {
       decide(new ControllerRequest.Register(List.of(PlacementModel.node(id, ""))));
+    }
+  }
+
+  void register(int firstId, int lastId, int maxReplicas) {
+    for (int id = firstId; id <= lastId; id++) {
+      Node node = PlacementModel.node(id, "");
+      decide(
+          new ControllerRequest.Register(
+              List.of(
+                  new Node(
+                      id,
+                      "",
+                      0,
+                      node.kafka(),
+                      node.http(),
+                      node.peer(),
+                      maxReplicas,
+                      node.release(),
+                      node.state()))));
     }
   }
 

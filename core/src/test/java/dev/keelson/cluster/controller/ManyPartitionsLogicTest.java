@@ -6,12 +6,10 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.MetadataUpdate;
-import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.cluster.placement.PlacementModel;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.placement.Rebalance;
 import java.nio.ByteBuffer;
@@ -27,32 +25,9 @@ class ManyPartitionsLogicTest {
 
   private final ControllerRig rig = new ControllerRig(0);
 
-  ManyPartitionsLogicTest() {
-    apply(List.of(new Change.FeatureLevel(5, 5, 1)));
-  }
-
   private void apply(List<Change> changes) {
     var delta = new MetadataUpdate.Delta(rig.cache.version() + 1, rig.cache.version(), changes);
     rig.cache.accept(delta, delta.encode());
-  }
-
-  private void register(int firstId, int lastId, int maxReplicas) {
-    for (int id = firstId; id <= lastId; id++) {
-      Node node = PlacementModel.node(id, "");
-      rig.decide(
-          new ControllerRequest.Register(
-              List.of(
-                  new Node(
-                      id,
-                      "",
-                      0,
-                      node.kafka(),
-                      node.http(),
-                      node.peer(),
-                      maxReplicas,
-                      node.release(),
-                      node.state()))));
-    }
   }
 
   private Verdict create(int partitions) {
@@ -72,25 +47,25 @@ class ManyPartitionsLogicTest {
 
   @Test
   void roomGrowsWithTheMemoryOfTheSmallestNodeAndAFullClusterStillTakesUsers() {
-    register(1, 12, 51_200);
+    rig.register(1, 12, 51_200);
     assertThat(fill()).isEqualTo(160_000);
     assertThat(Room.of(rig.metadata()).replicasPercent()).isBetween(90, 100);
     assertThat(rig.submit(new Command.PutValue("u/ann/1", ByteBuffer.allocate(100), false)))
         .containsExactly(Verdict.DONE);
 
-    register(1, 11, MAX_REPLICAS);
+    rig.register(1, 11, MAX_REPLICAS);
     assertThat(fill()).isLessThan(190_000);
 
-    register(12, 12, MAX_REPLICAS);
+    rig.register(12, 12, MAX_REPLICAS);
     assertThat(fill()).isGreaterThan(440_000);
   }
 
   @Test
   void revocationsNewPasswordsAndStartsAreTakenWhenTheRoomHasShrunkBelowTheSize() {
-    register(1, 12, 51_200);
+    rig.register(1, 12, 51_200);
     assertThat(put("u/ann/1", ByteBuffer.allocate(100))).isEqualTo(Verdict.DONE);
     fill();
-    register(12, 12, 20_000);
+    rig.register(12, 12, 20_000);
     assertThat(Room.of(rig.metadata()).metadataPercent()).isGreaterThan(100);
 
     assertThat(put("u/bob/1", ByteBuffer.allocate(100))).isEqualTo(Verdict.TOO_LARGE);
@@ -110,7 +85,7 @@ class ManyPartitionsLogicTest {
 
   @Test
   void samplesOfLaterVersionsReachOtherPartitions() {
-    register(1, 6, MAX_REPLICAS);
+    rig.register(1, 6, MAX_REPLICAS);
     create(8_000);
     var seen = new HashSet<Long>();
 
@@ -124,12 +99,12 @@ class ManyPartitionsLogicTest {
 
   @Test
   void plansOverSamplesGiveNewNodesTheirShareAndEmptyADrainedOne() {
-    register(1, 6, MAX_REPLICAS);
+    rig.register(1, 6, MAX_REPLICAS);
     create(20_000);
     assertThat(IntStream.rangeClosed(1, 6).map(rig.metadata()::partitionsOn))
         .allMatch(held -> Math.abs(held - 10_000) < 100);
 
-    register(7, 10, MAX_REPLICAS);
+    rig.register(7, 10, MAX_REPLICAS);
     rig.submit(new Command.DrainNode(6));
     int copies = 0;
     for (boolean isDone = false; !isDone; ) {

@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataNotesTest {
   private final Scheduler scheduler = new Scheduler(1);
@@ -33,15 +31,13 @@ class MetadataNotesTest {
     return new Change.ValuePut("k" + version % 20, ByteBuffer.allocate(bytes).putLong(0, version));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void powerCutAtAnyMomentLeavesAWholeVersionNoOlderThanTheDurableOne(int level)
-      throws IOException {
+  @Test
+  void powerCutAtAnyMomentLeavesAWholeVersionNoOlderThanTheDurableOne() throws IOException {
     var durable = new AtomicLong();
     for (int run = 0; run < 60; run++) {
       var loop = new SimLoop(scheduler);
       var notes = new MetadataNotes(open(loop));
-      MetadataCache cache = emptyAt(level);
+      MetadataCache cache = empty();
       notes.recover(bytes -> cache.accept(MetadataUpdate.decode(bytes), bytes));
 
       assertThat(cache.version()).isGreaterThanOrEqualTo(durable.get());
@@ -68,7 +64,7 @@ class MetadataNotesTest {
   void smallChangesToLargeMetadataWriteLittle() throws IOException {
     Store store = open(new SimLoop(scheduler));
     var notes = new MetadataNotes(store);
-    MetadataCache cache = emptyAt(5);
+    MetadataCache cache = empty();
     save(notes, cache, new Change.ValuePut("large", ByteBuffer.allocate(10 << 20)), () -> {});
     scheduler.runFor(seconds(5));
     long before = store.appendedPosition();
@@ -85,9 +81,9 @@ class MetadataNotesTest {
     return DiskStore.open(loop, disk, disk.queues(), SimDisk.settings(1, 256 << 10), _ -> {});
   }
 
-  private static MetadataCache emptyAt(int level) {
+  private static MetadataCache empty() {
     var metadata = new Metadata(1, 0, 0);
-    metadata.apply(0, List.of(new Change.FeatureLevel(level, level, 0)));
+    metadata.apply(0, List.of(new Change.FeatureLevel(6, 6, 0)));
     var cache = new MetadataCache();
     cache.replace(metadata);
     return cache;
@@ -98,11 +94,10 @@ class MetadataNotesTest {
     var delta = new MetadataUpdate.Delta(cache.version() + 1, cache.version(), List.of(change));
     List<ByteBuffer> deltas = List.of(delta.encode());
     cache.accept(delta, deltas.getFirst());
-    if (notes.shouldAdd(deltas, cache.metadata())) {
-      notes.add(deltas, cache.metadata(), whenDurable);
+    if (notes.shouldAdd(deltas)) {
+      notes.add(deltas, whenDurable);
     } else {
-      notes.replace(
-          MetadataUpdate.Snapshot.of(cache.metadata()).encode(), cache.metadata(), whenDurable);
+      notes.replace(MetadataUpdate.Snapshot.of(cache.metadata()).encode(), whenDurable);
     }
   }
 }

@@ -124,13 +124,6 @@ class PackedOffsetsTest {
   }
 
   @Test
-  void beforeTheUpgradeIsFinishedOnlyAsManyFitAsTheEarlierReleaseCanLoad() {
-    table.resize(GroupRoom.basic(64 << 20));
-
-    assertThat(fill()).isBetween(48_000, 53_000);
-  }
-
-  @Test
   void fullGroupMovesItsOffsetsButNotToNumbersThatWidenItsPages() {
     assertThat(fill()).isGreaterThan(500_000);
     var key = GroupRecordKey.offset("g", "t", 7);

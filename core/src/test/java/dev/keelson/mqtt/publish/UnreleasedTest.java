@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.door.Numbering;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.topic.ApplicationMessage;
+import dev.keelson.record.Home;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -19,7 +20,7 @@ class UnreleasedTest {
   private final Random random = new Random(1);
 
   @Test
-  void atLevel5ATicketHasTheDigestOfThePreviousReleaseAndStillFitsAnUnmarkedRepeat() {
+  void aTicketOfLevel5FitsARepeatWithOrWithoutItsMark() {
     ApplicationMessage marked =
         new ApplicationMessage("/scans", ByteBuffer.allocate(1), 2, false, List.of())
             .with(ApplicationMessage.SESSION, session.mark())
@@ -27,17 +28,20 @@ class UnreleasedTest {
     var old = new CRC32C();
     old.update(marked.with(ApplicationMessage.EXPIRY_SECONDS, "").write(new Encoder()).written());
 
-    Numbering first = number(marked);
-
     var out = new Encoder();
-    unreleased.write(out);
-    var in = new Decoder(out.written());
-    assertThat(in.list(() -> List.of(in.number(), in.bits(), in.number(), in.number())).getFirst())
-        .endsWith((long) (int) old.getValue());
-    assertThat(number(marked.without(ApplicationMessage.SESSION))).isEqualTo(first);
+    out.list(
+        List.of(1),
+        packetId ->
+            out.number(packetId).bits(77).number(5).number((int) old.getValue()).number(-1));
+    unreleased.read(new Decoder(out.written()));
+
+    Numbering repeat = number(marked);
+
+    assertThat(repeat).isEqualTo(new Numbering(Home.keyOfNodesProducer(77), repeat.user(), 5, 1));
+    assertThat(number(marked.without(ApplicationMessage.SESSION))).isEqualTo(repeat);
   }
 
   private Numbering number(ApplicationMessage message) {
-    return unreleased.number(1, message, null, 0, false, session, random).numbering();
+    return unreleased.number(1, message, null, 0, session, random).numbering();
   }
 }

@@ -17,7 +17,6 @@ import dev.keelson.archive.SimBucket;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
-import dev.keelson.cluster.RestoredTopic;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.ValueFamily;
@@ -522,27 +521,6 @@ class DeletedStreamTest {
     cluster.runFor(seconds(20));
 
     assertThat(cluster.metadata().topic(newName)).isNull();
-  }
-
-  @Test
-  @KnownBug(id = "TZ4", failsWith = "the stream after the stale command")
-  void aStalePlanOfTheEarlierReleaseIsNotCarriedOut() {
-    var stream = RestoreTest.withLongGrace().withHistory(5);
-    Simulation cluster = stream.cluster;
-    delete(stream);
-    undelete(stream, NAME);
-    var plan =
-        new RestoredTopic(
-            requireNonNull(cluster.metadata().topic(NAME)),
-            List.of(3),
-            List.of(requireNonNull(cluster.metadata().placement(stream.partitionId)).recovery()));
-    stream.publish(1);
-    delete(stream);
-    cluster.runFor(seconds(2));
-
-    cluster.submit(new Command.RestoreTopic(NAME, plan)); // As 0.4.0 does, with no condition.
-
-    assertThat(cluster.metadata().topic(NAME)).as("the stream after the stale command").isNull();
   }
 
   @Test

@@ -17,13 +17,11 @@ import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.RecoveryPoint;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.Dice;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -156,29 +154,6 @@ class LostBucketTest {
     cluster.runFor(seconds(15));
 
     assertThat(isHealthy(cluster)).isTrue();
-  }
-
-  @Test
-  void oneNodeThatHasMovedGoesOnUsingTheBucketBesidePeersThatSignWithNoAddress() {
-    Release release = Release.ofThisBuild("simulated");
-    var stream =
-        new TieredStream(
-            Simulation.setup(3).releases(id -> id == 3 ? release : release.limitedTo(5)));
-    Simulation cluster = stream.withHistory(10).cluster;
-    cluster.readdress(cluster.node(3), 7);
-    cluster.node(3).start();
-    cluster.runUntil(
-        () -> {
-          for (int id = 1; id <= 2; id++) {
-            String key = stream.keys().getFirst().replaceFirst("partitions/.*", "nodes/" + id);
-            stream.bucket.objects.computeIfPresent(key, (_, bytes) -> Arrays.copyOf(bytes, 16));
-          }
-          return false;
-        },
-        seconds(15));
-
-    assertThat(healthOf(cluster.node(3)).problem()).isNull();
-    assertThat(requireNonNull(cluster.node(3).core().archive()).client().isTrusted()).isTrue();
   }
 
   @Test

@@ -7,7 +7,6 @@ import static dev.keelson.partition.archive.TieredStream.NAME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
@@ -165,12 +164,6 @@ class RecoveredBackupTest {
   @Test
   void anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice() {
     appendAgainAfterARestore(Release.ofThisBuild("simulated"));
-  }
-
-  @Test
-  @KnownBug(id = "TN6", failsWith = "each message once")
-  void anAppendThatIsOrderedAgainAddsNothingTwiceAtLevelFive() {
-    appendAgainAfterARestore(Release.ofThisBuild("simulated").limitedTo(5));
   }
 
   private static void appendAgainAfterARestore(Release release) {

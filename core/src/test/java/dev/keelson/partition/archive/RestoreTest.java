@@ -466,18 +466,18 @@ class RestoreTest {
   void aRestoreWaitsUntilEveryNodeCanReadItsBackup() {
     var stream = new TieredStream(3).withHistory(5);
     Release release = Release.ofThisBuild("simulated");
-    var third = new AtomicReference<>(release.limitedTo(5));
+    var third = new AtomicReference<>(release.limitedTo(6));
     Simulation next =
         Simulation.setup(3)
             .releases(id -> id == 3 ? third.get() : release)
             .startInPlaceOf(stream.cluster);
-    assertThat(next.restore().toString()).contains("feature level 6");
+    assertThat(next.restore().toString()).contains("feature level 7");
 
     third.set(release);
     next.node(3).restart();
 
     assertThat(next.restore()).isInstanceOf(RestoreResult.Done.class);
-    assertThat(next.metadata().featureLevel().current()).isEqualTo(6);
+    assertThat(next.metadata().featureLevel().current()).isEqualTo(7);
     assertThat(next.readAll(NAME)).isEqualTo(stream.texts);
   }
 

@@ -28,8 +28,6 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
-import dev.keelson.schema.Range;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -515,23 +513,6 @@ class SoundBackupTest {
       cluster.runFor(seconds(35));
     }
 
-    assertThat(areAccountsBackedUp(cluster)).isTrue();
-  }
-
-  @Test
-  void aChangeToTheAccountsWaitsLongerForAControllerThatMayBeOfAnOlderRelease() {
-    var older = new Release("0.4.0", new Range(4, 5), new Range(1, 5));
-    Simulation cluster =
-        Simulation.setup(3)
-            .archive(true)
-            .releases(node -> node == 2 ? Release.ofThisBuild("new") : older)
-            .start();
-    cluster.runFor(seconds(3));
-    cluster.bucket().stall();
-    cluster.submit(cluster.node(2), new Command.PutValue("u/ann/1", UTF_8.encode("secret"), false));
-
-    assertThat(areAccountsBackedUp(cluster)).isFalse();
-    cluster.after(seconds(15), cluster.bucket()::heal);
     assertThat(areAccountsBackedUp(cluster)).isTrue();
   }
 

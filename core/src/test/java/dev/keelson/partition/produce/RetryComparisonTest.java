@@ -16,8 +16,6 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.record.RecordBatches;
-import dev.keelson.schema.Range;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -30,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /** A self-named producer's used numbers, after compaction, a recovery, and during an upgrade. */
 class RetryComparisonTest {
-  private static final Release AT_WIRE_4 = new Release("old", new Range(4, 4), new Range(4, 4));
+
   private static final NewTopic COMPACTED =
       new NewTopic(
           "scans",
@@ -139,16 +137,6 @@ class RetryComparisonTest {
 
     assertThat(send(cutBack, 1, "b", "c")).isInstanceOf(Outcome.Duplicate.class);
     assertThat(send(cutBack, 1, "b", "lost")).isEqualTo(new Outcome.Reused(2, 3));
-  }
-
-  @Test
-  void nodeOfWireVersion4GetsARefusalThatItKnows() {
-    Simulation cluster = Simulation.setup(3).releases(_ -> AT_WIRE_4).start().withStream("scans");
-    SimNode via = cluster.followersOf("scans").getFirst();
-    send(via, 0, "a");
-
-    assertThat(sendUnchecked(via, "b")).isEqualTo(new Outcome.Refused(Outcome.Reason.FENCED));
-    assertThat(send(cluster.leaderOf("scans"), 0, "b")).isEqualTo(new Outcome.Reused(0, 1));
   }
 
   private static Outcome send(SimNode via, int sequence, String... texts) {

@@ -3,6 +3,7 @@ package dev.keelson.sim.checks;
 import static dev.keelson.sim.checks.Invariant.DAMAGE_IS_NEVER_SERVED;
 import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
 import static dev.keelson.sim.checks.Invariant.RECOVERY_YIELDS_A_PREFIX;
+import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Placement;
@@ -36,6 +37,7 @@ public final class WatchedLog implements StoredLog {
   final long openedAtNanos;
 
   private final StoredLog log;
+  private @Nullable Compaction compaction;
   private final Store store;
   private final SimNode node;
   private final Runnable onDelete;
@@ -366,7 +368,19 @@ public final class WatchedLog implements StoredLog {
     if (compaction != null) {
       history.compaction.allow();
     }
+    this.compaction = compaction;
     log.compact(compaction);
+  }
+
+  /** Until the settings change, compaction marks no batch as superseded. */
+  public void compactAsAtLevelFive() {
+    Compaction usual = requireNonNull(compaction);
+    log.compact(
+        new Compaction(
+            usual.policy(),
+            new LevelFiveFormat(usual.format()),
+            usual.replicatedIndex(),
+            usual.settler()));
   }
 
   @Override

@@ -20,9 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checkpoints from feature level 5, which append what has changed. */
+/** Checkpoints, which append what has changed. */
 class CheckpointOfChangesTest {
-  private StoreRig rig = new StoreRig(1).withSections();
+  private StoreRig rig = new StoreRig(1);
 
   @Test
   void checkpointWritesNothingOfTheLogsAndNotesThatDidNotChange() {
@@ -123,7 +123,7 @@ class CheckpointOfChangesTest {
   @ValueSource(booleans = {false, true})
   void stopAtAnyMomentOfACheckpointOfChangesLosesNothing(boolean byPowerCut) {
     for (long micros = 0; micros < 20_000; micros += 100) {
-      rig = new StoreRig(micros).withSections();
+      rig = new StoreRig(micros);
       StoredLog log = logWithSections();
       int incarnation = rig.store.incarnation();
       rig.save(log, 5);
@@ -200,7 +200,7 @@ class CheckpointOfChangesTest {
   @Test
   void copiesThatAreDeletedAtAnyMomentOfACheckpointAreWrittenAgain() {
     for (long micros = 0; micros < 20_000; micros += 500) {
-      rig = new StoreRig(micros).withSections();
+      rig = new StoreRig(micros);
       StoredLog log = logWithSections();
       int incarnation = rig.store.incarnation();
       rig.save(log, 1);
@@ -218,6 +218,7 @@ class CheckpointOfChangesTest {
 
   @Test
   void raiseThatIsCalledOffLeavesACheckpointThatTheLevelBelowReads() throws IOException {
+    rig.setLevel(Feature.LEVELS.max());
     StoredLog log = logWithSections();
     rig.setLevel(Feature.BASE_LEVEL);
     growthBySavingOneIn(log);

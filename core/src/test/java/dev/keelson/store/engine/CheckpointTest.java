@@ -33,27 +33,6 @@ class CheckpointTest {
     }
   }
 
-  @Test
-  void timeAloneDoesNotRewriteALargeStateForAFewChanges() {
-    StoreRig rig = new StoreRig(1);
-    StoredLog log = rig.newLog(1);
-    rig.store.putNote("large", new byte[40_000], () -> {});
-    rig.runMillis(10_000);
-    List<String> seals = sealsOf(rig);
-
-    rig.save(log, 50);
-    rig.runMillis(60_000);
-    assertThat(sealsOf(rig)).isEqualTo(seals);
-
-    rig.save(log, 250);
-    rig.runMillis(10_000);
-    assertThat(sealsOf(rig)).isNotEqualTo(seals);
-  }
-
-  private static List<String> sealsOf(StoreRig rig) {
-    return rig.disk.list().stream().filter(name -> name.endsWith(".seal")).toList();
-  }
-
   private static StoreRig committedButNotFlushed(long seed) {
     StoreRig rig = new StoreRig(seed);
     StoredLog log = rig.newLog(1);

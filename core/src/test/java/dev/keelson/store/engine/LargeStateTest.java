@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What checkpoints and starts take of the heap. */
 class LargeStateTest {
-  private final StoreRig rig = new StoreRig(1).withSections();
+  private final StoreRig rig = new StoreRig(1);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 20_000})

@@ -10,22 +10,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An error in reading a file says nothing about what the file holds. */
 class ReadErrorTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void whicheverReadOfAStartFailsNothingIsGivenUp(boolean checkpointHasSections) {
+  void whicheverReadOfAStartFailsNothingIsGivenUp(boolean checkpointHasChanges) {
     boolean failed = true;
     for (int reads = 0; failed; reads++) {
-      var rig = checkpointHasSections ? new StoreRig(1).withSections() : new StoreRig(1);
+      var rig = new StoreRig(1);
       rig.save(rig.newLog(1), 40);
       // Two starts with no snapshot between them, so that the second must read segments too.
       rig.cutPowerAndStart();
       rig.save(rig.log(1), 30);
-      if (checkpointHasSections) {
+      if (checkpointHasChanges) {
         long wholeBytes = rig.disk.bytesIn(Kind.CHECKPOINT);
         rig.runUntil(() -> rig.disk.bytesIn(Kind.CHECKPOINT) > wholeBytes);
         rig.runMillis(1_000);
@@ -52,9 +51,9 @@ class ReadErrorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a.checkpoint, false", "a.checkpoint, true", "b.checkpoint, true"})
-  void startGoesOnFromTheCopyOfTheCheckpointThatCanBeRead(String name, boolean hasSections) {
-    var rig = hasSections ? new StoreRig(1).withSections() : new StoreRig(1);
+  @ValueSource(strings = {"a.checkpoint", "b.checkpoint"})
+  void startGoesOnFromTheCopyOfTheCheckpointThatCanBeRead(String name) {
+    var rig = new StoreRig(1);
     rig.save(rig.newLog(1), 40);
     rig.cutPowerAndStart();
     rig.save(rig.log(1), 30);

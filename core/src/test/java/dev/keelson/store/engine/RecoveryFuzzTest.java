@@ -39,7 +39,7 @@ public class RecoveryFuzzTest {
   private static final long MAX_ALLOCATED_BYTES = 64 << 20;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final SimDisk.Backup USED = usedFolder(false);
-  private static final SimDisk.Backup USED_WITH_SECTIONS = usedFolder(true);
+  private static final SimDisk.Backup USED_WITH_CHANGES = usedFolder(true);
 
   @Test
   void survivesRandomEdits() throws IOException {
@@ -55,7 +55,7 @@ public class RecoveryFuzzTest {
   void survivesAPositionThatIsForgedJustBelowItsLimit() throws IOException {
     var input = ByteBuffer.allocate(1 + EDIT_BYTES).put((byte) 1);
     byte checkpoint = 8;
-    char positionAt = 40;
+    char positionAt = 48;
 
     fuzzerTestOneInput(
         input.put(checkpoint).putChar(positionAt).put((byte) 7).putLong((1L << 62) - 1).array());
@@ -100,11 +100,11 @@ public class RecoveryFuzzTest {
     startAfterEdits(input, true);
   }
 
-  private static void startAfterEdits(byte[] input, boolean hasSections) throws IOException {
+  private static void startAfterEdits(byte[] input, boolean hasChanges) throws IOException {
     StoreRig rig = new StoreRig(1);
     // At this stride the used folder's segments are just long enough to be read by their indexes.
     rig.settings = SimDisk.settings(1, StoreRig.MEMORY_BYTES, 64);
-    rig.disk.revertTo(hasSections ? USED_WITH_SECTIONS : USED);
+    rig.disk.revertTo(hasChanges ? USED_WITH_CHANGES : USED);
     ByteBuffer edits = ByteBuffer.wrap(input);
     boolean fixChecksums = edits.hasRemaining() && (edits.get() & 3) != 0;
     List<String> names = rig.disk.list();
@@ -112,7 +112,7 @@ public class RecoveryFuzzTest {
       edit(rig.disk, names.get(Byte.toUnsignedInt(edits.get()) % names.size()), edits);
     }
     if (fixChecksums) {
-      fixChecksums(rig.disk, hasSections);
+      fixChecksums(rig.disk);
     }
 
     long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
@@ -161,17 +161,14 @@ public class RecoveryFuzzTest {
     }
   }
 
-  static void fixChecksums(SimDisk disk, boolean hasSections) throws IOException {
+  static void fixChecksums(SimDisk disk) throws IOException {
     for (String name : disk.list()) {
       try (Disk.File file = disk.open(name)) {
         ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
         file.read(bytes, 0);
-        if (hasSections && disk.files(Kind.CHECKPOINT).contains(name)) {
+        if (disk.files(Kind.CHECKPOINT).contains(name)) {
           fixSectionChecksums(bytes);
-        } else if (disk.files(Kind.CHECKPOINT).contains(name)) {
-          int end = bytes.limit() - Integer.BYTES;
-          bytes.putInt(
-              end, Checksum.of(bytes, CHECKPOINT_HEADER_BYTES, end - CHECKPOINT_HEADER_BYTES));
+
         } else if (disk.files(Kind.WAL).contains(name)) {
           fixSectorChecksums(bytes);
         }
@@ -220,8 +217,8 @@ public class RecoveryFuzzTest {
   }
 
   /** Small, so that most bytes mean something, and with every kind of record. */
-  private static SimDisk.Backup usedFolder(boolean hasSections) {
-    StoreRig rig = hasSections ? new StoreRig(1).withSections() : new StoreRig(1);
+  private static SimDisk.Backup usedFolder(boolean hasChanges) {
+    StoreRig rig = new StoreRig(1);
     rig.settings =
         new StoreSettings(1, 1 << 16, 256, 1 << 10, 1 << 10, 32, 1 << 16, 0, Nanos.seconds(1));
     rig.cutPowerAndStart();
@@ -232,7 +229,7 @@ public class RecoveryFuzzTest {
     }
     rig.store.putNote("before", new byte[3], () -> {});
     rig.runMillis(3_000);
-    if (hasSections) {
+    if (hasChanges) {
       append(logs.get(1), 2);
       rig.runMillis(35_000);
     }

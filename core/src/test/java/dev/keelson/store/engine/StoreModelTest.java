@@ -29,27 +29,20 @@ class StoreModelTest {
 
   @Test
   void everyStartFindsAPrefixOfWhatWasWritten() {
-    runSeeds(300, false, false);
+    runSeeds(300, false);
   }
 
   /** Starts then go on in segments that have an index, and replay what several flushes wrote. */
   @Test
   void everyStartWithLargeSegmentsFindsAPrefixOfWhatWasWritten() {
-    runSeeds(150, true, false);
+    runSeeds(150, true);
   }
 
-  @Test
-  void everyStartFromCheckpointsOfChangesFindsAPrefixOfWhatWasWritten() {
-    runSeeds(300, false, true);
-    runSeeds(100, true, true);
-  }
-
-  private static void runSeeds(long count, boolean hasLargeSegments, boolean hasSections) {
+  private static void runSeeds(long count, boolean hasLargeSegments) {
     long first = Long.getLong("store.firstSeed", 0);
     for (long seed = first; seed < first + Long.getLong("store.seeds", count); seed++) {
       try {
-        var rig = new StoreRig(seed);
-        new Run(hasSections ? rig.withSections() : rig, hasLargeSegments).run();
+        new Run(new StoreRig(seed), hasLargeSegments).run();
       } catch (RuntimeException | AssertionError failure) {
         throw new AssertionError("replay with -Dstore.seeds=1 -Dstore.firstSeed=" + seed, failure);
       }

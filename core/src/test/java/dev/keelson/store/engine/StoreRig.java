@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
-import dev.keelson.schema.Feature;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
 import dev.keelson.store.FolderLevel;
@@ -66,13 +65,6 @@ final class StoreRig {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** Raises the folder to the level at which checkpoints hold only changes. */
-  StoreRig withSections() {
-    setLevel(Feature.CHECKPOINT_SECTIONS.level());
-    cutPowerAndStart();
-    return this;
   }
 
   void setLevel(int level) {

@@ -62,7 +62,7 @@ class TooNewFolderTest {
     mark(1);
     rig.disk.cutPower();
 
-    assertRefused(new Range(2, 3), "needs level 2 or more");
+    assertRefused(new Range(2, 7), "needs level 2 or more");
   }
 
   @Test
@@ -99,7 +99,7 @@ class TooNewFolderTest {
         }
       }
     }
-    RecoveryFuzzTest.fixChecksums(rig.disk, false);
+    RecoveryFuzzTest.fixChecksums(rig.disk);
   }
 
   private void assertRefused(Range levels, String reason) {

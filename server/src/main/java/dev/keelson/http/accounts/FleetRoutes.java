@@ -12,13 +12,11 @@ import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.ValueFamily;
-import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Route;
-import dev.keelson.schema.Feature;
 import dev.keelson.security.Issuers;
 import java.util.List;
 import java.util.Map;
@@ -71,9 +69,6 @@ public final class FleetRoutes {
   }
 
   private void putConfirmed(Exchange exchange, String name, Fleet fleet) {
-    if (!changes.cluster().metadata().isOn(Feature.FLEETS)) {
-      throw new Problem(Problem.Kind.CONFLICT, Verdict.FEATURE_OFF.explanation());
-    }
     for (var other : changes.accounts().fleets().entrySet()) {
       if (!other.getKey().equals(name) && Issuers.overlap(other.getValue(), fleet)) {
         throw new Problem(

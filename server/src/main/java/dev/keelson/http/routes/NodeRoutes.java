@@ -13,7 +13,6 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
-import dev.keelson.schema.Feature;
 import dev.keelson.status.NodeSummary;
 import dev.keelson.status.StatusCollector;
 import java.util.List;
@@ -103,10 +102,6 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
       throw Problem.badRequest("A start has six hexadecimal digits, as the status gives it.");
     } else if (cluster.metadata().node(node) == null) {
       throw new Problem(Problem.Kind.NO_SUCH_NODE, "This node knows no node " + node + ".");
-    } else if (!cluster.metadata().isOn(Feature.WITNESSES)) {
-      throw new Problem(
-          Problem.Kind.CONFLICT,
-          "This needs feature level 5. Below that, start the node with --restart-wait 0.");
     }
     cluster
         .recoveries()

@@ -19,7 +19,6 @@ import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
-import dev.keelson.schema.Feature;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
@@ -367,9 +366,7 @@ public final class ReadRoutes {
     }
 
     private Position positionIn(ReadHistory history, long offset) {
-      return position.isBare() && !topics.isOn(Feature.READ_POSITIONS)
-          ? Position.bare(offset)
-          : new Position(offset, partitionTag, history.epoch(), history.id());
+      return new Position(offset, partitionTag, history.epoch(), history.id());
     }
 
     /**

@@ -6,7 +6,6 @@ import dev.keelson.door.FrontDoor;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
-import dev.keelson.schema.Feature;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -73,10 +72,6 @@ public final class TopicLookup {
 
   boolean mayHaveHadNamesake(Topic topic) {
     return cluster.metadata().mayHaveUsed(topic.name());
-  }
-
-  boolean isOn(Feature feature) {
-    return cluster.metadata().isOn(feature);
   }
 
   /**

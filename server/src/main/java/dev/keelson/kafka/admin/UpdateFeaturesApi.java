@@ -67,7 +67,7 @@ public final class UpdateFeaturesApi implements Api<UpdateFeaturesRequestData> {
                 .setName(NAME)
                 .setMinVersionLevel((short) level.current())
                 .setMaxVersionLevel((short) level.current()));
-    if (announcesTransactions && cluster.metadata().isOn(Feature.TRANSACTIONS)) {
+    if (announcesTransactions) {
       response
           .supportedFeatures()
           .add(

@@ -520,7 +520,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
         logClose(reason.text());
       }
       // Common clients give up at any DISCONNECT or refusal, but come back after a bare close.
-      boolean isTold = !reason.isPassing() || reason.equals(Conversation.FEATURE_OFF);
+      boolean isTold = !reason.isPassing();
       if (isTold && state == State.OPEN) {
         writer.disconnect(reason);
       } else if (isTold && state == State.CONNECTING) {

@@ -9,8 +9,6 @@ import dev.keelson.door.ReservationPool;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.deliver.Interest;
 import dev.keelson.mqtt.topic.TopicFilter;
-import dev.keelson.schema.Range;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessage;
@@ -268,15 +266,5 @@ class MqttAnswersTest {
     ReservationPool pool = mqtt.listenerOf(cluster.node(1)).largeDeliveries;
     IntStream.range(0, 60)
         .forEach(_ -> cluster.node(1).loop().execute(() -> pool.await("rival", 900_000, _ -> {})));
-  }
-
-  @Test
-  void aClusterWhoseLevelIsTooLowSaysSo() {
-    var release = new Release("old", new Range(4, 4), new Range(4, 4));
-    var old = new SimMqtt(Simulation.setup(3).releases(_ -> release).start().awaitReady());
-    old.cluster.runFor(Nanos.seconds(2));
-
-    assertThat(old.attempt(1, Packets.connect(MQTT_5, "").build()).untilClosed())
-        .containsExactly("CONNACK 0x88");
   }
 }

@@ -11,11 +11,11 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.ReturnedStreams;
+import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.quota.Quotas;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessage;
@@ -208,27 +208,27 @@ class MqttMergeTest {
 
   @Test
   void aRepeatAtQos2IsThereOnceAfterTheAppendThoughAnEarlierMessageWasLostToo() {
-    assertARepeatAtQos2IsThereOnceAfterTheAppend(1);
+    assertARepeatAtQos2IsThereOnceAfterTheAppend(1, false);
   }
 
   @Test
   void aRepeatAtQos2IsThereOnceAfterAnAppendToTwoPartitions() {
-    assertARepeatAtQos2IsThereOnceAfterTheAppend(2);
+    assertARepeatAtQos2IsThereOnceAfterTheAppend(2, false);
   }
 
   @Test
   @KnownBug(id = "TQ7", failsWith = "each message once.*\"second\", \"first\", \"second\"")
   void aRepeatAtQos2IsThereOnceAfterAnAppendToTwoPartitionsAtLevelFive() {
-    cluster = Simulation.setup(5).releases(_ -> Release.ofThisBuild("this").limitedTo(5)).start();
-    mqtt = new SimMqtt(cluster);
-
-    assertARepeatAtQos2IsThereOnceAfterTheAppend(2);
+    assertARepeatAtQos2IsThereOnceAfterTheAppend(2, true);
   }
 
-  private void assertARepeatAtQos2IsThereOnceAfterTheAppend(int partitions) {
+  private void assertARepeatAtQos2IsThereOnceAfterTheAppend(int partitions, boolean isOld) {
     List<List<Integer>> nodes = Collections.nCopies(partitions, List.of(4, 5, 3));
     var placed = new Command.NewTopic("orders", partitions, 3, TopicSettings.DEFAULT, nodes);
     cluster.withTopics(List.of(placed)).runFor(seconds(2));
+    if (isOld) {
+      Stories.unlinkProducerKeys(cluster, "orders");
+    }
     truck().leave();
     cluster.node(3).crash();
     cluster.runFor(seconds(3));

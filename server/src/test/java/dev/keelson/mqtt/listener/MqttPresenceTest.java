@@ -2,14 +2,10 @@ package dev.keelson.mqtt.listener;
 
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.cluster.Command;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.MqttSettings;
-import dev.keelson.schema.Range;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessage;
@@ -17,7 +13,6 @@ import io.netty.handler.codec.mqtt.MqttMessageBuilders.ConnectBuilder;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -90,23 +85,6 @@ class MqttPresenceTest {
     cluster.runFor(Nanos.seconds(20));
 
     assertThat(mqtt.values("status")).contains("state 0").doesNotContain("state 599", "offline");
-  }
-
-  @Test
-  void atLevel5AGoodbyeCountsThoughItIsReadOnlyAfterItsClientIsBack() {
-    var release = new Release("0.4.0", new Range(4, 5), new Range(4, 5));
-    Simulation old = Simulation.setup(3).releases(_ -> release).start().withStream("status");
-    var broker = new SimMqtt(old);
-    SimMqttClient first = broker.connect(1, truck("status/7").build());
-    IntStream.range(0, 600).forEach(i -> first.send(retained("status/7", "state " + i, 0)));
-    SimMqttClient second = broker.open(old.node(2), MQTT_5).send(truck("status/7").build());
-    old.runFor(Nanos.millis(300));
-
-    first.send(MqttMessage.DISCONNECT);
-    second.send(retained("status/7", "newest", 1));
-    old.runFor(Nanos.seconds(10));
-
-    assertThat(broker.values("status")).endsWith("newest").doesNotContain("offline");
   }
 
   /** More than a connection's window. */
@@ -218,66 +196,5 @@ class MqttPresenceTest {
     cluster.awaitReady().runFor(Nanos.seconds(12));
 
     assertThat(mqtt.values("status")).containsExactly("offline");
-  }
-
-  @Test
-  void atLevel5AClientWaitsForItsWillAndNothingOvertakes() {
-    var release = new Release("0.4.0", new Range(4, 5), new Range(4, 5));
-    Simulation old = Simulation.setup(3).releases(_ -> release).start().withStream("frail", 1);
-    var broker = new SimMqtt(old);
-    SimNode only = old.leaderOf("frail");
-    int other = only.id() % 3 + 1;
-    broker
-        .connect(other, truck("frail/7").build())
-        .send(retained("frail/7", "a", 0), retained("frail/7", "b", 0), retained("frail/7", "c", 0))
-        .hangUp();
-    SimMqttClient second = broker.connect(other, truck("frail/7").build());
-    only.crash();
-    second.hangUp();
-    assertThat(broker.attempt(other, truck("frail/7").build()).untilClosed()).isEmpty();
-
-    only.start();
-    old.runFor(Nanos.seconds(15));
-
-    broker.connect(other, truck("frail/7").build()).send(retained("frail/7", "online", 1)).next();
-    assertThat(broker.values("frail"))
-        .containsExactly("a", "b", "c", "offline", "offline", "online");
-  }
-
-  @Test
-  void connectionsFromBeforeTheRaiseAreFencedToo() {
-    var release = new AtomicReference<>(new Release("0.4.0", new Range(4, 5), new Range(4, 5)));
-    Simulation raised =
-        Simulation.setup(3)
-            .releases(_ -> requireNonNull(release.get()))
-            .start()
-            .withStream("status");
-    var broker = new SimMqtt(raised);
-    release.set(new Release("0.5.0", new Range(4, 6), new Range(4, 6)));
-    raised.nodes().forEach(SimNode::crash);
-    raised.nodes().forEach(SimNode::start);
-    raised.awaitReady().runFor(Nanos.seconds(10));
-    int other = raised.leaderOf("status").id();
-    SimNode paused = raised.node(other % 3 + 1);
-    List<String> topics = IntStream.range(0, 40).mapToObj(i -> "status/" + i).toList();
-    List<SimMqttClient> trucks =
-        topics.stream().map(topic -> broker.connect(paused.id(), truck(topic).build())).toList();
-    raised.submit(new Command.SetFeatureLevel(6));
-    raised.runFor(Nanos.seconds(10));
-
-    for (int i = 0; i < topics.size(); i++) {
-      trucks.get(i).send(retained(topics.get(i), "old", 1));
-      raised.runFor(Nanos.micros(200));
-    }
-    paused.pause();
-    for (String topic : topics) {
-      broker.connect(other, truck(topic).build()).send(retained(topic, "online", 1)).next();
-    }
-    paused.resume();
-    raised.runFor(Nanos.seconds(15));
-
-    assertThat(broker.connect(other).subscribe(0, "status/#").soon())
-        .hasSameSizeAs(topics)
-        .allMatch(each -> each.endsWith("online"));
   }
 }
