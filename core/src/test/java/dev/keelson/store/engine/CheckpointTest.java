@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.store.StoredLog;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Stories of a checkpoint that does not finish. */
