@@ -136,7 +136,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has a slow disk. Its partitions now depend on their other replicas."
+          summary: "{{ $labels.instance }} has a slow disk. `keelson status` says whether any partition waits for it."
       - alert: KeelsonDiskIsFilling
         expr: predict_linear(keelson_disk_free_bytes[1h], 4 * 3600) < 0
         for: 15m

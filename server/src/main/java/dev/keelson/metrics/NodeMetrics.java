@@ -91,7 +91,7 @@ public final class NodeMetrics {
         () -> (double) monitor.status().disk().freeBytes());
     metrics.gauge(
         "disk_fitness",
-        "1 for what this node tells its peers of its disk, or of itself if it is sick or leaving.",
+        "1 for the state of this node's disk, or of the node if it is sick or leaving.",
         "fitness",
         () -> {
           var states = new HashMap<String, Integer>();

@@ -25,11 +25,7 @@ import java.util.stream.Collectors;
 
 /** Works out the cluster's health, and a sentence that gives the reasons, the gravest first. */
 final class Diagnosis {
-  /**
-   * Publishes that take this long are reported. So are fsyncs, even if their node calls its disk
-   * fit: the slow-disk detector compares a disk with its peers, so it finds nothing when all disks
-   * are slow.
-   */
+  /** Publishes and fsyncs that take this long are reported at once. */
   private static final double SLOW_MILLIS = 250;
 
   private static final int MAX_DIVERGENCES = 3;

@@ -441,7 +441,7 @@ public final class NodeMonitor {
    */
   private void noteDisk() {
     Kind now =
-        switch (replicaManager.disk().fitness()) {
+        switch (replicaManager.disk().shownFitness()) {
           case SLOW -> Kind.DISK_SLOW;
           case FULL -> Kind.DISK_FULL;
           case FIT, RECOVERING ->
@@ -493,7 +493,7 @@ public final class NodeMonitor {
     long pendingNanos = store.oldestPendingWriteNanos();
     long syncNanos = Math.max(syncs.typicalNanos(), syncs.runningNanos(pendingNanos, loop.nanos()));
     return new NodeStatus.Disk(
-        replicaManager.disk().fitness(),
+        replicaManager.disk().shownFitness(),
         millis(syncNanos),
         millis(pendingNanos),
         store.freeBytes(),

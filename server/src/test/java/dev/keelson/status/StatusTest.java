@@ -57,6 +57,29 @@ class StatusTest {
         .isPositive();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2000, 2", "2000, 3", "100, 2"})
+  void aDiskIsShownAsSlowUntilItIsQuickWhateverTheOthersDo(int syncMillis, int slowDisks) {
+    List<SimNode> slow = cluster.nodes().subList(0, slowDisks);
+    cluster.producer("s0").sendSteadily(5, 100);
+    for (SimNode node : slow) {
+      node.disk().setSyncNanos(millis(syncMillis));
+      cluster.runFor(seconds(5));
+    }
+    cluster.runFor(seconds(60));
+
+    for (SimNode node : slow) {
+      ReceivedResponse own = http.connect(node).get("/v1/node");
+      assertThat(own.text("/disk/fitness")).isEqualTo("slow");
+      assertThat(own.body()).contains("disk_slow").doesNotContain("disk_recovered");
+      assertThat(http.metric(node, "disk_fitness{fitness=\"slow\"}")).isOne();
+    }
+
+    slow.forEach(node -> node.disk().setSyncNanos(millis(1)));
+    cluster.runFor(seconds(30));
+    assertThat(verdict()).endsWith("all is well");
+  }
+
   @Test
   void aNodeThatHasJustDiedIsNotVouchedForByAnEarlierAnswer() {
     cluster.runFor(seconds(5));

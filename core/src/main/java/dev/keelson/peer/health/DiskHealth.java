@@ -26,12 +26,22 @@ public final class DiskHealth {
   private static final long TOLERATED_WAIT_NANOS = Nanos.millis(3);
   private static final long LONGEST_READ_NANOS = Nanos.seconds(2);
 
+  /** A disk that is far behind this is slow, however slow all the others are. */
+  private static final long SLOWEST_STANDARD_NANOS = Nanos.millis(50);
+
   private final Loop loop;
   private final Store store;
   private final long tickNanos;
+
+  /** Decides whether partitions should move, which needs a majority of quick disks elsewhere. */
   private final SlowDiskDetector detector;
+
+  /** Decides what is reported, which a second slow disk must not change. */
+  private final SlowDiskDetector inItself = new SlowDiskDetector(true);
+
   private final SickNodeDetector sickNode;
   private Fitness announced;
+  private Fitness logged;
   private boolean leaving;
   private long lastSyncNanos;
   private long syncedAtNanos;
@@ -53,6 +63,7 @@ public final class DiskHealth {
     this.tickNanos = tickNanos;
     detector = new SlowDiskDetector(isNew);
     announced = detector.fitness();
+    logged = announced;
     store.onSync(
         durationNanos -> {
           lastSyncNanos = durationNanos;
@@ -68,7 +79,8 @@ public final class DiskHealth {
         fitness(),
         isFull ? store.bytesForMessages() : DiskReport.NO_LIMIT,
         isFull ? store.bytesForLastMessages() : DiskReport.NO_LIMIT,
-        isFull ? store.bytesForState() : DiskReport.NO_LIMIT);
+        isFull ? store.bytesForState() : DiskReport.NO_LIMIT,
+        inItself.fitness() == Fitness.SLOW);
   }
 
   /** The whole node's: the worse of what its disk shows and what {@link SickNodeDetector} finds. */
@@ -125,6 +137,8 @@ public final class DiskHealth {
         tickNanos * (behind ? speedUp : 1),
         waitNanos,
         Math.max(secondQuickestPeerNanos, excusedNanos));
+    long quickestNanos = theirs.length == 0 ? SLOWEST_STANDARD_NANOS : theirs[0];
+    inItself.observe(tickNanos, waitNanos, Math.min(quickestNanos, SLOWEST_STANDARD_NANOS));
 
     // An idle disk gets a test write, to notice if it fails and to give a slow peer a fair
     // comparison.
@@ -163,22 +177,28 @@ public final class DiskHealth {
   }
 
   private boolean announce(long latencyNanos) {
-    if (fitness() == announced) {
-      return false;
+    Fitness shown = report().shownFitness();
+    if (shown != logged) {
+      logged = shown;
+      log(latencyNanos);
     }
+    boolean hasChanged = fitness() != announced;
     announced = fitness();
+    return hasChanged;
+  }
+
+  private void log(long latencyNanos) {
     Sickness sickness = sickNode.sickness();
-    if (sickness != null && announced == Fitness.SICK) {
+    if (sickness != null && logged == Fitness.SICK) {
       LOG.warn(
           "This node is far later than its peers. It {}, and gives up its partitions.",
           sickness.words());
-      return true;
+    } else {
+      LOG.info(
+          "this node is now {}: the disk takes {} ms here and {} ms on its peers",
+          logged,
+          Nanos.toMillis(latencyNanos),
+          Nanos.toMillis(secondQuickestPeerNanos));
     }
-    LOG.info(
-        "this node is now {}: the disk takes {} ms here and {} ms on its peers",
-        announced,
-        Nanos.toMillis(latencyNanos),
-        Nanos.toMillis(secondQuickestPeerNanos));
-    return true;
   }
 }

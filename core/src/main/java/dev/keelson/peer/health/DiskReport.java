@@ -13,6 +13,8 @@ import dev.keelson.schema.Encoder;
  *     or its release does not say
  * @param bytesForLastMessages the same, for the last messages of a partition that refuses more
  * @param bytesForState the same, for MQTT's and transactions' state
+ * @param isSlow whether the disk is slow in itself, even if too few others are quick for it to give
+ *     up its partitions
  */
 public record DiskReport(
     long typicalSyncNanos,
@@ -20,7 +22,8 @@ public record DiskReport(
     Fitness fitness,
     long bytesForMessages,
     long bytesForLastMessages,
-    long bytesForState) {
+    long bytesForState,
+    boolean isSlow) {
   public static final long NO_LIMIT = Long.MAX_VALUE;
 
   /** The ordinal is sent. */
@@ -49,7 +52,8 @@ public record DiskReport(
     out.bits(typicalSyncNanos).bits(pendingNanos).constant(fitness);
     out.ignorable(1, bytesForMessages, NO_LIMIT, out::number);
     out.ignorable(2, bytesForLastMessages, NO_LIMIT, out::number);
-    out.ignorable(3, bytesForState, NO_LIMIT, out::number).end();
+    out.ignorable(3, bytesForState, NO_LIMIT, out::number);
+    out.ignorable(4, isSlow, false, out::flag).end();
   }
 
   public static DiskReport read(Decoder in) {
@@ -60,7 +64,13 @@ public record DiskReport(
             in.constant(FITNESSES),
             in.tagged(1, in::number, NO_LIMIT),
             in.tagged(2, in::number, NO_LIMIT),
-            in.tagged(3, in::number, NO_LIMIT)));
+            in.tagged(3, in::number, NO_LIMIT),
+            in.tagged(4, in::flag, false)));
+  }
+
+  /** What an operator is told. {@link #fitness} decides only whether partitions should move. */
+  public Fitness shownFitness() {
+    return isSlow && fitness.canLead() ? Fitness.SLOW : fitness;
   }
 
   /** A node that is leaving says so in its fitness, full or not. */
