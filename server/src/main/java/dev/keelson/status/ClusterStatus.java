@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param askedNode the node that gathered this status
  * @param faults whether the asked node was started with {@code --faults}
+ * @param archive whether the cluster has one
  * @param controller the node that leads the controller, or null if none that answered does
  * @param events the newest first
  */
@@ -35,6 +36,7 @@ public record ClusterStatus(
     String reason,
     int askedNode,
     boolean faults,
+    boolean archive,
     @Nullable Integer controller,
     FeatureStatus features,
     PartitionCounts partitions,
@@ -102,7 +104,7 @@ public record ClusterStatus(
   /**
    * The node that gathers the status. {@code whyOutOfTouch} is null if it can judge the cluster.
    */
-  record AskedNode(int node, @Nullable String whyOutOfTouch, boolean faults) {}
+  record AskedNode(int node, @Nullable String whyOutOfTouch, boolean faults, boolean hasArchive) {}
 
   static ClusterStatus of(
       AskedNode askedNode,
@@ -192,6 +194,7 @@ public record ClusterStatus(
         diagnosis.reason(),
         askedNode.node(),
         askedNode.faults(),
+        askedNode.hasArchive(),
         controller,
         features,
         counts,

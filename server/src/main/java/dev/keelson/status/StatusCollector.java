@@ -7,6 +7,7 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -112,7 +113,11 @@ public final class StatusCollector {
         abandoned,
         answers -> {
           var askedNode =
-              new ClusterStatus.AskedNode(cluster.self(), monitor.whyOutOfTouch(), faults);
+              new ClusterStatus.AskedNode(
+                  cluster.self(),
+                  monitor.whyOutOfTouch(),
+                  faults,
+                  ValueFamily.ARCHIVE.has(cluster.metadata(), ValueFamily.ONLY));
           List<NodeSummary> members = members();
           Map<Placement, Integer> all = cluster.metadata().shapes();
           var ofTopics = new HashMap<>(all);

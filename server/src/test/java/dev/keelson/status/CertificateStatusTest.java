@@ -48,7 +48,7 @@ class CertificateStatusTest {
 
     ClusterStatus status =
         ClusterStatus.of(
-            new ClusterStatus.AskedNode(1, null, false),
+            new ClusterStatus.AskedNode(1, null, false, false),
             new FeatureStatus(1, 1, null, List.of(), List.of()),
             List.of(
                 new NodeSummary(

@@ -127,10 +127,13 @@ final class GroupCommand {
     JsonNode answer = client.send("POST", path(name) + "/reset", wanted.put("dryRun", true));
     if (!dryRun) {
       long skipped = ApiClient.as(ResetResult.class, answer).skippedOffsets();
-      if (skipped > 0) {
+      if (to.equals("latest")) {
+        // More may be published before the answer.
+        confirmation.requireFor(
+            "make %s skip every message that it has not read (%s by now)"
+                .formatted(name, Words.count(skipped, "offset")));
+      } else if (skipped > 0) {
         confirmation.requireFor("make " + name + " skip " + Words.count(skipped, "offset"));
-      } else if (to.equals("latest")) {
-        confirmation.requireFor("make " + name + " skip every message that it has not read");
       }
       answer =
           client.change(

@@ -3,6 +3,7 @@ package dev.keelson.http;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.Locator;
 import dev.keelson.security.Pem;
 import dev.keelson.security.SecureCluster;
 import java.nio.file.Path;
@@ -35,6 +36,15 @@ class ConsoleAccessIT {
       assertThat(cluster.keelson("fleet revocations")).contains("truck-7");
       submit(tab, "Reinstate truck-7", "Reinstate", Map.of());
       assertThat(cluster.keelson("fleet revocations")).doesNotContain("truck-7");
+
+      tab.follow("Rules");
+      submit(tab, "Add a rule", "Add", Map.of("user", "ann", "name", "payroll "));
+      assertThat(cluster.keelson("user list")).contains("topic payroll").doesNotContain("payroll ");
+      tab.follow("Users");
+      submit(tab, "Delete ann", "Delete", Map.of("name", "ann"));
+      tab.press("New password for admin");
+      tab.press("Save");
+      assertThat(tab.page.locator("#health")).hasText("Signed out");
     }
   }
 
@@ -42,7 +52,10 @@ class ConsoleAccessIT {
       ConsoleBrowser.Tab tab, String opener, String button, Map<String, String> fields) {
     tab.press(opener);
     fields.forEach((name, text) -> tab.page.locator("dialog [name=" + name + "]").fill(text));
-    tab.press(button);
+    tab.page
+        .locator("dialog")
+        .getByText(button, new Locator.GetByTextOptions().setExact(true))
+        .click();
     assertThat(tab.page.locator("dialog")).isHidden();
   }
 }

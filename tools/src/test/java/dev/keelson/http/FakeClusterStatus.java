@@ -27,6 +27,7 @@ final class FakeClusterStatus {
             + " its 16 partitions moved 3 minutes ago",
         1,
         true,
+        false,
         1,
         new FeatureStatus(2, 2, null, List.of(), List.of()),
         new ClusterStatus.PartitionCounts(16 * size, 0, 32, 0, 0, 0, 0),

@@ -39,6 +39,10 @@ public final class GroupRoutes {
   private static final int MAX_REQUESTS = 4;
 
   private static final int MAX_WAITING_REQUESTS = 64;
+
+  /** Room for the offsets of some 10,000 partitions. */
+  private static final int MAX_RESET_BYTES = 256 << 10;
+
   private static final Permission MONITORING = new Permission.OnCluster(DESCRIBE);
 
   /** Some groups, and the streams in which they have a position. */
@@ -74,7 +78,8 @@ public final class GroupRoutes {
             .taking("prefix", "after", "limit"),
         Route.of("GET /v1/groups/*", toDescribe, inTurn(this::describe)),
         Route.of("DELETE /v1/groups/*", Route.onGroup(DELETE), inTurn(this::delete)),
-        Route.of("POST /v1/groups/*/reset", Route.onGroup(READ), inTurn(this::reset)));
+        Route.of("POST /v1/groups/*/reset", Route.onGroup(READ), inTurn(this::reset))
+            .withBodiesUpTo(MAX_RESET_BYTES));
   }
 
   private Consumer<Exchange> inTurn(Consumer<GroupClient> handler) {

@@ -75,7 +75,7 @@ final class OffsetReset {
                     t -> knows(t.name(), t.partitions().stream().map(p -> p.partitionIndex())))
             : request.partitions() != null
                 && knows(request.stream(), request.partitions().stream());
-    if (knowsAll) {
+    if (knowsAll && request.offsets() == null) {
       begin(now);
     } else {
       // That a stream does not exist, or has no further partitions, needs the controller's word.
@@ -97,7 +97,12 @@ final class OffsetReset {
       topic.partitions().forEach(p -> byPartition.put(p.partitionIndex(), p.committedOffset()));
       committed.put(topic.name(), byPartition);
     }
-    if (request.stream() != null) {
+    if (request.offsets() != null) {
+      for (String name : request.offsets().keySet()) {
+        List<Integer> partitions = List.copyOf(request.offsetsIn(name).keySet());
+        addTargets(readableTopic(name), partitions, committed.getOrDefault(name, Map.of()));
+      }
+    } else if (request.stream() != null) {
       Topic topic = readableTopic(request.stream());
       addTargets(topic, chosenPartitions(topic), committed.getOrDefault(topic.name(), Map.of()));
     } else if (!now.exists()) {
@@ -150,7 +155,7 @@ final class OffsetReset {
     // A leader on this node answers inside the call, so the stack is unwound before the next.
     finder.find(
         target.topic().partitionId(target.partition()),
-        request,
+        request.of(target.topic().name(), target.partition()),
         offset ->
             loop.schedule(0, () -> exchange.attempt(() -> found(index, offset, deadlineNanos))));
   }

@@ -389,11 +389,16 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              oneOf: [{required: [to]}, {required: [offset]}, {required: [timeMillis]}]
+              oneOf: [{required: [to]}, {required: [offset]}, {required: [timeMillis]}, {required: [offsets]}]
               properties:
                 to: {enum: [earliest, latest]}
                 offset: {type: integer, minimum: 0, description: One that is out of range becomes the partition's start or end.}
                 timeMillis: {type: integer, minimum: 0, description: "The first message from this time on, or else the end."}
+                offsets:
+                  type: object
+                  description: By stream and partition, to carry out just what a dry run has shown. The body has 256 KiB at most.
+                  example: {scans: {"0": 40}}
+                  additionalProperties: {type: object, additionalProperties: {type: integer, minimum: 0}}
                 stream: {type: string, description: The default is every partition in which the group has committed.}
                 partitions: {type: array, items: {type: integer}, description: The default is all of the stream's.}
                 dryRun: {type: boolean, default: false}
@@ -1553,6 +1558,7 @@ components:
         reason: {type: string}
         askedNode: {type: integer}
         faults: {type: boolean, description: Whether the asked node was started with `--faults`.}
+        archive: {type: boolean, description: Whether the cluster has one.}
         controller: {type: [integer, "null"]}
         features: {$ref: "#/components/schemas/Features"}
         partitions:

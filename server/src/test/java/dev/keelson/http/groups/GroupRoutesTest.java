@@ -97,6 +97,13 @@ class GroupRoutesTest {
   }
 
   @Test
+  void resetCanNameEachPartitionsOffset() {
+    assertThat(offsets(reset("dispatch", "'offsets':{'secrets':{'0':0},'scans':{'1':0,'0':3}}")))
+        .containsExactly(3, 0, 0);
+    assertThat(client.get("/v1/groups/dispatch").text("/lag")).isEqualTo("2");
+  }
+
+  @Test
   void resetGoesBeyondAnOpenTransaction() {
     ByteBuffer open = SimBatches.transactional(16, (short) 0, 0, 6_000, "open");
     SimNode node = cluster.node(1);
@@ -123,6 +130,13 @@ class GroupRoutesTest {
             "'to':'end'",
             "'to':'latest','offset':1",
             "'offset':-1",
+            "'offsets':{}",
+            "'offsets':{'scans':null}",
+            "'offsets':{'scans':{'0':null}}",
+            "'offsets':{'scans':{'x':1}}",
+            "'offsets':{'scans':{'0':-1}}",
+            "'offsets':{'scans':{'0':2,'2':0}}",
+            "'offsets':{'scans':{'0':2}},'stream':'scans'",
             "'offset':2,'partitions':[0]",
             "'offset':2,'stream':'scans','partitions':[0,2]",
             "'offset':2,'stream':'scans','partitions':[null]")) {

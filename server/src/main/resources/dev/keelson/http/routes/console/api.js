@@ -43,6 +43,9 @@ export const untilElected = () => new Promise(done => setTimeout(done, 500));
 
 export const streamPath = name => `/v1/streams/${encodeURIComponent(name)}`;
 
+/** A stream that is made again under its name has another id. */
+export const idOf = stream => stream.etag.split('.')[0];
+
 /** The latest answer from an address. After a failure the last `value` stays, beside the `error`. */
 export class Resource {
   value;
@@ -63,6 +66,7 @@ export class Resource {
       Object.assign(this, outcome);
     }
     redraw();
+    return this.value;
   }
 }
 

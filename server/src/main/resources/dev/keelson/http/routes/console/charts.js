@@ -3,7 +3,7 @@
 
 import { call } from './api.js';
 import { changing, h, redraw } from './dom.js';
-import { clock, latency, number, size } from './format.js';
+import { clock, count, latency, number, size } from './format.js';
 import { quiet } from './widgets.js';
 
 /** The time axis is the shortest of these that holds the history. */
@@ -48,6 +48,7 @@ export class Charts {
     const shown = pointed ?? sampleOf(status);
     const highest = field => Math.max(0, ...samples.map(each => each[field] ?? 0));
     const { traffic } = status;
+    const holdUp = pointed ? undefined : holdUpIn(status);
     const chart = (id, title, details) => this.#chart(id, title, { ...details, minutes, x, marked: pointed ?? samples.at(-1), pointed });
     return [
       chart('disk-chart', 'Slowest disk', {
@@ -59,9 +60,9 @@ export class Charts {
       }),
       // One node's partitions are too few to move the whole cluster's p99, so the worst node's is drawn.
       chart('latency-chart', 'Publish p99, on the worst node', {
-        figure: shown.worstP99Millis ? latency(shown.worstP99Millis) : '–',
-        tone: shown.worstP99Millis > PROMISE_MILLIS && 'bad',
-        note: shown.worstP99Millis ? `${named(shown.worstNode)}median ${latency(shown.medianP99Millis)}` : 'no publishes',
+        figure: shown.worstP99Millis ? latency(shown.worstP99Millis) : holdUp ? 'held up' : '–',
+        tone: (holdUp || shown.worstP99Millis > PROMISE_MILLIS) && 'bad',
+        note: holdUp ?? (shown.worstP99Millis ? `${named(shown.worstNode)}median ${latency(shown.medianP99Millis)}` : 'no publish was answered'),
         scale: highest('worstP99Millis') > 5 * PROMISE_MILLIS
           ? logarithmic(highest('worstP99Millis'))
           : linear(Math.max(highest('worstP99Millis'), 1.4 * PROMISE_MILLIS), roundLatency),
@@ -70,8 +71,8 @@ export class Charts {
       }),
       chart('rate-chart', 'Messages saved', {
         figure: `${number(shown.messagesPerSecond)}/s`,
-        tone: !pointed && traffic.failuresPerSecond > 0 && 'bad',
-        note: !pointed && `${size(traffic.bytesPerSecond)}/s · ${traffic.failuresPerSecond ? number(traffic.failuresPerSecond) : 'none'} failed`,
+        tone: !pointed && (holdUp || traffic.failuresPerSecond > 0) && 'bad',
+        note: !pointed && `${size(traffic.bytesPerSecond)}/s · ${traffic.failuresPerSecond ? `${number(traffic.failuresPerSecond)} failed` : holdUp ? 'publishers must wait' : 'none failed'}`,
         scale: linear(Math.max(1.1 * highest('messagesPerSecond'), 2), value => value.toLocaleString('en-US', { notation: 'compact' })),
         traces: { messagesPerSecond: 'info' },
         zeroIsAFigure: true,
@@ -114,6 +115,13 @@ export class Charts {
           marked && has(field)(marked) && h('path', { class: `trace dot ${colour}`, d: `M${x(marked.at)} ${y(marked[field])}h0` })),
         h('div', { class: 'times' }, h('span', {}, `${minutes} min ago`), h('span', {}, 'now'))));
   }
+}
+
+/** The figures count only publishes that have been answered, so they say nothing of those that still wait. */
+function holdUpIn({ partitions: { stuck, leaderless, slowed } }) {
+  if (stuck) return `${count(stuck, 'partition')} saving nothing`;
+  if (leaderless) return `${count(leaderless, 'partition')} with no leader`;
+  return slowed ? `${count(slowed, 'partition')} on slow disks` : undefined;
 }
 
 const named = node => (node === undefined ? '' : `node ${node} · `);

@@ -74,6 +74,8 @@ async function refreshStatus() {
 }
 
 function verdict() {
+  if (status.error?.status === 401) return ['Signed out', 'bad', 'The password has been changed, or no longer holds. Reload the page to sign in again.'];
+  if (status.error?.status) return [status.error.status === 403 ? 'Not allowed' : 'No status', 'bad', status.error.message];
   if (status.error) return ['No answer', 'bad', `${status.error.message} Any other node serves this page too.`];
   if (!status.value) return ['Connecting', 'plain', ''];
   const { health, reason } = status.value;

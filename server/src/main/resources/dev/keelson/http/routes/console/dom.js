@@ -12,6 +12,10 @@ export const h = (tag, attributes, ...children) => ({ tag, attributes, children 
 /** What each element was last made to show. */
 const shown = new WeakMap();
 
+/** These are shown by their codes, since they would make txt.exe read as exe.txt. */
+const BIDI_CONTROLS = /\p{Bidi_Control}/gu;
+const codeOf = character => `‹U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, '0')}›`;
+
 const isAbsent = value => value === false || value === null || value === undefined;
 
 export function render(parent, ...children) {
@@ -41,7 +45,8 @@ function create(parent, { tag }) {
 
 function update(node, child) {
   if (!child.tag) {
-    if (node.data !== `${child}`) node.data = child;
+    const text = `${child}`.replace(BIDI_CONTROLS, codeOf);
+    if (node.data !== text) node.data = text;
     return;
   }
   const before = shown.get(node)?.attributes ?? {};

@@ -37,6 +37,7 @@ export function size(bytes) {
 
 /** The largest first. A plain m is refused, because someone who meant months would lose messages. */
 export const TIME_UNITS = { d: 86_400_000, h: 3_600_000, min: 60_000, s: 1000, ms: 1 };
+const SPELLED_UNITS = { __proto__: null, day: 'd', hour: 'h', minute: 'min', second: 's', millisecond: 'ms' };
 export const SIZE_UNITS = { TiB: 2 ** 40, GiB: 2 ** 30, MiB: 2 ** 20, KiB: 2 ** 10, B: 1 };
 
 /** Exactly, in the largest unit that leaves no fraction. */
@@ -50,7 +51,7 @@ export function quantity(value, units) {
 export function parseQuantity(text, units) {
   if (text.trim() === 'unlimited') return -1;
   const [, amount, unit] = /^\s*(\d+(?:\.\d+)?)\s*([a-z]*)\s*$/i.exec(text.replace(/,(?=\d{3}\b)/g, '')) ?? [];
-  const plain = name => name.toLowerCase().replace(/i?b$/, '');
+  const plain = name => SPELLED_UNITS[name.toLowerCase().replace(/s$/, '')] ?? name.toLowerCase().replace(/i?b$/, '');
   const match = amount && Object.keys(units).find(each => plain(each) === plain(unit));
   if (!match) throw new Error(`'${text}' is not like ${units === TIME_UNITS ? '500 ms, 10 min, 12 h or 7 d' : '4096, 64 KiB or 20 GiB'}.`);
   return Math.round(amount * units[match]);

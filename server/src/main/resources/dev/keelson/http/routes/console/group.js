@@ -90,7 +90,10 @@ function requestFor({ stream, partitions, to, time, offset }) {
   };
 }
 
-/** The first submission only shows what would change. A second, of the same values, carries it out. */
+const offsetsOf = ({ partitions }) => Object.fromEntries([...Map.groupBy(partitions, each => each.stream)]
+  .map(([stream, rows]) => [stream, Object.fromEntries(rows.map(row => [row.partition, row.offset]))]));
+
+/** The first submission only shows what would change. A second, of the same values, commits the offsets that it showed. */
 function reset(path, group, reload) {
   const streams = [...new Set(group.partitions.map(each => each.stream))];
   const anHourAgo = timeField(Date.now() - 3_600_000);
@@ -110,10 +113,12 @@ function reset(path, group, reload) {
       ],
     ],
     action: values => (isPreviewed(values) ? `Reset ${count(preview.partitions.length, 'offset')}` : 'Preview'),
+    needsOwnPress: isPreviewed,
     async submit(values) {
       const dryRun = !isPreviewed(values);
       const etag = dryRun ? undefined : preview.previousEtag;
-      const { partitions, previousEtag } = await call('POST', `${path}/reset`, { ...requestFor(values), dryRun }, etag).catch(error => {
+      const request = dryRun ? { ...requestFor(values), dryRun } : { offsets: offsetsOf(preview) };
+      const { partitions, previousEtag } = await call('POST', `${path}/reset`, request, etag).catch(error => {
         if (error.status === 412) preview = undefined;
         throw error;
       });

@@ -1,5 +1,6 @@
 // The message browser. What it shows is in the page's address, so that a finding can be passed on.
 
+import { idOf } from './api.js';
 import { changing, h, redraw } from './dom.js';
 import { count, number, size, timeField, timestamp } from './format.js';
 import { Reader } from './reader.js';
@@ -16,6 +17,7 @@ const MAX_PARTITIONS_AT_ONCE = 500;
 
 const PREVIEW_CHARS = 300;
 const FIRST_SHOWN_CHARS = 200_000;
+const UTF8 = new TextDecoder();
 const STARTS = [['newest', 'Newest'], ['oldest', 'Oldest'], ['offset', 'An offset'], ['time', 'A time']];
 
 export class MessageBrowser {
@@ -27,6 +29,11 @@ export class MessageBrowser {
   #initialTime;
   #search;
   #live = false;
+
+  /** How many messages have come and gone between two of Live's looks. */
+  #missed = 0;
+  #streamId;
+  #wasMadeAgain = false;
 
   /** Each message that is open, with its unfolded value. */
   #opened = new Map();
@@ -40,15 +47,28 @@ export class MessageBrowser {
   }
 
   async refresh(stream) {
-    if (!this.#search) {
-      this.#search = this.#newSearch(stream);
-      await this.#search.step();
-    } else if (this.#live && !this.#opened.size) {
-      const [before, fresh] = [this.#search, this.#newSearch(stream)];
+    const before = this.#search;
+    if (!before || idOf(stream) !== this.#streamId) {
+      await this.#begin(stream, Boolean(before));
+    } else if ((this.#live && !this.#opened.size) || (before.isAtEnd && !before.searched)) {
+      const fresh = this.#newSearch(stream);
       await fresh.step();
-      if (this.#search === before && !this.#opened.size) this.#search = fresh;
+      if (this.#search === before && !this.#opened.size && !(fresh.interruption && before.searched)) {
+        if (this.#live) this.#missed += fresh.missedSince(before);
+        this.#search = fresh;
+      }
       redraw();
     }
+  }
+
+  #begin(stream, wasMadeAgain = false) {
+    this.#streamId = idOf(stream);
+    this.#wasMadeAgain = wasMadeAgain;
+    this.#missed = 0;
+    this.#opened.clear();
+    this.#search?.stop();
+    this.#search = this.#newSearch(stream);
+    return this.#search.step();
   }
 
   close() {
@@ -66,19 +86,29 @@ export class MessageBrowser {
   view(stream) {
     const search = this.#search;
     const several = stream.partitions.length > 1;
+    const { partition } = this.#asked;
+    if (partition !== '' && !stream.partitions.some(each => each.partition === Number(partition))) {
+      const last = stream.partitions.length - 1;
+      return panel('browser', false, this.#controls(stream),
+        notice('bad', `There is no partition ${partition}. ${this.#stream} has ${last ? `partitions 0 to ${last}` : 'only partition 0'}.`));
+    }
     return panel('browser', false, this.#controls(stream), search && [
+      this.#wasMadeAgain && notice('info', `${this.#stream} has been deleted and made again. This is the new stream.`),
+      this.#live && this.#missed > 0 && notice('info',
+        `Live shows only the newest ${MESSAGES_PER_STEP} at each look. It has left out about ${count(this.#missed, 'message')}.`),
       search.problems().map(problem => notice('warn', problem)),
       h('div', { id: 'messages', class: several ? 'several' : '' },
         search.found.length > 0 && h('div', { class: 'message-head' },
           several && h('span', {}, 'Partition'), h('span', {}, 'Offset'), h('span', {}, 'Time'), h('span', {}, 'Key'), h('span', {}, 'Value')),
         search.found.map(message => this.#message(message, several))),
-      this.#footer(search),
+      this.#footer(search, stream),
     ]);
   }
 
   #controls(stream) {
     const { partitions } = stream;
     const form = this.#form;
+    const isPaused = this.#live && this.#opened.size > 0;
     const allowsAll = form.start !== 'offset' && partitions.length <= MAX_PARTITIONS_AT_ONCE;
     const choices = [...(allowsAll ? [['', 'All']] : []), ...partitions.map(({ partition }) => [partition, partition])];
     const oninput = changing(({ target }) => (form[target.name] = target.value));
@@ -89,10 +119,7 @@ export class MessageBrowser {
       this.#asked = { partition, start, text, ...place };
       history.replaceState(null, '', link(['streams', this.#stream, 'messages'], { partition, from: start === 'oldest' ? start : '', ...place, text }));
       this.#live &&= start === 'newest';
-      this.#opened.clear();
-      this.#search?.stop();
-      this.#search = this.#newSearch(stream);
-      this.#search.step();
+      this.#begin(stream);
     };
     return h('form', { class: 'controls', oninput, onsubmit },
       partitions.length > 1 && field('Partition', select({ name: 'partition', key: allowsAll }, choices, form.partition)),
@@ -103,24 +130,29 @@ export class MessageBrowser {
       h('button', { class: 'primary' }, 'Show'),
       this.#asked.start === 'newest' && h('button', {
         type: 'button',
-        class: 'filter good',
+        class: `filter ${isPaused ? 'warn' : 'good'}`,
         'aria-pressed': `${this.#live}`,
         title: 'Show new messages as they are saved. It pauses while a message is open.',
-        onclick: changing(() => (this.#live = !this.#live)),
-      }, 'Live'));
+        onclick: changing(() => ([this.#live, this.#missed] = [!this.#live, 0])),
+      }, isPaused ? 'Live, paused' : 'Live'));
   }
 
-  #footer(search) {
+  #footer(search, stream) {
     const { found, searched, busy, text } = search;
     const tally = text ? `${number(found.length)} found in ${count(searched, 'message')}` : count(found.length, 'message');
     if (busy) return h('p', { class: 'more' }, quiet(text ? `Searching: ${tally}…` : 'Reading…'), h('button', { onclick: () => search.stop() }, 'Stop'));
-    if (search.isAtEnd && !found.length) {
-      return empty(text ? `Not found in ${count(searched, 'message')}.` : search.problems().length ? 'No message could be read.' : 'There are no messages here.');
+    if (search.isAtEnd && search.problems().length) {
+      return h('p', { class: 'more' },
+        quiet(searched ? `${tally}. This is incomplete.` : 'No message could be read.'), h('button', { onclick: () => this.#begin(stream) }, 'Try again'));
     }
+    if (search.isAtEnd && !found.length) return empty(text ? `Not found in ${count(searched, 'message')}.` : 'There are no messages here.');
     const more = () => {
       this.#live = false;
       search.step();
     };
+    if (search.interruption) {
+      return h('p', { class: 'more' }, h('span', { class: 'tinted warn' }, `${tally}. This is incomplete: ${search.interruption.message}`), h('button', { onclick: more }, 'Go on'));
+    }
     const newestFirst = this.#asked.start === 'newest';
     return h('p', { class: 'more' },
       quiet(`${tally}, the ${newestFirst ? 'newest' : 'oldest'} first${search.isAtEnd ? '. There are no more.' : ''}`),
@@ -192,6 +224,15 @@ class Search {
     return this.#reader.isAtEnd;
   }
 
+  get interruption() {
+    return this.#reader.interruption;
+  }
+
+  /** About how many messages lie between those that `earlier` has read and those that this has. */
+  missedSince(earlier) {
+    return this.isAtEnd ? 0 : Math.max(0, this.#reader.gainSince(earlier.#reader) - this.searched);
+  }
+
   async step() {
     const [enough, furthest] = [this.found.length + MESSAGES_PER_STEP, this.searched + SEARCHED_PER_STEP];
     const goesOn = () => this.found.length < enough && this.searched < furthest && !this.#stopping;
@@ -204,6 +245,7 @@ class Search {
         if (!this.text || contains(message, this.text)) this.found.push(message);
         if (!goesOn()) break;
       }
+      if (this.interruption) break;
     }
     this.busy = false;
     redraw();
@@ -232,7 +274,7 @@ function contentOf(holder, name) {
 function contains(message, text) {
   const headers = (message.headers ?? []).flatMap(header => [contentOf(header, 'name'), contentOf(header, 'value')]);
   return [contentOf(message, 'key'), contentOf(message, 'value'), ...headers]
-    .some(content => (content?.text ?? content?.bytes)?.toLowerCase().includes(text));
+    .some(content => content && (content.text ?? UTF8.decode(bytesOf(content))).toLowerCase().includes(text));
 }
 
 const bytesOf = ({ text, bytes }) => (bytes === undefined ? new TextEncoder().encode(text) : Uint8Array.from(bytes, byte => byte.charCodeAt(0)));

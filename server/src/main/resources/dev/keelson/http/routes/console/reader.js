@@ -9,10 +9,15 @@ const FIRST_STRIDE = 50;
 /** About the most that a cursor holds when it reads backward. Going forward, the node limits a page. */
 const MAX_HELD_CHARS = 2_000_000;
 
+const lasting = message => Object.assign(new Error(message), { status: 410 });
+
 /** A place in one partition, with the messages that have been read there and not yet taken. */
 class Cursor {
   unread = [];
   exhausted = false;
+
+  /** Where the partition ended when it was first read. */
+  endOffset;
   #stream;
   #pageMessages;
 
@@ -37,8 +42,9 @@ class Cursor {
   async #get(from, limit = this.#pageMessages) {
     const query = new URLSearchParams({ partition: this.partition, from, limit, wait: 0 });
     const page = await call('GET', `${streamPath(this.#stream)}/messages?${query}`);
-    if (page.recovered?.rewound && from === this.#furthest) throw new Error('It has been recovered since. Search again.');
+    if (page.recovered?.rewound && from === this.#furthest) throw lasting('It has been recovered since. Search again.');
     this.#furthest ??= page.position;
+    this.endOffset ??= page.endOffset;
     return { ...page, messages: page.messages.map(message => ({ ...message, partition: this.partition })) };
   }
 
@@ -64,7 +70,7 @@ class Cursor {
       if (charsIn(messages) > MAX_HELD_CHARS) [messages, low] = [[], page.next];
       page = await this.#get(page.position);
       messages = messages.concat(page.messages);
-      if (page.endOffset < high) throw new Error('The partition has become shorter.');
+      if (page.endOffset < high) throw lasting('The partition has become shorter.');
     }
     // A step back names only an offset, which another stream of this name has too.
     if (this.#position !== undefined) await this.#get(this.#furthest, 1);
@@ -81,6 +87,9 @@ const charsIn = messages => sum(messages, ({ value, valueBase64 }) => (value ?? 
 export class Reader {
   /** The error of each partition that could not be read, and has been left out since. */
   failures = new Map();
+
+  /** Why the last read did not reach the node. Reading can go on from the same place. */
+  interruption;
   #cursors;
   #backward;
 
@@ -95,13 +104,20 @@ export class Reader {
     return this.#cursors.every(cursor => cursor.exhausted && !cursor.unread.length);
   }
 
+  /** How many offsets the partitions have gained since `earlier` read them. */
+  gainSince(earlier) {
+    const ends = new Map(earlier.#cursors.map(cursor => [cursor.partition, cursor.endOffset]));
+    return sum(this.#cursors, ({ partition, endOffset }) => endOffset - ends.get(partition) || 0);
+  }
+
   /** Reads a page for each partition that needs one, and yields the messages whose turn has then come. */
   async *next(isWanted) {
     const needsPage = cursor => !cursor.unread.length && !cursor.exhausted;
+    this.interruption = undefined;
     const waiting = this.#cursors.filter(needsPage);
     // A few at a time, which leaves the browser a connection for the status.
     await Promise.all(Array.from({ length: 4 }, async () => {
-      for (let cursor; isWanted() && (cursor = waiting.pop()); ) await this.#read(cursor);
+      for (let cursor; isWanted() && !this.interruption && (cursor = waiting.pop()); ) await this.#read(cursor);
     }));
     const direction = this.#backward ? -1 : 1;
     while (!this.isAtEnd && !this.#cursors.some(needsPage)) {
@@ -116,8 +132,12 @@ export class Reader {
     try {
       await (this.#backward ? cursor.readBackward() : cursor.readForward());
     } catch (failure) {
-      cursor.exhausted = true;
-      this.failures.set(cursor.partition, failure);
+      if (failure.status) {
+        cursor.exhausted = true;
+        this.failures.set(cursor.partition, failure);
+      } else {
+        this.interruption = failure;
+      }
     }
   }
 }

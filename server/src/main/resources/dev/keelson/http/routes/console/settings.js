@@ -1,6 +1,6 @@
 // A stream's settings. Every one that the node lists is shown and can be changed, described here or not.
 
-import { Resource, call, streamPath, untilElected } from './api.js';
+import { Resource, call, idOf, status, streamPath, untilElected } from './api.js';
 import { h } from './dom.js';
 import { SIZE_UNITS, TIME_UNITS, count, number, parseQuantity, quantity } from './format.js';
 import { isCompacted, sizeOf } from './streams.js';
@@ -49,6 +49,11 @@ function settingOf({ name, type, defaultValue }, stream) {
 
 const row = (label, hint, ...rest) => h('div', { class: 'setting' }, h('div', {}, label, h('small', {}, hint)), h('div', {}, rest));
 
+/** Ends a sentence that says what is deleted. */
+const wayBack = ({ name }) => (status.value?.archive
+  ? `. Until the archive’s grace ends, “keelson stream restore ${name}” can bring them back.`
+  : ', for good.');
+
 export class StreamSettings {
   #catalogue = new Resource();
   #path;
@@ -83,7 +88,7 @@ export class StreamSettings {
           panel(undefined, heading('The stream'),
             row(h('b', {}, 'Partitions'), 'Their number can grow, but never shrink.',
               number(stream.partitions.length), button('Add', 'Add partitions', () => this.#grow(stream))),
-            !stream.internal && row(h('b', {}, 'Delete this stream'), 'With all its messages, for good.',
+            !stream.internal && row(h('b', {}, 'Delete this stream'), `With all its messages${status.value?.archive ? '' : ', for good'}.`,
               button('Delete', 'Delete this stream', () => this.#delete(stream), 'danger'))),
           isCompacted(stream) && section('Compaction'),
           panel(undefined, false, h('details', {},
@@ -92,7 +97,24 @@ export class StreamSettings {
     });
   }
 
-  #change({ name, label, hint, choices, parse, isSet, text, defaultText }, { etag }) {
+  /**
+   * Makes a dialog's way to send a change. If someone else's came first, it says how `stateOf` the
+   * stream is now, and the next attempt is held to that.
+   */
+  #sender(stream, stateOf) {
+    let { etag } = stream;
+    return (method, path, body) => call(method, path, body, etag).catch(async failure => {
+      const now = failure.status === 412 && (await this.#reload());
+      if (!now) throw failure;
+      if (idOf(now) !== idOf(stream)) throw new Error(`${stream.name} has been deleted and made again. Nothing was changed.`);
+      etag = now.etag;
+      throw new Error(`Nothing was done, because the stream may have been changed meanwhile. ${stateOf(now)} Press again if you still want this.`);
+    });
+  }
+
+  #change({ name, label, hint, choices, parse, isSet, text, defaultText }, stream) {
+    const described = this.#catalogue.value.settings.find(each => each.name === name);
+    const send = this.#sender(stream, now => `${label} is now ${settingOf(described, now).text || 'none'}.`);
     const control = disabled => choices
       ? select({ name: 'value', disabled }, [...new Set([...choices, text])].map(choice => [choice, choice]), text)
       : h('input', { name: 'value', value: text, autocomplete: 'off', disabled });
@@ -101,14 +123,16 @@ export class StreamSettings {
       body: ({ reset }) => [
         field(label, control(Boolean(reset)), hint),
         isSet && h('label', { class: 'check' }, h('input', { type: 'checkbox', name: 'reset' }), `Go back to the default, ${defaultText || 'none'}`),
-        /^(retention\.|cleanup\.)/.test(name) && h('p', { class: 'quiet' }, 'Messages that the new value does not keep are soon deleted, for good.'),
+        /^(retention\.|cleanup\.)/.test(name) && h('p', { class: 'quiet' }, `Messages that the new value does not keep are soon deleted${wayBack(stream)}`),
       ],
       action: () => 'Save',
-      submit: ({ value, reset }) => call('PATCH', this.#path, { settings: { [name]: reset ? null : parse(value) } }, etag).then(this.#reload),
+      submit: ({ value, reset }) => send('PATCH', this.#path, { settings: { [name]: reset ? null : parse(value) } }).then(this.#reload),
     });
   }
 
-  #grow({ partitions, etag }) {
+  #grow(stream) {
+    let { partitions } = stream;
+    const send = this.#sender(stream, now => `It now has ${count((partitions = now.partitions).length, 'partition')}.`);
     const least = partitions.length + 1;
     openDialog({
       title: 'Add partitions',
@@ -117,12 +141,12 @@ export class StreamSettings {
         field('Partitions in all', h('input', { name: 'total', type: 'number', min: least, value: least, required: true })),
       ],
       action: ({ total = least }) => `Add ${count(Math.max(0, total - partitions.length), 'partition')}`,
-      submit: ({ total }) => call('PUT', `${this.#path}/partitions`, { partitions: Number(total) }, etag).then(untilElected).then(this.#reload),
+      submit: ({ total }) => send('PUT', `${this.#path}/partitions`, { partitions: Number(total) }).then(untilElected).then(this.#reload),
     });
   }
 
   #delete(stream) {
-    confirmDeletion(stream.name, `Its ${count(stream.partitions.length, 'partition')} and all messages (${sizeOf(stream)}) are deleted, for good.`, async () => {
+    confirmDeletion(stream.name, `Its ${count(stream.partitions.length, 'partition')} and all messages (${sizeOf(stream)}) are deleted${wayBack(stream)}`, async () => {
       const { pendingOn, detail } = await call('DELETE', this.#path, undefined, stream.etag);
       if (pendingOn) throw new Error(detail);
       location.hash = link(['streams']);

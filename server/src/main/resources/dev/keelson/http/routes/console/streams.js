@@ -60,7 +60,8 @@ function create() {
     ],
     action: () => 'Create',
     async submit({ name, partitions, retention }) {
-      await call('PUT', streamPath(name), { partitions: Number(partitions), retentionMillis: parseQuantity(retention, TIME_UNITS) });
+      const { created } = await call('PUT', streamPath(name), { partitions: Number(partitions), retentionMillis: parseQuantity(retention, TIME_UNITS) });
+      if (!created) throw new Error(`${name} exists already. Nothing was changed.`);
       await untilElected();
       location.hash = link(['streams', name]);
     },

@@ -6,6 +6,7 @@ import { heading, panel } from './widgets.js';
 
 const TOGETHER_MILLIS = 3000;
 const MAX_LINES = 60;
+const MAX_EVENTS = 600;
 const DAY_MILLIS = 86_400_000;
 
 const to = ({ other }) => (other < 0 ? '' : ` to node\u00a0${other}`);
@@ -60,13 +61,24 @@ function who(nodes) {
   return ids.length <= 3 ? `Nodes ${ids.slice(0, -1).join(', ')} and ${ids.at(-1)}` : count(ids.length, 'node');
 }
 
+/** A node tells only its own events. So they are kept here, for when it is down or has restarted. */
+let remembered = [];
+
+function withRemembered(events, now) {
+  const told = events.map(event => ({ ...event, at: now - event.ageMillis }));
+  const oldest = new Map(told.toSorted((a, b) => b.at - a.at).map(({ node, at }) => [node, at]));
+  const forgotten = remembered.filter(({ node, at }) => at < (oldest.get(node) ?? Infinity) - TOGETHER_MILLIS);
+  remembered = [...told, ...forgotten].sort((a, b) => b.at - a.at).slice(0, MAX_EVENTS);
+  return remembered.map(event => ({ ...event, ageMillis: now - event.at }));
+}
+
 export class Timeline {
   #lines = [];
 
   update(events, now) {
     // Ages come with some delay, so a time worked out afresh would flicker between two seconds.
     const steady = (kind, at) => this.#lines.find(shown => shown.kind === kind && Math.abs(shown.at - at) < 1500)?.at ?? at;
-    this.#lines = merge(events).slice(0, MAX_LINES).map(line => ({ ...line, at: steady(line.kind, now - line.ageMillis) }));
+    this.#lines = merge(withRemembered(events, now)).slice(0, MAX_LINES).map(line => ({ ...line, at: steady(line.kind, now - line.ageMillis) }));
   }
 
   view() {

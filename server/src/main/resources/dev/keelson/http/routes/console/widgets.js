@@ -87,9 +87,10 @@ export const select = (attributes, options, chosen) =>
 /**
  * Opens a form over the page. `body` and `action` are given what the fields hold, and are drawn
  * again as that changes. The form closes once `submit` has succeeded, unless that resolves to
- * false, and shows the error if it has not.
+ * false, and shows the error if it has not. While `needsOwnPress` holds, neither a double click nor
+ * Enter in a field submits it.
  */
-export function openDialog({ title, body, action, dangerous, submit }) {
+export function openDialog({ title, body, action, dangerous, submit, needsOwnPress = () => false }) {
   const dialog = document.querySelector('dialog');
   const key = Symbol(title);
   let values = {};
@@ -119,13 +120,20 @@ export function openDialog({ title, body, action, dangerous, submit }) {
     if (finished) dialog.close();
     else draw();
   };
-  const draw = () => render(dialog, h('form', { key, oninput, onsubmit },
+  const onkeydown = event => {
+    if (needsOwnPress(values) && event.key === 'Enter' && !event.target.matches('button')) event.preventDefault();
+  };
+  const onclick = event => {
+    if (needsOwnPress(values) && event.detail > 1) event.preventDefault();
+  };
+  // Its key makes that button a new one, which does not have the focus.
+  const draw = () => render(dialog, h('form', { key, oninput, onsubmit, onkeydown },
     h('h2', {}, title),
     h('div', { class: 'fields' }, body(values)),
     error && notice('bad', error.message),
     h('div', { class: 'buttons' },
       h('button', { type: 'button', onclick: () => dialog.close() }, 'Cancel'),
-      h('button', { class: dangerous ? 'danger' : 'primary', disabled: busy }, action(values)))));
+      h('button', { key: needsOwnPress(values), class: dangerous ? 'danger' : 'primary', disabled: busy, onclick }, action(values)))));
   draw();
   const form = dialog.firstChild;
   dialog.ariaLabel = title;
