@@ -39,6 +39,13 @@ class ReleaseIT {
   }
 
   @Test
+  void theArchivesReadmeAsksOnlyForAJavaRuntime() throws Exception {
+    assertThat(Files.readString(folder.resolve("README.md")))
+        .contains("a Java 25 runtime", "bin/keelson dev", "## Known issues")
+        .doesNotContain("Maven", ".ci/run");
+  }
+
+  @Test
   void trainingUnderAPathWithASpaceTouchesNoOtherFile(@TempDir Path parent) throws Exception {
     Path other = Files.writeString(parent.resolve("my"), "notes");
     Path home = parent.resolve("my programs");
