@@ -20,7 +20,7 @@ class RestartModelTest {
   }
 
   // These cover the largest scopes. They are off since they take some minutes and 4 GB. Run
-  // bin/search-restart-model after any change to the rules. See journal/witnesses.md.
+  // bin/search-models after any change to the rules. See journal/witnesses.md.
   @ParameterizedTest
   @EnumSource(names = {"BOTH", "CLONE_AND_ROLLBACK", "MOVES"})
   @EnabledIfSystemProperty(named = "model.deep", matches = "true")
