@@ -162,7 +162,7 @@ groups:
         expr: max by (job) (keelson_returned_streams) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "Lost messages have come back. `keelson status` says how to append or drop them."
+          summary: "Lost messages have come back. Publish again those that are still wanted, and delete the returned stream that `keelson status` names."
       - alert: KeelsonCannotUseTheArchive
         expr: keelson_archive_failing > 0
         for: 5m

@@ -14,11 +14,6 @@ public interface BackupView {
   void awaitAccounts(Consumer<Boolean> isStored);
 
   /**
-   * Whether a restore would have the partition up to that offset, or it is not backed up at all.
-   */
-  void hasMessages(long partitionId, long endOffset, Consumer<Boolean> areStored);
-
-  /**
    * Stands in for a commit's marker in a deleted partition, which may yet be restored. Any loop may
    * call, and should try again unless {@code isSettled} is told true.
    */

@@ -1,7 +1,5 @@
 package dev.keelson.archive;
 
-import dev.keelson.loop.Loop;
-import dev.keelson.loop.Nanos;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -9,8 +7,7 @@ import java.util.function.Consumer;
  * The view of a node that was started with no archive. If its cluster has one, this is the same as
  * a bucket that has long been failing.
  */
-public record MissingBackup(Loop loop, BooleanSupplier clusterHasArchive) implements BackupView {
-  private static final long RETRY_NANOS = Nanos.seconds(1);
+public record MissingBackup(BooleanSupplier clusterHasArchive) implements BackupView {
 
   @Override
   public long restorableMillis() {
@@ -20,15 +17,6 @@ public record MissingBackup(Loop loop, BooleanSupplier clusterHasArchive) implem
   @Override
   public void awaitAccounts(Consumer<Boolean> isStored) {
     isStored.accept(!clusterHasArchive.getAsBoolean());
-  }
-
-  @Override
-  public void hasMessages(long partitionId, long endOffset, Consumer<Boolean> areStored) {
-    if (clusterHasArchive.getAsBoolean()) {
-      loop.schedule(RETRY_NANOS, () -> areStored.accept(false));
-    } else {
-      areStored.accept(true);
-    }
   }
 
   @Override

@@ -68,6 +68,17 @@ public final class PausedCleanup {
             .allMatch(topic -> topic.partitionId(0) >= firstNewId);
   }
 
+  /**
+   * Whether this is a topic of MQTT's state that was made during the pause. Such a topic has lost
+   * no tombstone, so it can tell which of the sessions that a merge brings have ended since.
+   */
+  public static boolean keepsTombstones(Topic topic, Values values) {
+    Long firstNewId = PAUSE.get(values, ONLY);
+    return firstNewId != null
+        && topic.name().equals(Topic.MQTT)
+        && topic.partitionId(0) >= firstNewId;
+  }
+
   /** Whether an earlier release has recovered the controller, and no value says so yet. */
   public static boolean isUnrecorded(Metadata metadata) {
     long history = History.idOf(metadata);
@@ -156,6 +167,7 @@ public final class PausedCleanup {
     record Case(CleanupPolicy policy, int paused) {}
     var keepsMore = new HashMap<Case, Boolean>();
     return metadata.topics().stream()
+        .filter(topic -> !topic.settings().internal())
         .filter(
             topic ->
                 keepsMore.computeIfAbsent(
@@ -169,7 +181,7 @@ public final class PausedCleanup {
   private static int pausedIn(Topic topic, Values values) {
     Long firstNewId = PAUSE.get(values, ONLY);
     if (firstNewId == null || topic.settings().internal()) {
-      return 0;
+      return keepsTombstones(topic, values) ? bitOf(DELETE_RETENTION_MS) : 0;
     }
     Byte own = PAUSED_SETTINGS.get(values, topic.partitionId(0));
     if (own != null) {

@@ -15,15 +15,13 @@ import dev.keelson.schema.Decoder;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the metadata says of returned streams. A returned stream holds the messages that its
  * <i>origin</i> had lost, and that came back on some node's disk. It lasts until an operator
- * deletes it, or has it appended to its origin.
+ * deletes it.
  */
 public final class ReturnedStreams {
   private static final int MAX_BYTES_OF_DELETED_LEDGERS = 256 << 10;
@@ -52,51 +50,18 @@ public final class ReturnedStreams {
     return present == null ? origin.name() : present.name();
   }
 
-  /** In a compacted stream, an appended value could replace a newer one, or undo a deletion. */
-  public static boolean takesAppends(@Nullable Topic origin) {
-    return origin != null && !origin.settings().compacts();
-  }
-
-  /** The operator's order to append. An origin has one at a time, and a second already exists. */
-  public static Command append(Topic returned) {
-    return put(APPEND_ORDERS, returned, true);
-  }
-
-  /** Precedes the deletion that ends an append, so that it can be told from a drop. */
-  public static Command noteAppended(Topic returned) {
-    return put(APPENDED, returned, false);
-  }
-
-  private static Command put(ValueFamily<UUID> family, Topic returned, boolean onlyIfAbsent) {
-    String origin = requireNonNull(returned.settings().returnedFrom()).name();
-    return new Command.PutValue(family.key(origin), family.encode(returned.id()), onlyIfAbsent);
-  }
-
-  public static boolean wasAppended(String id, Metadata metadata) {
-    return metadata.values(APPENDED.prefix()).values().stream()
-        .anyMatch(value -> APPENDED.decode(value).toString().equals(id));
-  }
-
-  public static boolean isBeingAppended(Topic topic, Values values) {
+  /**
+   * Whether release 0.5.0 or older was told to append this returned stream to its origin, and has
+   * not finished. No later release begins or continues an append.
+   */
+  public static boolean hasUnfinishedAppend(Topic topic, Values values) {
     Origin origin = topic.settings().returnedFrom();
     return origin != null && topic.id().equals(APPEND_ORDERS.get(values, origin.name()));
   }
 
-  public static List<Topic> beingAppended(Metadata metadata) {
-    return metadata.values(APPEND_ORDERS.prefix()).values().stream()
-        .map(order -> metadata.topic(APPEND_ORDERS.decode(order)))
-        .filter(Objects::nonNull)
-        .toList();
-  }
-
-  /**
-   * Whether the value is a ledger that was not made from the one that it would replace, or an order
-   * to append a stream that is gone.
-   */
+  /** Whether the value is a ledger that was not made from the one that it would replace. */
   public static boolean isStale(String key, ByteBuffer value, MetadataDelta delta) {
-    return LEDGERS.owns(key)
-        ? revisionOf(value) != revisionOf(delta.value(key)) + 1
-        : APPEND_ORDERS.owns(key) && delta.topic(APPEND_ORDERS.decode(value)) == null;
+    return LEDGERS.owns(key) && revisionOf(value) != revisionOf(delta.value(key)) + 1;
   }
 
   /** The returned stream to which a change of this value adds messages, if there is one. */
@@ -107,7 +72,7 @@ public final class ReturnedStreams {
     Topic origin = delta.committed().topicOf(Long.parseLong(LEDGERS.nameIn(key)));
     return Optional.ofNullable(origin)
         .flatMap(each -> of(each, delta.committed()))
-        .filter(returned -> !isBeingAppended(returned, delta));
+        .filter(returned -> !hasUnfinishedAppend(returned, delta));
   }
 
   public static Optional<Topic> of(Topic origin, Metadata metadata) {
@@ -125,7 +90,9 @@ public final class ReturnedStreams {
         topic.partitionIds().stream().filter(id -> LEDGERS.has(delta, id)).toList();
     if (!withLedgers.isEmpty()) {
       if (ValueFamily.ARCHIVE.has(delta, ValueFamily.ONLY)
-          && of(topic, delta.committed()).filter(each -> isBeingAppended(each, delta)).isEmpty()) {
+          && of(topic, delta.committed())
+              .filter(each -> hasUnfinishedAppend(each, delta))
+              .isEmpty()) {
         trimLedgersOfDeletedStreams(delta);
       } else {
         withLedgers.forEach(id -> delta.add(LEDGERS.delete(id)));
@@ -134,7 +101,7 @@ public final class ReturnedStreams {
     if (APPENDED.has(delta, topic.name())) {
       delta.add(APPENDED.delete(topic.name()));
     }
-    if (isBeingAppended(topic, delta)) {
+    if (hasUnfinishedAppend(topic, delta)) {
       delta.add(APPEND_ORDERS.delete(requireNonNull(topic.settings().returnedFrom()).name()));
     }
   }

@@ -106,8 +106,7 @@ public final class Core {
       var backup = new MetadataBackup(loop, cluster, replicas, archive, member::merge);
       new ConsistentCuts(loop, cluster, replicas, archive, cutSteps, backup);
     } else {
-      member.setBackup(
-          new MissingBackup(loop, () -> WrongArchiveMark.isArchiveInUse(member.metadata())));
+      member.setBackup(new MissingBackup(() -> WrongArchiveMark.isArchiveInUse(member.metadata())));
     }
     restores = new Restores(loop, links, cluster, replicas, archive);
   }

@@ -1,6 +1,5 @@
 package dev.keelson.partition;
 
-import dev.keelson.partition.milestone.AppendMark;
 import dev.keelson.partition.milestone.Milestones;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -45,9 +44,6 @@ public interface LeaderHandle {
    */
   void lastOffsetsOfProducers(int most, Consumer<List<Long>> done);
 
-  /** Those of these producer IDs that the partition knows as self-named, as a device's are. */
-  void selfNamedAmong(List<Long> producerIds, Consumer<List<Long>> done);
-
   /** The counts of partitions over which keys have been spread, as the log has it, from 1 up. */
   void spreads(Consumer<List<Integer>> done);
 
@@ -70,12 +66,6 @@ public interface LeaderHandle {
   void append(ByteBuffer batch, Consumer<Outcome> done);
 
   /**
-   * As {@link #append}. But if the batch is a self-named producer's, and follows on from what a
-   * loss has left of it, the batch counts as that producer's, so that a retry is a duplicate.
-   */
-  void appendInTurn(ByteBuffer batch, Consumer<Outcome> done);
-
-  /**
    * Answers true only if every deletion that takes effect from now on goes by settings that the
    * controller confirms after this call.
    *
@@ -83,12 +73,6 @@ public interface LeaderHandle {
    *     answer is false.
    */
   void settleCleanup(boolean interrupts, Consumer<Boolean> done);
-
-  /** The last that has committed. */
-  void appendMark(Consumer<AppendMark> done);
-
-  /** It needs feature level 6. */
-  void setAppendMark(long returnedPartitionId, long offset, Consumer<Outcome> done);
 
   /** Moves the start offset forward, on every replica. */
   void trimBefore(long offset, Consumer<Outcome> done);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.partition.Partitions;
 import dev.keelson.schema.Digests;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.jspecify.annotations.Nullable;
 
@@ -26,19 +25,13 @@ public record Home(int spread, int partition) {
    * The key under which this home knows a self-named producer. It must never change.
    *
    * @param firstKey its key in the first spread
-   * @param isLinked whether the stream's keys can be turned back into the first
+   * @param isLinked which of two derivations the stream was made with
    */
   public long producerKey(long firstKey, boolean isLinked) {
     if (spread <= 1 || firstKey == Partitions.NO_PRODUCER) {
       return firstKey;
     }
     return isLinked ? firstKey ^ mask() : keyNamed("spread " + spread + " " + firstKey);
-  }
-
-  /** The first keys that a producer with this ID here can have. Empty if that cannot be told. */
-  public List<Long> firstKeysOf(long producerId, boolean isLinked) {
-    long first = producerId ^ mask();
-    return spread <= 1 || isLinked ? List.of(first, first ^ Long.MIN_VALUE) : List.of();
   }
 
   private long mask() {
@@ -61,7 +54,6 @@ public record Home(int spread, int partition) {
 
   /**
    * The producer that takes such a message as its number 0, if a partition has refused its number.
-   * An append can thus find the repeat of a message that was lost.
    */
   public static long successorOf(long firstKey, int sequence) {
     return keyNamed("after " + (firstKey & Long.MAX_VALUE) + " " + sequence);

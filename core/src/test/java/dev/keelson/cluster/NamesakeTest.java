@@ -5,7 +5,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -228,7 +227,7 @@ class NamesakeTest {
   }
 
   /** Returns the last offset of the stream that stood in for "lost". */
-  private long displaceAStandIn() {
+  private long mergeBesideAStandIn() {
     cluster.node(3).crash();
     cluster.runFor(seconds(10));
     var lost = new Command.NewTopic("lost", 1, 1, TopicSettings.DEFAULT);
@@ -241,19 +240,18 @@ class NamesakeTest {
     cluster.runFor(seconds(5));
     operator.recoverWithoutResuming(cluster.node(3), Scope.ALL);
     cluster.withTopics(List.of(lost));
-    operator.save("lost", "displaced");
+    operator.save("lost", "stand-in");
     cluster.node(1).start();
     cluster.node(2).start();
     cluster.await("the merge", () -> cluster.metadata().topic("lost.displaced") != null);
     operator.awaitWhole();
     cluster.forgetName("lost");
-    return operator.readByOffset("lost.displaced").lastKey();
+    return operator.readByOffset("lost").lastKey();
   }
 
   @Test
-  @KnownBug(id = "J17", failsWith = "the stand-in's reader")
-  void readerOfAStandInGoesOnInTheStreamThatGotItsNameBack() {
-    long used = displaceAStandIn();
+  void readerOfAStandInGoesOnAfterTheLostStreamHasReturned() {
+    long used = mergeBesideAStandIn();
     operator.save("lost", "new");
 
     assertThat(readAt("lost", used + 1))
@@ -262,8 +260,8 @@ class NamesakeTest {
   }
 
   @Test
-  void displacedStreamLeavesNoOffsetToItsFormerName() {
-    long used = displaceAStandIn();
+  void neitherOfTwoNamesakesLeavesAnOffsetToTheirName() {
+    long used = mergeBesideAStandIn();
     delete("lost.displaced");
     delete("lost");
 

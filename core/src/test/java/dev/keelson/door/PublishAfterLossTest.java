@@ -1,14 +1,13 @@
 package dev.keelson.door;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.keelson.cluster.Stories;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
-import dev.keelson.cluster.ReturnedStreams;
-import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.Outcome;
 import dev.keelson.record.Home;
@@ -71,64 +70,38 @@ class PublishAfterLossTest {
   }
 
   @Test
-  void appendLeavesOutKeyedRetriesThatWereCutIntoOtherBatches() {
-    lose(() -> IntStream.range(0, 10).forEach(i -> device.publish(2 * i, keyed(2 * i, 2))));
-    device.publish(0, keyed(0, 20));
-
-    appendWhatReturns();
-
-    assertThat(stream.readAll()).containsExactlyInAnyOrder(keyed(0, 20));
-  }
-
-  @Test
-  void deviceThatRetriesAfterTheAppendIsToldOfDuplicatesAndGoesOn() {
+  void deviceThatRetriesAfterItsMessagesHaveReturnedHasEachInTheStreamOnce() {
     beginWith(1);
     device.publish(0, keyed(0, 2));
     lose(() -> IntStream.range(1, 10).forEach(i -> device.publish(2 * i, keyed(2 * i, 2))));
-    appendWhatReturns();
+    bringBack();
 
-    assertThat(device.publish(2, keyed(2, 18))).isInstanceOf(Outcome.Duplicate.class);
+    assertThat(device.publish(2, keyed(2, 18))).isInstanceOf(Outcome.Saved.class);
     assertThat(device.publish(5, "truck=other")).isEqualTo(new Outcome.Reused(5, 20));
     assertThat(device.publish(20, keyed(20, 1))).isInstanceOf(Outcome.Saved.class);
     assertThat(stream.readAll()).containsExactly(keyed(0, 21));
   }
 
-  @ParameterizedTest(name = "from {0}")
-  @ValueSource(ints = {1, 2})
-  void appendLeavesOutKeyedRetriesFromAfterPartitionsWereAdded(int partitions) {
+  @ParameterizedTest(name = "from {0}, made below level 6: {1}")
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void lostMessagesThatAreSentAgainAfterAGrowthAreInTheStreamOnce(int partitions, boolean isOld) {
     beginWith(partitions);
-    assertOnceAfterALossAGrowthAndAnAppend();
-  }
-
-  @Test
-  @KnownBug(id = "OP5b", failsWith = "each message once")
-  void appendLeavesOutRetriesFromAfterAGrowthInAStreamOfLevel5() {
-    beginWith(2);
-    Stories.unlinkProducerKeys(cluster, "scans");
-    assertOnceAfterALossAGrowthAndAnAppend();
-  }
-
-  @Test
-  void appendLeavesOutRetriesFromAfterTheFirstGrowthInAStreamOfLevel5() {
-    beginWith(1);
-    Stories.unlinkProducerKeys(cluster, "scans");
-    assertOnceAfterALossAGrowthAndAnAppend();
-  }
-
-  private void assertOnceAfterALossAGrowthAndAnAppend() {
+    if (isOld) {
+      Stories.unlinkProducerKeys(cluster, "scans");
+    }
     lose(() -> device.publish(0, keyed(0, 20)));
     stream.growTo(3);
     assertThat(device.publish(0, keyed(0, 20))).isInstanceOf(Outcome.Saved.class);
 
-    appendWhatReturns();
+    bringBack();
 
     assertThat(stream.readAll()).as("each message once").containsExactlyInAnyOrder(keyed(0, 20));
   }
 
-  /** The gap is true, and with the append each acknowledged message is in the stream once. */
+  /** The gap is true, and a device that fills it has each message in the stream once. */
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-  void randomKeyedBatchesAreAllStoredOnceAfterALossSomeRetriesAndAnAppend(int seed) {
+  void randomKeyedBatchesAreAllStoredOnceAfterALossAndTheirRetries(int seed) {
     var random = new SplittableRandom(seed);
     cluster.runFor(seconds(2)); // Until both partitions have a leader.
     int kept = random.nextInt(30);
@@ -142,8 +115,8 @@ class PublishAfterLossTest {
     assertThat(answer).isInstanceOf(Outcome.OutOfSequence.class);
     var gap = (Outcome.OutOfSequence) answer;
     assertThat(List.of(keyed(0, gap.expected()))).isSubsetOf(stream.readAll());
-    publishInRandomBatches(gap.expected(), random.nextInt(gap.expected(), 61), random);
-    appendWhatReturns();
+    publishInRandomBatches(gap.expected(), 60, random);
+    bringBack();
 
     assertThat(stream.readAll()).containsExactlyInAnyOrder(keyed(0, 60));
   }
@@ -209,12 +182,10 @@ class PublishAfterLossTest {
         .toArray(String[]::new);
   }
 
-  private void appendWhatReturns() {
+  private void bringBack() {
     cluster.nodes().forEach(SimNode::start);
     operator.awaitWhole();
     operator.awaitReturns();
-    cluster.submit(ReturnedStreams.append(ReturnedStreams.allIn(cluster.metadata()).getFirst()));
-    cluster.await("the append", () -> ReturnedStreams.allIn(cluster.metadata()).isEmpty());
   }
 
   private void moveTheKeyToANewPartition() {

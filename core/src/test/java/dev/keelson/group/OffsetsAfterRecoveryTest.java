@@ -74,9 +74,10 @@ class OffsetsAfterRecoveryTest {
     operator.awaitWhole();
     rig.findCoordinator();
 
-    assertThat(rig.await(rig.consumer().fetch(partition))).isEqualTo(7);
+    String returned = commitsInANamesake ? TOPIC + ".displaced" : TOPIC;
+    assertThat(rig.await(rig.consumer().fetch(returned, partition))).isEqualTo(7);
     if (commitsInANamesake) {
-      assertThat(rig.await(rig.consumer().fetch(TOPIC + ".displaced", 0))).isEqualTo(5);
+      assertThat(rig.await(rig.consumer().fetch(TOPIC, 0))).isEqualTo(5);
     }
   }
 
@@ -112,23 +113,26 @@ class OffsetsAfterRecoveryTest {
     assertThat(rig.await(consumer.commit(0, 5, ""))).isEqualTo(Errors.NONE);
 
     cluster.nodes().forEach(SimNode::start);
-    cluster.await("the merge", () -> survivor.metadata().topic(TOPIC + ".displaced") != null);
+    String displaced = TOPIC + ".displaced";
+    cluster.await("the merge", () -> survivor.metadata().topic(displaced) != null);
     assertThat(rig.await(consumer.commit(0, 6, "")))
-        .as("a commit of its position in the other stream")
-        .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        .as("a commit in the stream that keeps its name")
+        .isEqualTo(Errors.NONE);
     operator.awaitWhole();
     cluster.runFor(seconds(3));
 
-    assertThat(rig.await(consumer.fetch(0))).isEqualTo(70);
-    assertThat(rig.await(consumer.fetch(1))).isEqualTo(71);
-    assertThat(rig.await(consumer.fetch(TOPIC + ".displaced", 0))).isEqualTo(5);
+    assertThat(rig.await(consumer.fetch(displaced, 0))).isEqualTo(70);
+    assertThat(rig.await(consumer.fetch(displaced, 1))).isEqualTo(71);
+    assertThat(rig.await(consumer.fetch(0))).isEqualTo(6);
 
     var deletion = new DeleteGroupsRequestData().setGroupsNames(List.of(GroupCluster.GROUP));
     rig.await(rig.call(survivor, deletion, 2, _ -> new DeleteGroupsResponseData()));
     cluster.nodes().forEach(SimNode::restart);
     operator.awaitWhole();
     cluster.runFor(seconds(3));
-    assertThat(rig.await(consumer.fetch(1))).as("after the group's deletion").isEqualTo(-1);
+    assertThat(rig.await(consumer.fetch(displaced, 1)))
+        .as("after the group's deletion")
+        .isEqualTo(-1);
   }
 
   private static void create(

@@ -9,7 +9,6 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.returned.ReturnedMessages;
 import dev.keelson.core.Core;
 import dev.keelson.door.FrontDoor;
-import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
@@ -378,12 +377,7 @@ public final class SimNode {
     var core = new Core(loop, host.start(loop), store, settings);
     returned =
         new ReturnedMessages(
-            loop,
-            core.cluster(),
-            core.partitions(),
-            core.peers().rpc(),
-            core.setAsideFiles(),
-            task -> loop.schedule(loop.random().nextLong(Nanos.millis(5)), task));
+            loop, core.cluster(), core.partitions(), core.peers().rpc(), core.setAsideFiles());
     var links = (Links) core.peers();
     var linked = loop.loops().each(each -> new LinkedProcesses(simulation, links.of(each)));
     door = null;

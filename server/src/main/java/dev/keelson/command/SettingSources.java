@@ -28,7 +28,7 @@ public final class SettingSources implements IDefaultValueProvider {
           delay dir dry-run floods follow from fsync group http json keys last local logs lost
           transactional-id any-node mqtt append manage max-message-size monitor overrule
           new-password-file no-wait nodes out partition partitions password-file patience percent
-          batch identities mqtt-topics key key-separator
+          batch identities mqtt-topics key key-separator from-json
           plot prefix producer-id producers publish-rate racks rate read read-rate replay-at
           replace-admin replicas request-percent request-timeout reread reset restored resume-cleanup
           retention retention-size seconds seed serve server set sha-512 shard since size size-max

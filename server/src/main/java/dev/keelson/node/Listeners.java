@@ -221,12 +221,7 @@ final class Listeners {
     }
     var returned =
         new ReturnedMessages(
-            loop,
-            core.cluster(),
-            core.partitions(),
-            core.peers().rpc(),
-            core.setAsideFiles(),
-            threads("keelson-append-", 1));
+            loop, core.cluster(), core.partitions(), core.peers().rpc(), core.setAsideFiles());
     returned.setCoordinators(transactions);
     var archive = new ArchiveHealth(loop, core.cluster(), core.archive());
     ArchiveMetrics.register(metrics, archive);

@@ -3,13 +3,20 @@ package dev.keelson.status;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.returned.Ledger;
+import dev.keelson.schema.Feature;
 import dev.keelson.status.NodeStatus.Notice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 
 /** What the status says of messages that were lost, and that a disk has brought back. */
 public final class ReturnedNotices {
+  /** The answer to a command or a request that earlier releases had. */
+  public static final String APPEND_IS_GONE =
+      "Keelson no longer appends a returned stream. Read it, publish again what is still wanted, and delete it. 'Messages that come back' in docs/recovery.md has the commands.";
+
   private ReturnedNotices() {}
 
   /** {@code waiting} has the streams whose set-aside files the node has yet to go through. */
@@ -42,14 +49,16 @@ public final class ReturnedNotices {
     if (origin == null) {
       return "lost messages of a deleted stream are in %1$s: drop them with 'keelson stream delete %1$s'"
           .formatted(returned.name());
-    } else if (!ReturnedStreams.takesAppends(origin)) {
-      return "lost messages of the compacted stream %2$s have come back in %1$s: publish those that are still wanted, and then run 'keelson stream delete %1$s'"
-          .formatted(returned.name(), origin.name());
-    } else if (ReturnedStreams.isBeingAppended(returned, metadata)) {
-      return "lost messages in %s are being appended to %s"
-          .formatted(returned.name(), origin.name());
+    } else if (ReturnedStreams.hasUnfinishedAppend(returned, metadata)) {
+      return "an earlier release began to append %1$s to %2$s, and this one does not finish that: publish again what is still wanted (from offset %3$s, in the order of the partitions), and then run 'keelson stream delete %1$s'"
+          .formatted(
+              returned.name(),
+              origin.name(),
+              Ledger.appendedOffsets(returned, origin, metadata).stream()
+                  .map(String::valueOf)
+                  .collect(Collectors.joining(", ")));
     }
-    return "lost messages of %2$s have come back in %1$s: append them with 'keelson recover --append %1$s', or drop them with 'keelson stream delete %1$s'"
+    return "lost messages of %2$s have come back in %1$s: publish again those that are still wanted, and then run 'keelson stream delete %1$s'"
         .formatted(returned.name(), origin.name());
   }
 }

@@ -240,6 +240,6 @@ public final class ScriptedCluster implements Cluster {
 
   @Override
   public BackupView backup() {
-    return new MissingBackup(loop, () -> false);
+    return new MissingBackup(() -> false);
   }
 }

@@ -11,7 +11,6 @@ import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.Transaction;
-import dev.keelson.partition.milestone.AppendMark;
 import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
@@ -333,18 +332,8 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
-    public void selfNamedAmong(List<Long> producerIds, Consumer<List<Long>> done) {
-      done.accept(List.of());
-    }
-
-    @Override
     public void milestones(Consumer<? super Milestones> done) {
       done.accept(Milestones.NONE);
-    }
-
-    @Override
-    public void appendInTurn(ByteBuffer batch, Consumer<Outcome> done) {
-      append(batch, done);
     }
 
     @Override
@@ -407,16 +396,6 @@ final class MemoryPartitions implements Partitions {
     @Override
     public void settleCleanup(boolean interrupts, Consumer<Boolean> done) {
       done.accept(true);
-    }
-
-    @Override
-    public void appendMark(Consumer<AppendMark> done) {
-      done.accept(AppendMark.NONE);
-    }
-
-    @Override
-    public void setAppendMark(long returnedPartitionId, long offset, Consumer<Outcome> done) {
-      throw new UnsupportedOperationException();
     }
 
     @Override

@@ -2,14 +2,20 @@ package dev.keelson.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.client.ApiException;
 import dev.keelson.http.network.Problem;
 import dev.keelson.partition.Partitions;
+import dev.keelson.record.decode.RecordReader;
 import dev.keelson.status.Words;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -20,6 +26,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -36,7 +43,10 @@ import picocli.CommandLine.Parameters;
 final class PublishCommand implements Callable<Integer> {
   private static final int BATCH_MESSAGES = 2_000;
   private static final int BATCH_BYTES = 256 << 10;
+  private static final int JSON_BYTES_PER_BYTE = 6; // At most, for a control character.
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+  private static final JsonMapper ONE_VALUE =
+      JsonMapper.builder().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
 
   @Mixin ApiOptions api = new ApiOptions();
 
@@ -59,13 +69,19 @@ final class PublishCommand implements Callable<Integer> {
   @Nullable String keySeparator;
 
   @Option(
+      names = "--from-json",
+      description =
+          "Each message is a line of 'keelson tail --json', and keeps its key, headers and time.")
+  boolean isFromJson;
+
+  @Option(
       names = "--producer-id",
       paramLabel = "ID",
       description =
           "With the same ID and input, a second run stores only what the first did not. With other input it fails.")
   String producerId = "cli-" + UUID.randomUUID();
 
-  private final List<Map<String, byte[]>> batch = new ArrayList<>();
+  private final List<Object> batch = new ArrayList<>();
   private int batchBytes;
   private long saved;
   private long duplicates;
@@ -83,8 +99,8 @@ final class PublishCommand implements Callable<Integer> {
           "a message is not text in this locale, and would be stored changed. Nothing was sent."
               + " Give the messages on standard input, which is stored byte for byte.");
     }
-    if (key != null && keySeparator != null) {
-      throw new CommandFailure("give --key or --key-separator, not both.");
+    if (Collections.frequency(List.of(key != null, keySeparator != null, isFromJson), true) > 1) {
+      throw new CommandFailure("give only one of --key, --key-separator and --from-json.");
     } else if ("".equals(keySeparator) || (key + keySeparator).indexOf('\ufffd') >= 0) {
       throw new CommandFailure(
           "a key or a separator must be text in this locale, and a separator cannot be empty.");
@@ -117,7 +133,7 @@ final class PublishCommand implements Callable<Integer> {
     for (int next; (next = in.read()) >= 0; ) {
       if (next != '\n') {
         line.write(next);
-        if (line.size() > Partitions.MAX_BATCH_BYTES) {
+        if (line.size() > (isFromJson ? JSON_BYTES_PER_BYTE : 1) * Partitions.MAX_BATCH_BYTES) {
           flush(client);
           throw new CommandFailure("line " + (saved + 1) + " is too long to be a message.");
         }
@@ -138,7 +154,9 @@ final class PublishCommand implements Callable<Integer> {
     if (batch.size() == BATCH_MESSAGES || batchBytes + message.length > BATCH_BYTES) {
       flush(client);
     }
-    if (keySeparator != null) {
+    if (isFromJson) {
+      batch.add(asTailPrinted(client, message));
+    } else if (keySeparator != null) {
       batch.add(split(client, message, keySeparator.getBytes(UTF_8)));
     } else if (key != null) {
       batch.add(Map.of("keyBase64", key.getBytes(UTF_8), "valueBase64", message));
@@ -147,6 +165,28 @@ final class PublishCommand implements Callable<Integer> {
       batch.add(Map.of("valueBase64", message));
     }
     batchBytes += message.length;
+  }
+
+  /** Leaves out what a node adds to a message: its place, and the headers that only it may set. */
+  private JsonNode asTailPrinted(ApiClient client, byte[] line) throws Exception {
+    if (!(parse(line) instanceof ObjectNode message)) {
+      flush(client);
+      throw new CommandFailure(
+          "message %d is not a JSON object. Only those before it were sent."
+              .formatted(saved + skipped + 1));
+    }
+    if (message.get("headers") instanceof ArrayNode headers) {
+      headers.removeIf(each -> each.path("name").asText().startsWith(RecordReader.STAMP_PREFIX));
+    }
+    return message.remove(List.of("offset", "partition"));
+  }
+
+  private static @Nullable JsonNode parse(byte[] line) throws IOException {
+    try {
+      return ONE_VALUE.readTree(line);
+    } catch (JacksonException e) {
+      return null;
+    }
   }
 
   private Map<String, byte[]> split(ApiClient client, byte[] message, byte[] separator)
@@ -182,7 +222,7 @@ final class PublishCommand implements Callable<Integer> {
   /**
    * Returns how many are dealt with: none if they are too large for the stream, and must be split.
    */
-  private int send(ApiClient client, List<Map<String, byte[]>> some) throws Exception {
+  private int send(ApiClient client, List<Object> some) throws Exception {
     String path =
         ApiClient.streamPath(stream)
             + "/batches"

@@ -11,8 +11,10 @@ import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.cluster.RecoveryPlan.Loss;
 import dev.keelson.cluster.RecoveryPlan.Obstacle;
 import dev.keelson.cluster.RecoveryPlan.Partition;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
+import dev.keelson.status.ReturnedNotices;
 import dev.keelson.status.Words;
 import dev.keelson.store.checkpoint.RestoredFolder;
 import java.io.BufferedReader;
@@ -20,7 +22,6 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -48,14 +49,18 @@ import picocli.CommandLine.Parameters;
 final class RecoverCommand implements Callable<Integer> {
   private static final int NOT_RECOVERED = 3;
   private static final int MAX_NAMED = 5;
-  private static final Duration APPEND_POLL = Duration.ofMillis(250);
   private static final String PAUSED_CLEANUP =
       """
       This recovery pauses retention and compaction, since it may bring back settings that had been
       replaced. Disks fill meanwhile, and no stream is created on first use. Start the nodes that can
       return before anything creates a missing stream again. Check the streams' settings with
       'keelson stream describe', since Kafka's tools show stand-ins for the paused ones. Then run
-      'keelson recover --resume-cleanup'.""";
+      'keelson recover --resume-cleanup'. After that, returning nodes bring no MQTT sessions.""";
+
+  private static final String MQTT_GOES_BACK =
+      """
+      MQTT's sessions and retained messages go back to what the survivors have, even if the other
+      nodes return. Publish again the retained messages that may have changed since.""";
 
   private static final String DOUBTFUL_OFFSETS =
       """
@@ -113,11 +118,8 @@ final class RecoverCommand implements Callable<Integer> {
           "Instead, give your word that the streams' settings are right, so that retention and compaction go on.")
   boolean resumesCleanup;
 
-  @Option(
-      names = "--append",
-      paramLabel = "STREAM.returned",
-      description =
-          "Instead, append these returned messages to their stream, but for those that producers have retried, and then delete the returned stream.")
+  /** Only there to tell those who know it from earlier releases what to do instead. */
+  @Option(names = "--append", arity = "0..1", hidden = true)
   @Nullable String returned;
 
   @Option(
@@ -135,7 +137,7 @@ final class RecoverCommand implements Callable<Integer> {
     } else if (restored != null) {
       return markRestored(restored);
     } else if (returned != null) {
-      return append(returned);
+      throw api.misuse(ReturnedNotices.APPEND_IS_GONE);
     } else if (resumesCleanup) {
       return resumeCleanup();
     } else if (partition != null && stream == null) {
@@ -195,26 +197,6 @@ final class RecoverCommand implements Callable<Integer> {
     }
   }
 
-  /** The cluster goes on with an append even if this command is interrupted. */
-  private int append(String name) throws Exception {
-    if (stream != null || confirmed != null) {
-      throw api.misuse("--append takes the returned stream's name, and no other stream or plan");
-    }
-    ApiClient client = api.client();
-    String path = "/v1/recovery/append?stream=" + ApiClient.escape(name);
-    JsonNode answer = client.send("POST", path, null);
-    String again = path + "&id=" + answer.path("id").asText();
-    while (!answer.path("done").asBoolean()) {
-      Thread.sleep(APPEND_POLL);
-      answer = api.persist(() -> client.send("POST", again, null));
-    }
-    api.print(
-        answer,
-        "Appended %s to its stream, and deleted %<s. Once the status is healthy, you may delete the files *.set-aside-*-returned-* from the data folders."
-            .formatted(name));
-    return 0;
-  }
-
   private int resumeCleanup() throws IOException {
     if (stream != null || confirmed != null) {
       throw api.misuse("--resume-cleanup is for all streams, and takes no stream or plan");
@@ -268,6 +250,9 @@ final class RecoverCommand implements Callable<Integer> {
     }
     if (hasDoubtfulOffsets(plan)) {
       paragraphs.add(DOUBTFUL_OFFSETS);
+    }
+    if (partitions.stream().anyMatch(each -> Topic.MQTT.equals(each.stream()))) {
+      paragraphs.add(MQTT_GOES_BACK);
     }
     if (partitions.stream().anyMatch(each -> each.stream() != null && lacksNodes(each, plan))) {
       paragraphs.add(

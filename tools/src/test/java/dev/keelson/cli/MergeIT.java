@@ -47,9 +47,10 @@ class MergeIT {
     absent.forEach(LocalNode::awaitReady);
     onceItSays("status", "is now scans.displaced");
     publish("after");
-    assertThat(messagesIn("scans")).isEqualTo("before\nafter\n");
-    assertThat(messagesIn("scans.displaced")).isEqualTo("since\n");
+    assertThat(messagesIn("scans")).isEqualTo("since\nafter\n");
+    assertThat(messagesIn("scans.displaced")).isEqualTo("before\n");
     succeed("stream delete scans.displaced --yes");
+    succeed("stream delete scans --yes"); // Its one replica would keep the status degraded.
     onceItSays("status", "degraded: nodes have returned");
     String list = onceItSays("merge list", "RenameTopic");
     assertThat(keelson("merge dismiss 1").err()).contains("no merge 1");

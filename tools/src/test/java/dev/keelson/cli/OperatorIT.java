@@ -149,6 +149,25 @@ class OperatorIT {
   }
 
   @Test
+  void whatTailPrintsAsJsonIsPublishedAgainWholeAndOnce() {
+    keelson("stream create scans").output();
+    String lines =
+        """
+        {"offset":0,"timestamp":7,"key":"p7","value":"a","headers":[{"name":"gate","value":"4"}%s],"partition":0}
+        {"offset":1,"timestamp":8,"keyBase64":"/w==","valueBase64":"/gA=","partition":0}
+        {"offset":2,"timestamp":9,"key":"p7","value":null,"partition":0}
+        """;
+    String stamped = lines.formatted(",{\"name\":\"keelson-sender\",\"value\":\"truck\"}");
+    String publish = "publish scans --from-json --producer-id again";
+
+    piped(publish, stamped).output();
+    Ran again = piped(publish, stamped + "{} {}\n");
+
+    assertThat(again.err()).contains("message 4 is not a JSON object");
+    assertThat(piped("tail scans --from start --json", "").output()).isEqualTo(lines.formatted(""));
+  }
+
+  @Test
   void followerThatStartsWhileAPartitionIsDownMissesNothingThatComesLater() throws IOException {
     keelson("stream create scans --partitions 4 --replicas 1").output();
     cluster.node(4).kill();

@@ -39,6 +39,14 @@ class RecoverCommandTest {
   }
 
   @Test
+  void theOperatorIsToldThatRetainedMessagesGoBack() throws IOException {
+    String ofMqtt = PARTITION.replace("scans", "__mqtt");
+
+    assertThat(recover(PLAN.formatted("2,3", ofMqtt)).out()).contains("retained messages go back");
+    assertThat(recover(PLAN.formatted("2,3", PARTITION)).out()).doesNotContain("retained");
+  }
+
+  @Test
   void anEmptyPlanGivesNoNodeUp() throws IOException {
     assertThat(recover(PLAN.formatted("", "")).output()).doesNotContain("--lost");
   }

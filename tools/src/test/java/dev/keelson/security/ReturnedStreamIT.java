@@ -12,15 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -45,7 +42,7 @@ class ReturnedStreamIT {
   }
 
   @Test
-  void lostMessageReturnsWholeToTheStreamsReadersAndIsAppendedByOneCommand() throws Exception {
+  void lostMessageReturnsWholeToTheStreamsReadersAndStaysUntilItIsDeleted() throws Exception {
     try (Admin admin = Admin.create(cluster.kafkaSettings(cluster.admin()))) {
       var scans =
           new NewTopic("scans", 1, (short) 3)
@@ -65,8 +62,7 @@ class ReturnedStreamIT {
     }
     assertThat(status)
         .startsWithIgnoringCase("degraded")
-        .contains(
-            "keelson recover --append scans.returned", "keelson stream delete scans.returned");
+        .contains("publish again", "keelson stream delete scans.returned");
     assertIsThePublish(firstOf("scans.returned", cluster.kafkaSettings(reader)), timeMillis);
     assertThat(cluster.http(reader, READ).body()).contains("left the depot");
     assertThat(cluster.http(cluster.admin(), "GET /metrics").body())
@@ -74,24 +70,14 @@ class ReturnedStreamIT {
     assertThat(cluster.refusalOf(snooper, READ)).isEqualTo(403);
     assertThat(cluster.refusalOf(cluster.admin(), "POST /v1/streams/scans.returned/messages"))
         .isEqualTo(403);
-    assertThat(cluster.attempt("recover --append scans").err()).contains("not a returned stream");
+    assertThat(cluster.attempt("recover --append scans.returned").err()).contains("publish again");
+    assertThat(cluster.refusalOf(cluster.admin(), "POST /v1/recovery/append?stream=scans.returned"))
+        .isEqualTo(400);
 
-    assertThat(
-            cluster.refusalOf(
-                cluster.admin(), "POST /v1/recovery/append?stream=scans.returned&id=dropped"))
-        .isEqualTo(409);
+    cluster.keelson("stream delete scans.returned --yes");
 
-    setCleanupPolicy("compact");
-    assertThat(cluster.attempt("recover --append scans.returned").err()).contains("is compacted");
-    assertThat(statusOnceItSays("the compacted stream scans")).doesNotContain("--append");
-    setCleanupPolicy("delete");
-
-    cluster.keelson("recover --append scans.returned");
-
-    assertIsThePublish(firstOf("scans", cluster.kafkaSettings(reader)), timeMillis);
     assertThat(cluster.refusalOf(cluster.admin(), READ)).isEqualTo(404);
     assertThat(statusOnceItSays("ealthy")).doesNotContain("returned");
-    assertThat(cluster.keelson("audit")).containsPattern("admin.*append-returned/scans");
   }
 
   @Test
@@ -113,15 +99,6 @@ class ReturnedStreamIT {
       Thread.onSpinWait();
     }
     others.forEach(LocalNode::startWithoutFounding);
-  }
-
-  private void setCleanupPolicy(String policy) throws Exception {
-    var edit =
-        new AlterConfigOp(new ConfigEntry("cleanup.policy", policy), AlterConfigOp.OpType.SET);
-    var scans = new ConfigResource(ConfigResource.Type.TOPIC, "scans");
-    try (Admin admin = Admin.create(cluster.kafkaSettings(cluster.admin()))) {
-      admin.incrementalAlterConfigs(Map.of(scans, List.of(edit))).all().get();
-    }
   }
 
   private String planId() {

@@ -8,8 +8,6 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
-import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -60,28 +58,6 @@ public final class StoredBackup implements BackupView {
     } else {
       await(cluster.metadata().accountsVersion(), loop.nanos(), isStored);
     }
-  }
-
-  /** A no comes after a pause, since the caller will ask again. */
-  @Override
-  public void hasMessages(long partitionId, long endOffset, Consumer<Boolean> areStored) {
-    Topic topic = cluster.metadata().topicOf(partitionId);
-    Placement placement = cluster.metadata().placement(partitionId);
-    if (topic == null || placement == null || !topic.settings().cleanupPolicy().isBackedUp()) {
-      areStored.accept(true);
-      return;
-    }
-    client.call(
-        bucket ->
-            archive
-                .pointToRestore(partitionId, placement.recovery(), bucket)
-                .map(found -> found.point().endOffset())
-                .orElse(0L),
-        storedOffset -> {
-          boolean hasAll = storedOffset != null && storedOffset >= endOffset;
-          loop.schedule(
-              hasAll ? 0 : client.settings().retryNanos(), () -> areStored.accept(hasAll));
-        });
   }
 
   /** A failing bucket is awaited for as long as the deleted stream could be restored. */

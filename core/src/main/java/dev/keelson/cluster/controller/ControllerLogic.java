@@ -655,6 +655,9 @@ final class ControllerLogic {
   }
 
   private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {
+    if (ValueFamily.APPEND_ORDERS.owns(key)) {
+      return Verdict.LEVEL_UNSUPPORTED; // Only nodes of 0.5.0 ask, and they could not finish it.
+    }
     boolean isLateStart =
         STARTS.owns(key) && !STARTS.decode(value).mayReplace(STARTS.get(delta, STARTS.nameIn(key)));
     if (isLateStart

@@ -6,7 +6,6 @@ import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.MergeReport;
-import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
@@ -170,17 +169,10 @@ final class HistoryMerge {
     }
   }
 
-  /**
-   * While cleanup is paused, the operator still expects streams to come back, so a returning stream
-   * gets its name back from whichever stands in for it. Later the name stays where it is.
-   */
+  /** A name stays where it is, since the readers of that stream have its offsets. */
   private void adopt(Topic their) {
     note("CreateTopics", their.name(), "partitions=" + their.partitions(), true);
-    Topic namesake = delta.topic(their.name());
-    if (namesake == null) {
-      put(their);
-    } else if (PausedCleanup.isOn(ours) && !fork.isOfRival() && !their.settings().isReadOnly()) {
-      displace(namesake, "the one that was in use since the recovery is");
+    if (delta.topic(their.name()) == null) {
       put(their);
     } else {
       displace(their, "the returning one is");

@@ -123,7 +123,7 @@ public final class ClusterMember implements Cluster {
       Store store,
       ClusterSettings settings) {
     this.loop = loop;
-    backup = new MissingBackup(loop, () -> false);
+    backup = new MissingBackup(() -> false);
     this.peers = peers;
     this.partitions = partitions;
     this.replicaManager = replicaManager;

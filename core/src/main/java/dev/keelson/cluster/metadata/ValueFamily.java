@@ -149,11 +149,11 @@ public final class ValueFamily<V> {
   public static final ValueFamily<ByteBuffer> LEDGERS =
       of("returned/", Codec.BYTES, MergeRule.OF_ONE_HISTORY);
 
-  /** {@code STREAM}: the id of the returned stream that is being appended to it. */
+  /** {@code STREAM}: the id of a returned stream that 0.5.0 or older began to append to it. */
   public static final ValueFamily<UUID> APPEND_ORDERS =
       of("append-returned/", Codec.ID, MergeRule.OF_ONE_HISTORY);
 
-  /** {@code STREAM}: the id of the last returned stream that was appended to it whole. */
+  /** {@code STREAM}: the id of the last returned stream that 0.5.0 or older appended to it. */
   public static final ValueFamily<UUID> APPENDED =
       of("appended/", Codec.ID, MergeRule.OF_ONE_HISTORY);
 

@@ -16,7 +16,6 @@ import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -90,17 +89,11 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
     leader.trimBefore(0, outcome -> requireSaved(List.of(outcome), done));
   }
 
-  void mark(LeaderHandle leader, long returnedPartitionId, long offset, Runnable done) {
-    leader.setAppendMark(
-        returnedPartitionId, offset, outcome -> requireSaved(List.of(outcome), done));
-  }
-
   /** If this fails, any of the batches may have been saved, but none in a later leadership. */
-  void append(
-      BiConsumer<ByteBuffer, Consumer<Outcome>> leader, List<ByteBuffer> batches, Runnable done) {
+  void append(LeaderHandle leader, List<ByteBuffer> batches, Runnable done) {
     var outcomes = new ArrayList<Outcome>();
     for (ByteBuffer batch : batches) {
-      leader.accept(
+      leader.append(
           batch,
           outcome -> {
             outcomes.add(outcome);

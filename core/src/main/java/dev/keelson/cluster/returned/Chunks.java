@@ -4,7 +4,6 @@ import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.loop.Nanos;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /** Batches are copied as they are, a chunk at a time, and the ledger is stored after each chunk. */
 final class Chunks {
@@ -16,23 +15,7 @@ final class Chunks {
   /** Keeps a copy below 50 MB a second. */
   static final long REST_NANOS = Nanos.millis(5);
 
-  private static final int MAX_MESSAGES = 10_000;
-
   private Chunks() {}
-
-  /** How many of these batches fill a chunk, or 0 if all of them leave room for more. */
-  static int batchesToFill(List<ByteBuffer> batches) {
-    long bytes = 0;
-    long messages = 0;
-    for (int i = 0; i < batches.size(); i++) {
-      bytes += batches.get(i).remaining();
-      messages += messagesIn(batches.get(i));
-      if (i + 1 == MAX_BATCHES || bytes >= MAX_BYTES || messages >= MAX_MESSAGES) {
-        return i + 1;
-      }
-    }
-    return 0;
-  }
 
   static int messagesIn(ByteBuffer batch) {
     return RecordBatches.view(batch).countOrNull();

@@ -17,17 +17,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which messages of one partition have been returned. It outlives the returned stream, so a replica
- * that comes back after the operator has appended or dropped that does not bring them again.
+ * that comes back after the operator has deleted that does not bring them again.
  *
  * <p>This is a working copy of a value in the metadata. The controller takes it back only if the
  * value has not changed meanwhile.
  */
 public final class Ledger {
-  static final long NOT_APPENDING = -1;
+  private static final long NOT_APPENDING = -1;
 
   /** These keep a ledger within a value's size. What it forgets may be returned twice. */
   private static final int MAX_COPIES = 120;
@@ -79,13 +80,13 @@ public final class Ledger {
   long lossVersion;
 
   /** The copies and the unclaimed batches account for the returned partition up to this offset. */
-  long endOffset;
+  private long endOffset;
 
-  /** How much of that has been appended to the origin; or {@link #NOT_APPENDING}. */
-  long appendedOffset = NOT_APPENDING;
+  /** How much of that release 0.5.0 or older has appended to the origin; or NOT_APPENDING. */
+  private long appendedOffset = NOT_APPENDING;
 
   /** Where the origin's partition ended when {@link #appendedOffset} was recorded. */
-  long originOffset;
+  private long originOffset;
 
   Ledger(Metadata metadata, long originPartitionId, long returnedPartitionId) {
     this(metadata, metadata::placement, originPartitionId, returnedPartitionId);
@@ -159,8 +160,19 @@ public final class Ledger {
     return new Command.PutValue(key, out.end().written(), false);
   }
 
-  boolean isAppended() {
-    return appendedOffset >= endOffset;
+  boolean hasAppendBegun() {
+    return appendedOffset != NOT_APPENDING;
+  }
+
+  /**
+   * For each partition of a returned stream, the offset below which an unfinished append has copied
+   * all messages to the origin. It may have copied one chunk more.
+   */
+  public static List<Long> appendedOffsets(Topic returned, Topic origin, Metadata metadata) {
+    return IntStream.range(0, returned.partitions())
+        .mapToObj(i -> new Ledger(metadata, origin.partitionId(i), returned.partitionId(i)))
+        .map(ledger -> Math.max(0, ledger.appendedOffset))
+        .toList();
   }
 
   /** Reads what the returned partition has beyond {@link #endOffset}. */

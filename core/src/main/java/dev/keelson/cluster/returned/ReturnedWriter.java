@@ -55,8 +55,9 @@ final class ReturnedWriter {
 
   private static void write(
       Attempt attempt, LeaderHandle leader, Ledger ledger, Parcel parcel, Runnable done) {
-    if (ledger.appendedOffset != Ledger.NOT_APPENDING) {
-      attempt.fail("The messages that returned earlier are being appended.");
+    if (ledger.hasAppendBegun()) {
+      // A node of the release that began the append may yet finish it, and then delete the stream.
+      attempt.fail("They wait until you delete the returned stream, whose append is unfinished.");
       return;
     }
     Runnable saveWhatIsNew =
@@ -67,8 +68,7 @@ final class ReturnedWriter {
               batches.add(item.batch());
             }
           }
-          attempt.append(
-              leader::append, batches, () -> attempt.submit(ledger.nextRevision(), done));
+          attempt.append(leader, batches, () -> attempt.submit(ledger.nextRevision(), done));
         };
     attempt.flush(leader, () -> ledger.catchUp(attempt, saveWhatIsNew));
   }

@@ -1,11 +1,10 @@
 /**
  * Gives back the messages that replicas have set aside. All of it runs on the control loop, and
- * reads only the headers of batches, except {@code AppendFilter}, which runs on a worker.
+ * reads only the headers of batches.
  *
  * <p>On the node that has the files, {@code SetAsideSender} finds what the stream lacks. On the
  * leader of the returned stream's partition, {@code ReturnedWriter} saves what no other node has
- * sent. After an operator's order, {@code ReturnedAppender} copies that to the stream. Both writers
- * keep their place in the partition's {@code Ledger}, in the metadata.
+ * sent. It keeps its place in the partition's {@code Ledger}, in the metadata.
  */
 @NullMarked
 package dev.keelson.cluster.returned;

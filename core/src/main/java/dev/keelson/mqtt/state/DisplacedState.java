@@ -26,7 +26,8 @@ import org.apache.kafka.common.utils.Utils;
 
 /**
  * Reads one leader's part of the state that a merge has brought back under another name, because a
- * recovery lacked the internal topic and a new one was made.
+ * recovery lacked the internal topic and a new one was made. That is done only while cleanup is
+ * paused. Afterwards tombstones go, and nothing would tell which sessions have ended since.
  */
 record DisplacedState(Loop loop, Cluster cluster, Partitions partitions, LeaderHandle leadership) {
   private static final long RETRY_NANOS = Nanos.millis(200);
@@ -38,9 +39,10 @@ record DisplacedState(Loop loop, Cluster cluster, Partitions partitions, LeaderH
         && metadata.displacedFrom(Topic.MQTT).isEmpty();
   }
 
+  /** Those that may be adopted now. */
   List<Long> partitionIds() {
     Topic own = cluster.metadata().topicOf(leadership.partitionId());
-    return own == null
+    return own == null || !PausedCleanup.keepsTombstones(own, cluster.metadata())
         ? List.of()
         : cluster.metadata().displacedFrom(own.name()).stream()
             .map(topic -> topic.partitionId(own.numberOf(leadership.partitionId())))
@@ -49,7 +51,8 @@ record DisplacedState(Loop loop, Cluster cluster, Partitions partitions, LeaderH
 
   /**
    * Gives the last value of each key, unless the leadership ends first. A key that the leader's own
-   * log has written or removed is left out, since that is newer.
+   * log has written or removed is left out, since that is newer. If cleanup has been resumed
+   * meanwhile, all are left out.
    */
   void read(long partitionId, Consumer<NavigableMap<ByteBuffer, ByteBuffer>> done) {
     var found = new TreeMap<ByteBuffer, ByteBuffer>();
@@ -60,11 +63,9 @@ record DisplacedState(Loop loop, Cluster cluster, Partitions partitions, LeaderH
               copyOf(requireNonNull(record.key())), (_, _) -> value == null ? null : copyOf(value));
         };
     Consumer<RecordReader.Fields> remove = record -> found.remove(requireNonNull(record.key()));
-    read(
-        partitionId,
-        0,
-        put,
-        () -> read(leadership.partitionId(), 0, remove, () -> done.accept(found)));
+    Runnable end =
+        () -> done.accept(partitionIds().contains(partitionId) ? found : new TreeMap<>());
+    read(partitionId, 0, put, () -> read(leadership.partitionId(), 0, remove, end));
   }
 
   private static ByteBuffer copyOf(ByteBuffer bytes) {

@@ -239,29 +239,6 @@ final class RetainedKeeper {
     }
   }
 
-  /**
-   * Takes a message from a returned stream, if its topic has an older one. A topic with none may
-   * have been cleared since. The message takes the older one's offset, which is before all newer
-   * ones.
-   */
-  void takeBack(StoredMessage returned) {
-    Kept old = byTopic.get(returned.message().topic());
-    if (old != null
-        && old.stored().place().equals(returned.place())
-        && metadata.precedesRecovery(old.stored().partitionId(), old.stored().offset())
-        && old.stored().timeMillis() <= returned.timeMillis()) {
-      StoredMessage before = old.stored();
-      var stored =
-          new StoredMessage(
-              before.place(),
-              before.partitionId(),
-              before.offset(),
-              returned.timeMillis(),
-              returned.message());
-      put(returned.message().topic(), new Kept(old.user(), clock.millis(), stored));
-    }
-  }
-
   private static Kept read(Decoder in) {
     return in.end(new Kept(in.text(), in.number(), StoredMessage.read(in)));
   }

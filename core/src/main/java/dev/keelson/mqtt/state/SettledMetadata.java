@@ -60,12 +60,6 @@ public final class SettledMetadata {
         && !live.stream().equals(stream);
   }
 
-  /** Whether the offset was given out before the partition's last recovery or restore. */
-  boolean precedesRecovery(long partitionId, long offset) {
-    Placement placement = cluster.metadata().placement(partitionId);
-    return placement != null && offset < placement.recovery().resumeOffset();
-  }
-
   /** Whether a restore or a merge may have brought the partition back since the denial. */
   boolean mayHaveReturned(long partitionId, Denial denial) {
     return cluster.metadata().placement(partitionId) == null

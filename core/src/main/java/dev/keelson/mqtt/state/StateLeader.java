@@ -2,7 +2,6 @@ package dev.keelson.mqtt.state;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.loop.Loop;
@@ -41,7 +40,6 @@ final class StateLeader {
   private final ShareKeeper shares;
   private final SequencedSet<Consumer<StateReply>> unanswered = new LinkedHashSet<>();
   private final DisplacedState displaced;
-  private final ReturnedValues returned;
   private final Predicate<String> isRevoked;
   private long nextEvictionNanos;
   private boolean isLoaded;
@@ -77,7 +75,6 @@ final class StateLeader {
             fences,
             done -> leadership.readIndex(leads -> loop.execute(() -> done.accept(leads))));
     retained = new RetainedKeeper(clock, log, room, streams, metadata);
-    returned = new ReturnedValues(displaced.cluster(), leadership, streams, retained::takeBack);
     this.isRevoked = isRevoked;
     shares = new ShareKeeper(clock, displaced.partitions().clock(), log, room, metadata);
     log.load(
@@ -157,7 +154,6 @@ final class StateLeader {
       retained.tick();
       shares.tick();
       adoptDisplaced();
-      returned.tick();
       evictRevoked();
     }
     loop.schedule(TICK_NANOS, () -> tick(onOver));
@@ -187,8 +183,7 @@ final class StateLeader {
 
   private boolean maySessionsReturn() {
     return DisplacedState.isAwaited(displaced.cluster().metadata())
-        || (PausedCleanup.isOn(displaced.cluster().metadata())
-            && !displaced.partitionIds().stream().allMatch(sessions::hasAdopted));
+        || !displaced.partitionIds().stream().allMatch(sessions::hasAdopted);
   }
 
   /** A stolen device would otherwise keep what it has taken until its sessions expire. */

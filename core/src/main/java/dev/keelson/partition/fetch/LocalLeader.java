@@ -9,7 +9,6 @@ import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.Transaction;
-import dev.keelson.partition.milestone.AppendMark;
 import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
@@ -114,14 +113,6 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
   @Override
   public void lastOffsetsOfProducers(int most, Consumer<List<Long>> done) {
     onShard(reply -> reply.accept(replica.state().lastOffsetsOfProducers(most)), done);
-  }
-
-  @Override
-  public void selfNamedAmong(List<Long> producerIds, Consumer<List<Long>> done) {
-    onShard(
-        reply ->
-            reply.accept(producerIds.stream().filter(replica.state()::knowsAsSelfNamed).toList()),
-        done);
   }
 
   @Override
@@ -282,15 +273,6 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
   }
 
   @Override
-  public void appendInTurn(ByteBuffer batch, Consumer<Outcome> done) {
-    ByteBuffer payload = Payload.of(Partitions.NO_PRODUCER, batch);
-    if (Payload.producerId(payload) >= 0) {
-      Payload.setProducerKey(payload, Payload.producerId(payload)); // The appender decides.
-    }
-    write(Entry.Kind.DATA, payload, done);
-  }
-
-  @Override
   public void settleCleanup(boolean interrupts, Consumer<Boolean> done) {
     onShard(
         reply -> {
@@ -300,19 +282,6 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
             reply.accept(false);
           }
         },
-        done);
-  }
-
-  @Override
-  public void appendMark(Consumer<AppendMark> done) {
-    onShard(reply -> reply.accept(replica.state().appendMark()), done);
-  }
-
-  @Override
-  public void setAppendMark(long returnedPartitionId, long offset, Consumer<Outcome> done) {
-    write(
-        Entry.Kind.COMMAND,
-        new PartitionCommand.Appended(returnedPartitionId, offset).encode(),
         done);
   }
 

@@ -19,7 +19,6 @@ import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
-import dev.keelson.partition.state.ReturnedNumbers;
 import dev.keelson.partition.state.SpreadNumbers;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.peer.health.MajorityClock;
@@ -101,8 +100,6 @@ public final class LeaderAppender {
 
   /** False only while the other lists are empty, which spares each publish a look at them. */
   private boolean mayHoldBatches;
-
-  private @Nullable ReturnedNumbers returned;
 
   private long ledAtNanos;
   private long leaderKnownAtNanos;
@@ -239,11 +236,6 @@ public final class LeaderAppender {
           publish,
           new Outcome.Saved(offset));
     } else {
-      if (publish.epoch != PendingProduce.ANY_EPOCH && Payload.isSelfNamed(publish.payload())) {
-        returned = returned == null ? new ReturnedNumbers() : returned;
-        Payload.setProducerKey(
-            publish.payload(), returned.keyFor(publish.payload(), replica.state()));
-      }
       long key = Payload.producerKey(publish.payload());
       if (!appendOrAnswer(publish, false)) {
         park(key, publish);
@@ -730,7 +722,6 @@ public final class LeaderAppender {
   }
 
   public void onAssigned() {
-    returned = null; // There may have been another recovery.
     place = place == 0 ? producers.placeOf(replica) : place;
   }
 

@@ -2,7 +2,6 @@ package dev.keelson.partition.state;
 
 import dev.keelson.archive.ArchivedObject;
 import dev.keelson.partition.BatchSender;
-import dev.keelson.partition.milestone.AppendMark;
 import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -81,7 +80,7 @@ public sealed interface PartitionCommand {
   /** The batches from here on were stored by leaders that knew this. It needs feature level 6. */
   record Passed(Milestone milestone) implements PartitionCommand {}
 
-  /** Replaces the partition's {@link AppendMark}. It needs feature level 6. */
+  /** Has no effect. With it, release 0.5.0 noted how far it had appended a returned stream. */
   record Appended(long returnedPartitionId, long offset) implements PartitionCommand {}
 
   default ByteBuffer encode() {

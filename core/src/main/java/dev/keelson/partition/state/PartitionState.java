@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Transaction;
-import dev.keelson.partition.milestone.AppendMark;
 import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.partition.state.LeaderEpochs.Epoch;
 import dev.keelson.partition.state.ProducerStates.BatchStart;
@@ -95,7 +94,7 @@ public final class PartitionState {
 
   private record Allowed(long index, CleanupOffsets offsets) implements Summary {}
 
-  private record Marked(long index, AppendMark mark) implements Summary {}
+  private record Ignored(long index) implements Summary {}
 
   private record Untrimmed(long index, long offset) implements Summary {}
 
@@ -143,7 +142,6 @@ public final class PartitionState {
   private long appliedIndex;
   private CleanupOffsets cleanup = CleanupOffsets.NONE;
   private ArchiveIndex archive = ArchiveIndex.EMPTY;
-  private AppendMark appendMark = AppendMark.NONE;
   private @Nullable PartitionTransactions transactions;
   private long serviceMillis;
   private long endOffset;
@@ -214,10 +212,6 @@ public final class PartitionState {
 
   public long startOffset() {
     return cleanup.startOffset();
-  }
-
-  public AppendMark appendMark() {
-    return appendMark;
   }
 
   public ArchiveIndex archive() {
@@ -546,8 +540,7 @@ public final class PartitionState {
           new Spread(index, followedBy(logSpreads, partitions));
       case PartitionCommand.Uploaded(var object, long clockMillis) ->
           new Indexed(index, before -> before.offer(object, clockMillis, serviceMillis));
-      case PartitionCommand.Appended(long id, long offset) ->
-          new Marked(index, new AppendMark(id, offset, logEndOffset));
+      case PartitionCommand.Appended _ -> new Ignored(index);
       case PartitionCommand.Untrim(long offset) -> new Untrimmed(index, offset);
       case PartitionCommand.Floor(long offset) ->
           new Indexed(index, before -> before.brokenBelow(Math.min(offset, startOffset())));
@@ -593,7 +586,7 @@ public final class PartitionState {
       }
       case ForgotOne forgot -> forgettingIndex = forgot.index;
       case Spread raised -> logSpreads = raised.spreads;
-      case Allowed _, Untrimmed _, Marked _, Declared _, Indexed _ -> {}
+      case Allowed _, Untrimmed _, Ignored _, Declared _, Indexed _ -> {}
     }
   }
 
@@ -646,7 +639,7 @@ public final class PartitionState {
       }
       if (entry.kind() == Entry.Kind.COMMAND) {
         switch (PartitionCommand.decode(payload)) {
-          case PartitionCommand.Appended _ -> {} // It goes with the messages that it follows.
+          case PartitionCommand.Appended _ -> {}
           case PartitionCommand.Copied _ -> {} // The copies are there in any history.
           case PartitionCommand.Archived confirmation -> confirmations.add(confirmation);
           case PartitionCommand.Uploaded _ -> {} // The new history will never confirm it.
@@ -698,7 +691,6 @@ public final class PartitionState {
               ? new LogDigest(index, 0)
               : new LogDigest(digestSinceIndex, digestSum - seenDigestSum));
       archive = earlierArchive();
-      appendMark = appendMark.originOffset() > offset ? AppendMark.NONE : appendMark;
       epochs.rewind(offset);
       milestones = milestones.cutAt(offset);
       producers().rewind(offset, firstByProducer);
@@ -765,10 +757,7 @@ public final class PartitionState {
           spreads = raised.spreads;
           allowSections();
         }
-        case Marked marked -> {
-          appendMark = marked.mark;
-          allowSections();
-        }
+        case Ignored _ -> {}
         case Untrimmed lowered ->
             cleanup =
                 new CleanupOffsets(
@@ -860,28 +849,6 @@ public final class PartitionState {
    */
   public SequenceCheck checkSequence(ByteBuffer payload) {
     return checkSequence(payload, null);
-  }
-
-  /** A self-named producer's ID is its key, less the sign. */
-  public boolean knowsAsSelfNamed(long producerId) {
-    return producers().get(producerId) != null
-        || producers().get(producerId | Long.MIN_VALUE) != null;
-  }
-
-  /** Whether the batch is that producer's next. Where numbers are spread, no partition can tell. */
-  boolean expectsNext(long key, ByteBuffer payload) {
-    indexUncommitted();
-    Producer producer = logSpread() == 1 ? inLog(key) : null;
-    return producer != null
-        && producer.isAt(Payload.producerEpoch(payload), Payload.sequence(payload));
-  }
-
-  /** Whether a recovery or a restore left the producer at this number, and it has saved no more. */
-  boolean wasCutAt(long key, int sequence) {
-    Producer saved = producers().get(key);
-    return saved != null
-        && saved.next() == sequence
-        && producers().lastOffsetOf(key) < resumeOffset;
   }
 
   /** {@code recalled} is the producer's last batch from before it left memory. */
@@ -1038,7 +1005,6 @@ public final class PartitionState {
 
       var digest = new LogDigest(digestSinceIndex, digestSum);
       sections.tagged(DIGEST, digest, null, each -> each.write(sections));
-      sections.tagged(APPEND_MARK, appendMark, AppendMark.NONE, mark -> mark.write(sections));
       sections.ignorable(DROPPED_DEVICES, producers().dropped(), null, all -> all.write(sections));
       sections.ignorable(
           DROPPED_PERIODS,
@@ -1071,6 +1037,11 @@ public final class PartitionState {
     return out.put(sections.written());
   }
 
+  /** Release 0.5.0 wrote these three numbers when it appended a returned stream. */
+  private static List<Long> skipAppendMark(Decoder in) {
+    return in.end(List.of(in.number(), in.number(), in.number()));
+  }
+
   public static PartitionState decode(long index, ByteBuffer in) {
     var state = new PartitionState();
     state.appliedIndex = index;
@@ -1096,8 +1067,7 @@ public final class PartitionState {
           sections.tagged(TRANSACTIONS, () -> PartitionTransactions.read(sections));
 
       state.setDigest(sections.tagged(DIGEST, () -> LogDigest.read(sections), state.logDigest()));
-      state.appendMark =
-          sections.tagged(APPEND_MARK, () -> AppendMark.read(sections), AppendMark.NONE);
+      sections.tagged(APPEND_MARK, () -> skipAppendMark(sections));
       state
           .producers()
           .setDropped(sections.tagged(DROPPED_DEVICES, () -> DroppedDevices.read(sections)));

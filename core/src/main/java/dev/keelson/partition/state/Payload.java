@@ -203,10 +203,6 @@ public final class Payload {
     return payload.getLong(payload.position());
   }
 
-  public static void setProducerKey(ByteBuffer payload, long key) {
-    payload.putLong(payload.position(), key);
-  }
-
   /**
    * A copy that no search for its producer's last batch finds. A self-named producer's batch still
    * says whose it is, since a retry is compared with it.

@@ -1171,18 +1171,18 @@ class HistoryTest {
   }
 
   @Test
-  void aStreamThatReturnsDuringThePauseGetsItsNameBackAndItsNamesakeIsKept() {
+  void aStreamThatReturnsDuringThePauseLeavesItsNameToItsNamesake() {
     resumesAtOnce = false;
     makeALostStreamAgain();
 
-    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
-    assertThat(cluster.readAll("scans.displaced")).isEqualTo(texts("since", 2));
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("since", 2));
+    assertThat(cluster.readAll("scans.displaced")).isEqualTo(texts("parcel", 3));
     assertThat(reported()).contains("taken: RenameTopic scans");
 
     cluster.nodes().forEach(SimNode::restart);
     operator.awaitWhole();
-    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
-    assertThat(cluster.readAll("scans.displaced")).isEqualTo(texts("since", 2));
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("since", 2));
+    assertThat(cluster.readAll("scans.displaced")).isEqualTo(texts("parcel", 3));
   }
 
   @Test

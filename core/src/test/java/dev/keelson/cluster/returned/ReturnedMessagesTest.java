@@ -28,6 +28,7 @@ import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.record.RecordBatches;
+import dev.keelson.schema.Encoder;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -36,6 +37,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -45,7 +47,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream is on nodes 1, 4 and 5. The last two get ahead, and a recovery gives them up. */
 @Tag("long")
@@ -103,19 +104,6 @@ class ReturnedMessagesTest {
     operator.save(stream, "the end");
 
     assertThat(cluster.readAll(stream)).as("the stream itself").contains("acknowledged");
-  }
-
-  @Test
-  @KnownBug(id = "J20", failsWith = "the message and its retry")
-  void retryThatComesAfterAnAppendIsStoredOnce() {
-    create(TopicSettings.DEFAULT);
-    giveUp(() -> saveAsProducer(7, 0, "lost"));
-    bringBack();
-    append();
-
-    saveAsProducer(7, 0, "lost");
-
-    assertThat(cluster.readAll(stream)).as("the message and its retry").containsExactly("lost");
   }
 
   @Test
@@ -232,20 +220,6 @@ class ReturnedMessagesTest {
   }
 
   @Test
-  void appendedMessagesDoNotComeBackWithALaterReplica() {
-    create(TopicSettings.DEFAULT);
-    giveUp(() -> saveVia(4, "lost"));
-    cluster.node(4).start();
-    cluster.runFor(seconds(10));
-
-    append();
-    bringBack();
-
-    assertThat(ReturnedStreams.allIn(cluster.metadata())).isEmpty();
-    assertThat(cluster.readAll(stream)).containsExactly("lost");
-  }
-
-  @Test
   void eachPartitionsMessagesReturnToTheSamePartition() {
     create(12, TopicSettings.DEFAULT);
     giveUp(() -> IntStream.range(0, 12).forEach(i -> save(i, 4, "lost in " + i)));
@@ -254,10 +228,6 @@ class ReturnedMessagesTest {
 
     for (int i = 0; i < 12; i++) {
       assertThat(operator.readAll(returned().partitionId(i))).containsExactly("lost in " + i);
-    }
-    append();
-    for (int i = 0; i < 12; i++) {
-      assertThat(operator.readAll(origin().partitionId(i))).containsExactly("lost in " + i);
     }
   }
 
@@ -276,17 +246,13 @@ class ReturnedMessagesTest {
   }
 
   @Test
-  void batchesWithEqualBytesAreAllReturnedAndAllAppended() {
+  void batchesWithEqualBytesAreAllReturned() {
     create(TopicSettings.DEFAULT);
     var batch = RecordBatches.build(new SimpleRecord(cluster.wallMillis(), "same".getBytes(UTF_8)));
     int count = 2 * Chunks.MAX_BATCHES + 1;
     giveUp(() -> IntStream.range(0, count).forEach(_ -> saveBatch(Partitions.NO_PRODUCER, batch)));
     bringBack();
     assertThat(operator.returnedOf(stream).size()).isEqualTo(count);
-
-    append();
-
-    assertThat(cluster.readAll(stream).size()).isEqualTo(count);
   }
 
   @Test
@@ -343,7 +309,7 @@ class ReturnedMessagesTest {
   }
 
   @Test
-  void compactedStreamReturnsEachKeysLostValueAndTakesNoAppend() {
+  void compactedStreamReturnsEachKeysLostValueAndKeepsItsNewerOnes() {
     create(COMPACTED);
     saveEverywhere(keyed("a") + "first");
     saveEverywhere(keyed("c") + "first");
@@ -365,7 +331,6 @@ class ReturnedMessagesTest {
     bringBack();
     assertThat(operator.returnedOf(stream)).containsExactly("key:a=lost", "key:b=lost");
 
-    cluster.submit(ReturnedStreams.append(returned()));
     cluster.runFor(seconds(10));
 
     assertThat(cluster.readAll(stream))
@@ -374,7 +339,7 @@ class ReturnedMessagesTest {
   }
 
   @Test
-  void appendLeavesOutOnlyWhatProducersHaveRetried() {
+  void allThatWasLostIsReturnedAndTheStreamKeepsOnlyWhatProducersHaveSentSince() {
     create(TopicSettings.DEFAULT);
     giveUp(
         () -> {
@@ -382,80 +347,11 @@ class ReturnedMessagesTest {
           saveAsProducer(8, 0, "lost by another");
         });
     saveAsProducer(7, 0, "retried", "new, under a lost number");
+
     bringBack();
 
-    append();
-
-    assertThat(cluster.readAll(stream))
-        .containsExactly("retried", "new, under a lost number", "lost", "lost by another");
-  }
-
-  @Test
-  void appendLeavesOutARetryThatLiesBehindAnOpenTransaction() {
-    create(TopicSettings.DEFAULT);
-    giveUp(() -> saveAsProducer(7, 0, "retried"));
-    bringBack();
-    saveInTransaction(0, SimBatches.transactional(16, (short) 0, 0, 0, "open"));
-    saveAsProducer(7, 0, "retried");
-    cluster.submit(ReturnedStreams.append(returned()));
-    cluster.runFor(seconds(5));
-
-    endTransaction(0, true);
-    cluster.await("the append", () -> ReturnedStreams.allIn(cluster.metadata()).isEmpty());
-
-    assertThat(operator.readAll(origin().partitionId(0))).containsOnlyOnce("open", "retried");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 6})
-  void appendThatWaitsForATransactionHoldsUpNoOtherStreams(int count) {
-    List<String> waiting = IntStream.range(0, count).mapToObj(i -> "a" + i).toList();
-    List<String> all = Stream.concat(Stream.of("b"), waiting.stream()).toList();
-    for (String name : all) {
-      cluster.withTopics(
-          List.of(new NewTopic(name, 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 4, 5)))));
-    }
-    cluster.runFor(seconds(3));
-    giveUp(
-        () -> {
-          for (String name : all) {
-            stream = name;
-            saveAsProducer(7, 0, "lost");
-          }
-        });
-    bringBack();
-    for (String name : waiting) {
-      stream = name;
-      saveInTransaction(0, SimBatches.transactional(16, (short) 0, 0, 0, "open"));
-      cluster.submit(ReturnedStreams.append(returned()));
-    }
-    cluster.runFor(seconds(5));
-    assertThat(waiting).allMatch(name -> cluster.leaderOf(name).equals(cluster.leaderOf("b")));
-
-    stream = "b";
-    append();
-
-    assertThat(cluster.readAll("b")).containsExactly("lost");
-
-    for (String name : waiting) {
-      stream = name;
-      saveInTransaction(0, TransactionalBatches.marker(Transaction.firstOf(16, 0), false, 0));
-    }
-    cluster.await(
-        "every append", () -> ReturnedStreams.beingAppended(cluster.metadata()).isEmpty());
-  }
-
-  @Test
-  void appendFindsRetriesAmongMoreMessagesThanItRemembersAtOnce() {
-    create(TopicSettings.DEFAULT);
-    String[] thousand = IntStream.range(0, 1_000).mapToObj(String::valueOf).toArray(String[]::new);
-    giveUp(() -> IntStream.range(0, 120).forEach(i -> saveAsProducer(7, 1_000 * i, thousand)));
-    IntStream.range(0, 119).forEach(i -> saveAsProducer(7, 1_000 * i, thousand));
-    bringBack();
-
-    append();
-
-    assertThat(cluster.readAll(stream).size()).isEqualTo(120_000);
+    assertThat(cluster.readAll(stream)).containsExactly("retried", "new, under a lost number");
+    assertThat(operator.returnedOf(stream)).containsExactly("retried", "lost", "lost by another");
   }
 
   @Test
@@ -499,8 +395,6 @@ class ReturnedMessagesTest {
     bringBack();
 
     assertThat(cluster.readAll("scans.returned")).containsExactly("lost");
-    append();
-    assertThat(cluster.readAll(stream)).containsExactly("lost");
   }
 
   @Test
@@ -579,18 +473,41 @@ class ReturnedMessagesTest {
   }
 
   @Test
-  void dropDuringAnAppendEndsItAndIsNotTakenForItsSuccess() {
+  void anOrderToAppendFromTheEarlierReleaseIsRefused() {
     create(TopicSettings.DEFAULT);
     giveUp(() -> saveVia(4, "lost"));
     bringBack();
-    Topic returned = returned();
+    ValueFamily<UUID> orders = ValueFamily.APPEND_ORDERS;
 
-    cluster.submit(ReturnedStreams.append(returned));
-    cluster.submit(new Command.DeleteTopics(List.of(returned.id())));
-    cluster.runFor(seconds(5));
+    var order = new Command.PutValue(orders.key(stream), orders.encode(returned().id()), true);
 
-    assertThat(ReturnedStreams.wasAppended(returned.id().toString(), cluster.metadata())).isFalse();
-    assertThat(ValueFamily.APPEND_ORDERS.names(cluster.metadata())).isEmpty();
+    assertThat(cluster.submit(order))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.LEVEL_UNSUPPORTED)));
+    assertThat(operator.returnedOf(stream)).containsExactly("lost");
+  }
+
+  @Test
+  void moreMessagesWaitUntilAReturnedStreamWhoseAppendIsUnfinishedIsDeleted() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveAtOnce(List.of("lost")));
+    var settings = TopicSettings.forReturned(new TopicSettings.Origin(origin().id(), stream));
+    cluster.withTopics(List.of(new NewTopic("scans.returned", 1, 1, settings)));
+    var ledger = new Encoder().number(1).number(0).number(0).number(0); // It has no copies.
+    ledger.number(returned().partitionId(0)).number(9).number(4).number(0).end();
+    String key = ValueFamily.LEDGERS.key(origin().partitionId(0));
+    cluster.submit(new Command.PutValue(key, ledger.written(), false));
+    old().forEach(SimNode::start);
+    cluster.runFor(seconds(30));
+    assertThat(Ledger.appendedOffsets(returned(), origin(), cluster.metadata()))
+        .containsExactly(4L);
+    assertThat(cluster.readAll("scans.returned")).isEmpty();
+
+    cluster.submit(new Command.DeleteTopics(List.of(returned().id())));
+    cluster.forgetName("scans.returned");
+    bringBack();
+
+    assertThat(operator.returnedOf(stream)).containsExactly("lost");
+    assertThat(cluster.readAll(stream)).isEmpty();
   }
 
   @Test
@@ -598,18 +515,16 @@ class ReturnedMessagesTest {
     create(TopicSettings.DEFAULT);
     giveUp(() -> saveVia(4, "lost"));
     bringBack();
-    append();
     assertThat(ValueFamily.LEDGERS.names(cluster.metadata())).hasSize(1);
 
     cluster.submit(new Command.DeleteTopics(List.of(origin().id())));
 
     assertThat(ValueFamily.LEDGERS.names(cluster.metadata())).isEmpty();
-    assertThat(ValueFamily.APPEND_ORDERS.names(cluster.metadata())).isEmpty();
   }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void copyAndAppendSaveEachMessageOnceAndInOrderThoughNodesKeepFailing(int seed) {
+  void copySavesEachMessageOnceAndInOrderThoughNodesKeepFailing(int seed) {
     cluster = Simulation.setup(5).seed(seed).start();
     operator = new Operator(cluster);
     var random = new SplittableRandom(seed);
@@ -629,13 +544,6 @@ class ReturnedMessagesTest {
     bringBack();
     assertThat(faults).isPositive();
     assertThat(operator.returnedOf(stream).equals(texts)).as("all is returned once").isTrue();
-
-    cluster.submit(ReturnedStreams.append(returned));
-    faults =
-        failWhileItGrows(
-            random, endOf(origin()), () -> cluster.metadata().topic(returned.id()) == null);
-    assertThat(faults).isPositive();
-    assertThat(cluster.readAll(stream).equals(texts)).as("all is appended once").isTrue();
   }
 
   private record End(long partitionId, LongSupplier offset) {}
@@ -707,13 +615,6 @@ class ReturnedMessagesTest {
     cluster.nodes().forEach(SimNode::start);
     operator.awaitWhole();
     operator.awaitReturns();
-  }
-
-  private void append() {
-    Topic returned = returned();
-    cluster.submit(ReturnedStreams.append(returned));
-    cluster.await("the append", () -> cluster.metadata().topic(returned.id()) == null);
-    assertThat(ReturnedStreams.wasAppended(returned.id().toString(), cluster.metadata())).isTrue();
   }
 
   private void saveEverywhere(String text) {

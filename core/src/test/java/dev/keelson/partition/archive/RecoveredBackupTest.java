@@ -2,7 +2,6 @@ package dev.keelson.partition.archive;
 
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.put;
-import static dev.keelson.partition.archive.RestoreTest.restored;
 import static dev.keelson.partition.archive.TieredStream.NAME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +15,6 @@ import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.ByteBuffer;
@@ -67,7 +65,7 @@ class RecoveredBackupTest {
   }
 
   @Test
-  void whatWasAppendedDoesNotReturnAgainAfterADeletionIsUndone() {
+  void whatWasDroppedDoesNotReturnAgainAfterADeletionIsUndone() {
     var stream = new TieredStream(3);
     Simulation cluster = stream.cluster;
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
@@ -89,8 +87,9 @@ class RecoveredBackupTest {
           cluster.runFor(seconds(60));
         };
     giveUpTwoAndBringThemBack.run();
-    cluster.submit(ReturnedStreams.append(ReturnedStreams.allIn(cluster.metadata()).getFirst()));
-    cluster.await("the append", () -> ReturnedStreams.allIn(cluster.metadata()).isEmpty());
+    assertThat(operator.readWithReturned(NAME)).isEqualTo(stream.texts);
+    Topic returned = ReturnedStreams.allIn(cluster.metadata()).getFirst();
+    cluster.submit(new Command.DeleteTopics(List.of(returned.id())));
     cluster.submit(
         new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic(NAME)).id())));
     cluster.runFor(seconds(3));
@@ -99,7 +98,7 @@ class RecoveredBackupTest {
 
     giveUpTwoAndBringThemBack.run();
 
-    assertThat(operator.readWithReturned(NAME)).isEqualTo(stream.texts);
+    assertThat(operator.readWithReturned(NAME)).isEqualTo(stream.texts.subList(0, 1));
   }
 
   @Test
@@ -162,37 +161,6 @@ class RecoveredBackupTest {
   }
 
   @Test
-  void anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice() {
-    appendAgainAfterARestore(Release.ofThisBuild("simulated"));
-  }
-
-  private static void appendAgainAfterARestore(Release release) {
-    var stream =
-        new TieredStream(
-            Simulation.setup(3)
-                .releases(_ -> release)
-                .archive(bucket -> bucket.graceNanos = seconds(60)));
-    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
-    recoverAfter(stream.cluster, () -> stream.publish(5));
-    Command append =
-        ReturnedStreams.append(requireNonNull(stream.cluster.metadata().topic(RETURNED)));
-    var olderMetadata = new TreeMap<>(stream.bucket.objects);
-    olderMetadata.keySet().removeIf(key -> !key.contains("/metadata/"));
-    stream.cluster.submit(append);
-    stream.cluster.runFor(seconds(5));
-    Simulation next = RestoreTest.emptyNodesAfter(stream.cluster);
-    next.bucket().objects.keySet().removeIf(key -> key.contains("/metadata/"));
-    next.bucket().objects.putAll(olderMetadata);
-    next.restore();
-
-    next.submit(append);
-    next.runFor(seconds(10));
-
-    assertThat(next.metadata().topic(RETURNED)).isNull();
-    assertThat(next.readAll(NAME)).as("each message once").isEqualTo(stream.texts);
-  }
-
-  @Test
   void aGivenUpObjectIsNotPassedOverWhileTheBucketIsUnmounted() {
     var stream = new TieredStream(3);
     Operator operator =
@@ -212,26 +180,6 @@ class RecoveredBackupTest {
     stream.cluster.runFor(seconds(10));
 
     assertThat(operator.returnedOf(NAME)).isEqualTo(stream.texts);
-  }
-
-  @Test
-  void aRestoreJustAfterAnAppendHasTheReturnedMessages() {
-    var stream = SoundBackupTest.atProductionPace();
-    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
-    recoverAfter(stream.cluster, () -> stream.publish(5));
-    for (int points = 0; points < 2; points++) {
-      stream.publish(1);
-      stream.cluster.runFor(seconds(50));
-    }
-    Topic returned = requireNonNull(stream.cluster.metadata().topic(RETURNED));
-    stream.cluster.submit(ReturnedStreams.append(returned));
-    assertThat(
-            stream.cluster.runUntil(
-                () -> stream.cluster.metadata().topic(RETURNED) == null, seconds(70)))
-        .isTrue();
-    stream.cluster.runFor(seconds(32));
-
-    assertThat(restored(stream.cluster).readAll(NAME)).hasSize(7);
   }
 
   @ParameterizedTest
@@ -263,10 +211,7 @@ class RecoveredBackupTest {
 
     assertThat(requireNonNull(stream.cluster.leaderOf(RETURNED).log(returned)).sizeBytes())
         .isLessThan(30_000);
-    stream.cluster.submit(
-        ReturnedStreams.append(requireNonNull(stream.cluster.metadata().topic(RETURNED))));
-    stream.cluster.runFor(seconds(30));
-    stream.assertWhole();
+    assertThat(new Operator(stream.cluster).readWithReturned(NAME)).isEqualTo(stream.texts);
   }
 
   @ParameterizedTest

@@ -5,7 +5,6 @@ import static org.apache.kafka.common.acl.AclOperation.ALTER;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Recoveries;
-import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.http.etag.EntityTag;
@@ -15,11 +14,10 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
-import io.netty.handler.codec.http.HttpResponseStatus;
+import dev.keelson.status.ReturnedNotices;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Plans and carries out the recovery of partitions that have lost their majority. These routes work
@@ -32,7 +30,7 @@ public record RecoveryRoutes(Cluster cluster) {
             .taking("stream", "partition", "overrule"),
         Route.of("POST /v1/recovery", Route.onCluster(ALTER), this::carryOut)
             .taking("stream", "partition", "overrule", "plan", "lost"),
-        Route.of("POST /v1/recovery/append", Route.onCluster(ALTER), this::append)
+        Route.of("POST /v1/recovery/append", Route.onCluster(ALTER), RecoveryRoutes::refuseAppend)
             .taking("stream", "id"),
         Route.of("POST /v1/recovery/resume-cleanup", Route.onCluster(ALTER), this::resumeCleanup));
   }
@@ -56,61 +54,8 @@ public record RecoveryRoutes(Cluster cluster) {
             });
   }
 
-  /** {@code done} once the returned stream with this id has been appended and deleted. */
-  record Appending(String id, boolean done) {}
-
-  private void append(Exchange exchange) {
-    String name = exchange.request().parameter("stream");
-    if (name == null) {
-      throw Problem.badRequest("Name the returned stream, as in ?stream=scans.returned.");
-    }
-    exchange.requireConfirmation(() -> append(exchange, name, exchange.request().parameter("id")));
-  }
-
-  /** With the id, a repeated request cannot append what has returned since under the same name. */
-  private void append(Exchange exchange, String name, @Nullable String id) {
-    Topic returned = cluster.metadata().topic(name);
-    if (id != null && (returned == null || !id.equals(returned.id().toString()))) {
-      tellHowItEnded(exchange, id);
-      return;
-    } else if (returned == null) {
-      throw TopicLookup.noSuchStream(name);
-    } else if (returned.settings().returnedFrom() == null) {
-      throw Problem.badRequest(name + " is not a returned stream. The status names those.");
-    } else if (!ReturnedStreams.takesAppends(
-        ReturnedStreams.originOf(returned, cluster.metadata()))) {
-      throw new Problem(
-          Problem.Kind.CONFLICT,
-          "The stream that lost these messages is deleted, or is compacted, so that they could replace newer values. Read %s, publish what is still wanted, and delete it."
-              .formatted(name));
-    }
-    new CommandSubmitter(cluster)
-        .submit(
-            exchange,
-            ReturnedStreams.append(returned),
-            verdict -> {
-              if (verdict != Verdict.ALREADY_EXISTS) {
-                CommandSubmitter.expectDone(verdict, TopicLookup.noSuchStream(name));
-              }
-              if (cluster.metadata().topic(returned.id()) == null) {
-                tellHowItEnded(exchange, returned.id().toString());
-              } else if (ReturnedStreams.isBeingAppended(returned, cluster.metadata())) {
-                var answer = new Appending(returned.id().toString(), false);
-                exchange.replyFromWorker(() -> Response.json(HttpResponseStatus.ACCEPTED, answer));
-              } else {
-                throw new Problem(
-                    Problem.Kind.CONFLICT, "Another append to that stream must end first.");
-              }
-            });
-  }
-
-  private void tellHowItEnded(Exchange exchange, String id) {
-    if (!ReturnedStreams.wasAppended(id, cluster.metadata())) {
-      throw new Problem(
-          Problem.Kind.CONFLICT,
-          "The returned stream was deleted before the append ended. Some of its messages may have been appended.");
-    }
-    exchange.replyFromWorker(() -> Response.json(new Appending(id, true)));
+  private static void refuseAppend(Exchange exchange) {
+    exchange.fail(Problem.badRequest(ReturnedNotices.APPEND_IS_GONE));
   }
 
   private void plan(Exchange exchange) {

@@ -1007,19 +1007,13 @@ paths:
   /v1/recovery/append:
     post:
       operationId: appendReturned
-      summary: Append a returned stream's messages to the stream that lost them, and then delete it.
-      description: Messages that producers have retried are left out. A compacted stream takes no append (409). The append goes on by itself. To see whether it has ended, repeat the request with the answer's `id`.
+      deprecated: true
+      summary: Always refused (400). Read the returned stream, publish again what is still wanted, and delete it.
       x-needs: ALTER on the cluster
       parameters:
-        - {name: stream, in: query, required: true, description: "The returned stream, such as `scans.returned`.", schema: {type: string}}
-        - {name: id, in: query, description: From an earlier answer. A later stream of the same name is then left alone., schema: {type: string}}
+        - {name: stream, in: query, description: Ignored., schema: {type: string}}
+        - {name: id, in: query, description: Ignored., schema: {type: string}}
       responses:
-        "200":
-          description: The returned stream with that id has been appended and deleted. If it was deleted sooner, the answer is 409.
-          content: &appending
-            application/json:
-              schema: {type: object, properties: {id: {type: string}, done: {type: boolean}}}
-        "202": {description: The append is under way., content: *appending}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/recovery/resume-cleanup:

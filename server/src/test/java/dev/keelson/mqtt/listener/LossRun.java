@@ -30,7 +30,8 @@ import java.util.stream.IntStream;
 
 /**
  * Keyed batches over HTTP, messages at QoS 2 and transactions share a stream that grows and loses
- * messages. Every answer to a device must be true, and every message must end up there once.
+ * messages. Every answer to a device must be true, and each of its messages must end up there once.
+ * Any other acknowledged message must be there once, or in the returned stream.
  */
 final class LossRun {
   private static final List<Integer> DOOMED = List.of(4, 5, 3);
@@ -45,6 +46,7 @@ final class LossRun {
   private Simulation cluster;
   private SimHttp http;
   private SimMqtt mqtt;
+  private int sentOnce;
   private int transactions;
   private int openTransactions;
 
@@ -68,12 +70,12 @@ final class LossRun {
           .as("after the resends")
           .containsAll(ofDevices())
           .doesNotHaveDuplicates();
-      appendWhatReturns();
+      takeWhatReturns();
       write();
 
       var all = new ArrayList<>(acknowledged);
       all.addAll(ofDevices());
-      assertThat(readAll()).as("after the append").containsExactlyInAnyOrderElementsOf(all);
+      assertThat(readAll()).as("after the return").containsExactlyInAnyOrderElementsOf(all);
     }
   }
 
@@ -124,7 +126,7 @@ final class LossRun {
 
   private void write() {
     devices.forEach(Device::goOn);
-    String text = "once-" + acknowledged.size();
+    String text = "once-" + sentOnce++;
     SimMqttClient van = mqtt.connect(1, Packets.resume(MQTT_5, "van").build());
     van.send(Packets.publish("scans/" + random.nextInt(3), text, 2, 1));
     assertThat(van.next()).isEqualTo("PUBREC 1");
@@ -158,14 +160,19 @@ final class LossRun {
     open.getLast().end(false);
   }
 
-  private void appendWhatReturns() {
+  private void takeWhatReturns() {
     cluster.nodes().forEach(SimNode::start);
     var operator = new Operator(cluster);
     operator.awaitWhole();
     operator.awaitReturns();
-    ReturnedStreams.allIn(cluster.metadata())
-        .forEach(returned -> cluster.submit(ReturnedStreams.append(returned)));
-    cluster.await("the append", () -> ReturnedStreams.allIn(cluster.metadata()).isEmpty());
+    for (Topic returned : ReturnedStreams.allIn(cluster.metadata())) {
+      var lost = new ArrayList<>(readAll(returned));
+      assertThat(lost).as("what has returned").doesNotHaveDuplicates();
+      lost.removeAll(ofDevices());
+      assertThat(acknowledged).containsAll(lost);
+      acknowledged.removeAll(lost); // So the stream must have all the others, and none of these.
+      cluster.submit(new Command.DeleteTopics(List.of(returned.id())));
+    }
     cluster.submit(
         new Command.Reassign(
             scans().partitionIds().stream()
@@ -293,15 +300,19 @@ final class LossRun {
   }
 
   private List<String> readAll() {
+    return readAll(scans());
+  }
+
+  private List<String> readAll(Topic stream) {
     var texts = new ArrayList<String>();
-    for (int partition = 0; partition < scans().partitions(); partition++) {
+    for (int partition = 0; partition < stream.partitions(); partition++) {
       String from = "start";
       ReceivedResponse page;
       do {
         page =
             call(
-                "GET /v1/streams/scans/messages?wait=0&partition=%d&from=%s"
-                    .formatted(partition, from),
+                "GET /v1/streams/%s/messages?wait=0&partition=%d&from=%s"
+                    .formatted(stream.name(), partition, from),
                 "");
         assertThat(page.status()).as(page.body()).isEqualTo(200);
         texts.addAll(page.values());

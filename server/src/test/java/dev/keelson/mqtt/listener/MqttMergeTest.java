@@ -1,17 +1,16 @@
 package dev.keelson.mqtt.listener;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.keelson.cluster.Stories;
 import static dev.keelson.loop.Nanos.seconds;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
-import dev.keelson.cluster.ReturnedStreams;
-import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.mqtt.state.SessionName;
@@ -30,8 +29,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MqttMergeTest {
-  private Simulation cluster = Simulation.ofNodes(5);
-  private SimMqtt mqtt = new SimMqtt(cluster);
+  private final Simulation cluster = Simulation.ofNodes(5);
+  private final SimMqtt mqtt = new SimMqtt(cluster);
 
   @Test
   void sessionsAndRetainedMessagesReturnThoughAClientCameBeforeTheirNodes() {
@@ -56,10 +55,11 @@ class MqttMergeTest {
   }
 
   @Test
-  void retainedMessageThatARecoveryGaveUpReturnsWithItsDisks() {
-    assertThat(retainedAfterTheReturn("orders/limit", false, List.of()))
-        .as("the retained message")
-        .containsExactly("PUBLISH orders/limit 50");
+  void retainedMessageGoesBackWithARecoveryAndTheLostOneIsInTheReturnedStream() {
+    SimMqtt broker = recovered("orders/limit", false, List.of());
+
+    assertThat(retainedAfterTheReturn(broker)).containsExactly("PUBLISH orders/limit 80");
+    assertThat(broker.values("orders.returned")).containsExactly("50");
   }
 
   @ParameterizedTest
@@ -70,22 +70,17 @@ class MqttMergeTest {
     assertThat(retainedAfterTheReturn("orders/limit", isCopied, List.of(""))).isEmpty();
   }
 
-  @Test
-  @KnownBug(id = "LE20", failsWith = "orders/limit 50")
-  void topicsFirstRetainedMessageThatARecoveryGaveUpReturnsToo() {
-    assertThat(retainedAfterTheReturn("orders/other", false, List.of()))
-        .containsExactly("PUBLISH orders/limit 50");
-  }
-
-  @Test
-  @KnownBug(id = "TF3", failsWith = "orders/7 return")
-  void sessionThatEndedLongBeforeTheMergeDoesNotReturn() {
+  @ParameterizedTest(name = "cleanup is resumed: {0}")
+  @ValueSource(booleans = {true, false})
+  void sessionThatEndedLongBeforeTheMergeDoesNotReturn(boolean resumes) {
     mergeAfter(
         () -> {
           cluster.useSeedsFrom(4);
           cluster.addNode(); // No tombstone goes while a replica is down.
           cluster.runFor(seconds(30));
-          new Operator(cluster).resumeCleanup(cluster.node(4));
+          if (resumes) {
+            new Operator(cluster).resumeCleanup(cluster.node(4));
+          }
           mqtt.connect(4, Packets.connect(MQTT_5, "truck").build()).leave();
           int part = Math.floorMod(new SessionName(Quotas.ANONYMOUS, "truck").hash(), 16);
           long partitionId = requireNonNull(cluster.metadata().topic(Topic.MQTT)).partitionId(part);
@@ -117,10 +112,9 @@ class MqttMergeTest {
   }
 
   @Test
-  @KnownBug(id = "TO3", failsWith = "orders/limit 50")
   void returnedRecordThatOnlyHasTheHeaderIsNotRetained() {
     assertThat(retainedAfterTheReturn("orders/limit", true, List.of()))
-        .containsExactly("PUBLISH orders/limit 50");
+        .containsExactly("PUBLISH orders/limit 80");
   }
 
   @Test
@@ -129,32 +123,6 @@ class MqttMergeTest {
     broker.cluster.runFor(seconds(700));
 
     assertThat(retainedAfterTheReturn(broker)).isEmpty();
-  }
-
-  @Test
-  @KnownBug(id = "TO4", failsWith = "orders/limit 80")
-  void retainedMessageReturnsThoughItIsAppendedWhileItsKeeperIsDown() {
-    SimMqtt broker = recovered("orders/limit", false, List.of());
-    Simulation site = broker.cluster;
-    site.useSeedsFrom(3);
-    SimNode keeper = site.addNode();
-    site.addNode();
-    site.runFor(seconds(30));
-    site.submit(
-        site.node(3),
-        new Command.Reassign(
-            requireNonNull(site.metadata().topic(Topic.MQTT)).partitionIds().stream()
-                .map(id -> new Command.Reassignment(id, List.of(keeper.id())))
-                .toList()));
-    site.runFor(seconds(30));
-    keeper.crash();
-
-    site.nodes().subList(0, 2).forEach(SimNode::start);
-    site.runFor(seconds(30));
-    site.submit(ReturnedStreams.append(ReturnedStreams.allIn(site.metadata()).getFirst()));
-    site.await("the append", () -> ReturnedStreams.allIn(site.metadata()).isEmpty());
-
-    assertThat(retainedAfterTheReturn(broker)).containsExactly("PUBLISH orders/limit 50");
   }
 
   private static List<String> retainedAfterTheReturn(
@@ -206,23 +174,9 @@ class MqttMergeTest {
     return broker;
   }
 
-  @Test
-  void aRepeatAtQos2IsThereOnceAfterTheAppendThoughAnEarlierMessageWasLostToo() {
-    assertARepeatAtQos2IsThereOnceAfterTheAppend(1, false);
-  }
-
-  @Test
-  void aRepeatAtQos2IsThereOnceAfterAnAppendToTwoPartitions() {
-    assertARepeatAtQos2IsThereOnceAfterTheAppend(2, false);
-  }
-
-  @Test
-  @KnownBug(id = "TQ7", failsWith = "each message once.*\"second\", \"first\", \"second\"")
-  void aRepeatAtQos2IsThereOnceAfterAnAppendToTwoPartitionsAtLevelFive() {
-    assertARepeatAtQos2IsThereOnceAfterTheAppend(2, true);
-  }
-
-  private void assertARepeatAtQos2IsThereOnceAfterTheAppend(int partitions, boolean isOld) {
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "2, true"})
+  void aRepeatAtQos2IsThereOnceThoughItsOriginalReturns(int partitions, boolean isOld) {
     List<List<Integer>> nodes = Collections.nCopies(partitions, List.of(4, 5, 3));
     var placed = new Command.NewTopic("orders", partitions, 3, TopicSettings.DEFAULT, nodes);
     cluster.withTopics(List.of(placed)).runFor(seconds(2));
@@ -247,10 +201,9 @@ class MqttMergeTest {
     cluster.nodes().forEach(SimNode::start);
     operator.awaitWhole();
     operator.awaitReturns();
-    cluster.submit(ReturnedStreams.append(ReturnedStreams.allIn(cluster.metadata()).getFirst()));
-    cluster.await("the append", () -> ReturnedStreams.allIn(cluster.metadata()).isEmpty());
 
-    assertThat(mqtt.values("orders")).as("each message once").containsExactly("second", "first");
+    assertThat(mqtt.values("orders")).as("each message once").containsExactly("second");
+    assertThat(mqtt.values("orders.returned")).containsExactly("first", "second");
   }
 
   @Test

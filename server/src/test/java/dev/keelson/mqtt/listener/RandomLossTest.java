@@ -12,7 +12,7 @@ class RandomLossTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void eachMessageIsThereOnceAfterRecoveriesResendsAndAppends(int seed) {
+  void eachMessageIsThereOnceAfterRecoveriesAndResends(int seed) {
     new LossRun(seed, false).recoverOnceOrTwice();
   }
 
