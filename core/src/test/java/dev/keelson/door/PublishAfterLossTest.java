@@ -1,13 +1,12 @@
 package dev.keelson.door;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.keelson.cluster.Stories;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.Outcome;
 import dev.keelson.record.Home;
@@ -19,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two partitions are on nodes 3, 4 and 5, and a recovery gives up what only the last two had. */

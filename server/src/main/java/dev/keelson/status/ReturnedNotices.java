@@ -4,7 +4,6 @@ import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.returned.Ledger;
-import dev.keelson.schema.Feature;
 import dev.keelson.status.NodeStatus.Notice;
 import java.util.ArrayList;
 import java.util.List;
