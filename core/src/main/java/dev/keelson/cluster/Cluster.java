@@ -6,6 +6,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.peer.health.DiskReport.Fitness;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -88,6 +89,9 @@ public interface Cluster {
    * node that is itself cut off believes its neighbours dead.
    */
   boolean isUp(int node);
+
+  /** What the node last said of itself. Any loop may ask. */
+  Fitness fitnessOf(int node);
 
   /** Tells all nodes that this one has had no room for another client. */
   void noteRefusedClient();

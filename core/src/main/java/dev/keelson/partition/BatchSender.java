@@ -14,8 +14,11 @@ import java.util.zip.CRC32C;
  * @param skipped how many numbers are missing within the batch. Its header counts back from its
  *     last message's number as if none were.
  * @param fence the fencing token of an MQTT session, or {@link #NO_FENCE}
+ * @param reusesNumbers whether the sender may give other messages the numbers of a batch that
+ *     failed
  */
-public record BatchSender(int user, boolean onlyAsks, int spread, int skipped, long fence) {
+public record BatchSender(
+    int user, boolean onlyAsks, int spread, int skipped, long fence, boolean reusesNumbers) {
   public static final int MAX_USER = 0xffff;
   public static final long NO_FENCE = 0;
 
@@ -29,11 +32,17 @@ public record BatchSender(int user, boolean onlyAsks, int spread, int skipped, l
   }
 
   public BatchSender(int user, boolean onlyAsks, int spread, int skipped) {
-    this(user, onlyAsks, spread, skipped, NO_FENCE);
+    this(user, onlyAsks, spread, skipped, NO_FENCE, false);
   }
 
   public BatchSender under(long newFence) {
-    return newFence == fence ? this : new BatchSender(user, onlyAsks, spread, skipped, newFence);
+    return newFence == fence
+        ? this
+        : new BatchSender(user, onlyAsks, spread, skipped, newFence, reusesNumbers);
+  }
+
+  public BatchSender reusingNumbers() {
+    return new BatchSender(user, onlyAsks, spread, skipped, fence, true);
   }
 
   public BatchSender asking() {

@@ -88,6 +88,12 @@ public interface Partitions {
   /** Asks the leader, wherever it is. Null if it cannot answer now. It needs feature level 6. */
   void findMilestones(long partitionId, Consumer<@Nullable Milestones> done);
 
+  /**
+   * Has the leader, wherever it is, move the partition's start to an offset that is not beyond its
+   * end. The answer is false if that may not be saved, and always below feature level 7.
+   */
+  void forwardTrim(long partitionId, long offset, Consumer<Boolean> done);
+
   /** The time of day by most nodes' clocks, for messages that may expire. */
   MajorityClock clock();
 

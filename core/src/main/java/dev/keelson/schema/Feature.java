@@ -7,6 +7,7 @@ package dev.keelson.schema;
 public enum Feature {
 
   // Level 7, since 0.6.0.
+  FORWARDED_TRIMS(7, "kafkajs deletes records through any node"),
   REQUIRED_IF_MATCH(7, "an HTTP change that deletes or replaces something needs If-Match"),
   ;
 

@@ -14,6 +14,7 @@ import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.peer.Address;
+import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.schema.Release;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -228,6 +229,13 @@ public final class ScriptedCluster implements Cluster {
   @Override
   public void noteRefusedClient() {
     full.add(self());
+  }
+
+  public final Map<Integer, Fitness> fitness = new HashMap<>();
+
+  @Override
+  public Fitness fitnessOf(int node) {
+    return fitness.getOrDefault(node, Fitness.FIT);
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
@@ -59,13 +60,16 @@ class FetchEncodingTest {
     request.topics().addAll(fetch("old", 0).topics());
     request.topics().forEach(topic -> topic.setTopicId(idOf(topic.topic())));
     TestKafkaListener.Wire consumer = node.connect();
+    // So that no version passes for kafkajs's, whose fetches are forwarded.
+    consumer.send(0, new ApiVersionsRequestData());
+    consumer.answerBytes();
     consumer.send(version, request);
     consumer.answerBytes(); // It does not wait for the disk.
     old.finishDiskReads();
     consumer.send(version, request);
     node.runMillis(2);
 
-    var header = new ResponseHeaderData().setCorrelationId(2);
+    var header = new ResponseHeaderData().setCorrelationId(3);
     short headerVersion = ApiKeys.FETCH.responseHeaderVersion((short) version);
     assertThat(consumer.answerBytes())
         .isEqualTo(RequestUtils.serialize(header, headerVersion, expected, (short) version));

@@ -94,12 +94,17 @@ final class MemoryPartitions implements Partitions {
       long waitNanos,
       Isolation isolation,
       Consumer<ReadResult> done) {
-    throw new UnsupportedOperationException("the Kafka listener reads only where it leads");
+    done.accept(new ReadResult.Unavailable());
   }
 
   @Override
   public void findByTime(long partitionId, long timeMillis, Consumer<OptionalLong> done) {
-    throw new UnsupportedOperationException("the Kafka listener reads only where it leads");
+    done.accept(OptionalLong.empty());
+  }
+
+  @Override
+  public void forwardTrim(long partitionId, long offset, Consumer<Boolean> done) {
+    done.accept(false);
   }
 
   @Override

@@ -9,7 +9,6 @@ import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.kafka.TestKafkaListener.Wire;
 import dev.keelson.partition.Outcome;
@@ -18,8 +17,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.MetadataRequestData;
-import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -80,31 +77,44 @@ class MovingProducersTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void sickOrStoppingNodeForwardsForKafkajsAndSendsOthersToTheLeader(boolean isSick) {
+  void sickOrStoppingNodeSendsIdempotentProducersOn(boolean isSick) {
     node.memoryPartitions.sick = isSick;
     if (!isSick) {
       node.listener.redirectProducers();
     }
 
-    assertThat(publish(node.connect(), 7)).isEqualTo(NONE);
+    assertThat(publish(node.connect(), 7)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
     assertThat(publish(node.connect(), 8)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
     assertThat(publish(connect("librdkafka"), 7)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
   }
 
-  /** Node 2 has answered its share of the send, so kafkajs's retry skips whatever that leads. */
+  /** Its retry would drop this node's share if another node had answered a share of the send. */
   @Test
-  @KnownBug(id = "UC1", failsWith = "is saved or retried")
   void kafkajsLosesNoShareOfASendInANodesLastMoments() {
+    node.lead("here");
     Wire kafkajs = node.connect();
-    node.listener.refusePublishes();
+    var metadata = KafkaRequests.metadata("scans", "returns", "here");
 
-    boolean isSaved = publish(kafkajs, 7) == NONE;
-    var refresh =
-        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("scans")));
-    var scans = kafkajs.ask(6, refresh, MetadataResponseData.class).topics().find("scans");
-    boolean isRetried = scans.partitions().getFirst().leaderId() != 2;
+    var topics = kafkajs.ask(6, metadata, MetadataResponseData.class).topics();
 
-    assertThat(isSaved || isRetried).as("this node's share is saved or retried").isTrue();
+    assertThat(topics.stream().map(topic -> topic.partitions().getFirst().leaderId()).distinct())
+        .as("the nodes that a send goes to")
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"here, scans, 2", "scans, here, 0"})
+  void stoppingNodeTakesAllOfARequestOfKafkajsOrNone(String first, String second, int taken) {
+    node.lead("here");
+    node.listener.redirectProducers();
+    ProduceRequestData request = produce(first, idempotent());
+    request
+        .topicData()
+        .add(produce(second, idempotent()).topicData().iterator().next().duplicate());
+
+    node.connect().send(7, request);
+
+    assertThat(node.memoryPartitions.publishes).hasSize(taken);
   }
 
   @Test

@@ -137,7 +137,7 @@ final class TestKafkaListener {
     return frame(request, version, correlationId, "test");
   }
 
-  private static byte[] frame(ApiMessage request, int version, int correlationId, String clientId) {
+  static byte[] frame(ApiMessage request, int version, int correlationId, String clientId) {
     var header =
         new RequestHeader(
             ApiKeys.forId(request.apiKey()), (short) version, clientId, correlationId);

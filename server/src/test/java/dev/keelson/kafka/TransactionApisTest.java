@@ -383,7 +383,6 @@ class TransactionApisTest {
 
   /** After a failed request, it gives that request's number to whichever send is next. */
   @Test
-  @KnownBug(id = "UI1", failsWith = "is refused or stored")
   void kafkajsLosesNoSendThatTakesTheNumberOfAnUnansweredOne() {
     assertThat(client.errorsOf(7, withFirstNumber("unanswered"))).containsOnly(Errors.NONE);
 

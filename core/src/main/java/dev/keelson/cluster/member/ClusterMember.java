@@ -294,7 +294,7 @@ public final class ClusterMember implements Cluster {
     return gossip.health().refusesClients(node);
   }
 
-  /** What the node last said of its disk. */
+  @Override
   public Fitness fitnessOf(int node) {
     return gossip.health().fitnessOf(node);
   }

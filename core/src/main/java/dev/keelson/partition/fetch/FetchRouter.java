@@ -3,6 +3,7 @@ package dev.keelson.partition.fetch;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
@@ -71,6 +72,8 @@ public final class FetchRouter {
 
   public record Search(long partitionId, long timeMillis) {}
 
+  public record Trim(long partitionId, long offset) {}
+
   private final Loop loop;
   private final LoopLinks links;
   private final Directory directory;
@@ -94,6 +97,13 @@ public final class FetchRouter {
     this.directory = directory;
     this.localLeaders = localLeaders;
     this.leaderships = leaderships;
+    links
+        .rpc()
+        .respond(
+            Service.TRIM,
+            in -> new Trim(in.getLong(), in.getLong()),
+            (_, trim, reply) ->
+                trimLocally(trim, isSaved -> reply.accept(new Encoder().flag(isSaved).written())));
     links
         .rpc()
         .respond(
@@ -183,6 +193,33 @@ public final class FetchRouter {
             timeoutNanos,
             ReadResultCodec::decode,
             result -> done.accept(result == null ? new Unavailable() : result));
+  }
+
+  /** See {@link Partitions#forwardTrim}. */
+  public void trim(Trim trim, boolean isCutOff, Consumer<Boolean> done) {
+    int leader = nodeToAsk(trim.partitionId, isCutOff);
+    if (leader == links.self() || !directory.isOn(Feature.FORWARDED_TRIMS)) {
+      trimLocally(trim, done);
+      return;
+    }
+    links
+        .rpc()
+        .call(
+            leader,
+            Service.TRIM,
+            ByteBuffer.allocate(16).putLong(trim.partitionId).putLong(trim.offset).flip(),
+            REPLY_WITHIN_NANOS,
+            in -> new Decoder(in).flag(),
+            isSaved -> done.accept(isSaved != null && isSaved));
+  }
+
+  private void trimLocally(Trim trim, Consumer<Boolean> done) {
+    LeaderHandle leadership = leaderships.apply(trim.partitionId);
+    if (leadership == null || trim.offset < 0 || trim.offset > leadership.endOffset()) {
+      done.accept(false);
+    } else {
+      leadership.trimBefore(trim.offset, outcome -> done.accept(outcome instanceof Outcome.Saved));
+    }
   }
 
   /** See {@link Partitions#findByTime}. */

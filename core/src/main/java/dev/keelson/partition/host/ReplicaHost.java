@@ -315,6 +315,12 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
+  public void forwardTrim(long partitionId, long offset, Consumer<Boolean> done) {
+    var trim = new FetchRouter.Trim(partitionId, offset);
+    control.runOrFail(() -> fetchRouters.get().trim(trim, isCutOff(), done));
+  }
+
+  @Override
   public boolean isCongested() {
     return budgets.get().isCongested();
   }

@@ -399,6 +399,7 @@ public final class LeaderAppender {
    */
   private static boolean mayReuseNumbers(ByteBuffer payload) {
     return Payload.isSelfNamed(payload)
+        || Payload.reusesNumbers(payload)
         || (Payload.isTransactional(payload)
             && TransactionalBatches.transactionOf(payload).sharesEpoch());
   }

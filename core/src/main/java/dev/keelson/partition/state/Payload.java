@@ -34,6 +34,9 @@ public final class Payload {
   /** Above the user, and three bits that 0.3.0 may set. */
   private static final int ONLY_ASKS = 1 << 19;
 
+  /** Earlier releases ignore it. */
+  private static final int REUSES_NUMBERS = 1 << 20;
+
   /** The bit by which a superseded batch's key differs from its producer ID. */
   private static final long SUPERSEDED = 2;
 
@@ -58,8 +61,13 @@ public final class Payload {
     payload.putLong(0, producerKey).put(BATCH, batch, batch.position(), length);
     requireValid(payload);
     long spread = (long) sender.spread() << SPREAD_SHIFT | (long) sender.skipped() << SKIPPED_SHIFT;
-    return payload.putLong(
-        BASE_OFFSET, sender.user() | (sender.onlyAsks() ? ONLY_ASKS : 0) | spread);
+    int flags = (sender.onlyAsks() ? ONLY_ASKS : 0) | (sender.reusesNumbers() ? REUSES_NUMBERS : 0);
+    return payload.putLong(BASE_OFFSET, sender.user() | flags | spread);
+  }
+
+  /** {@link BatchSender#reusesNumbers}, but only until the batch is stamped. */
+  public static boolean reusesNumbers(ByteBuffer payload) {
+    return (baseOffset(payload) & REUSES_NUMBERS) != 0;
   }
 
   /** {@link BatchSender#spread}, but only until the batch is stamped. */

@@ -66,6 +66,7 @@ final class Relays {
           Service.FORWARD,
           Service.READ,
           Service.FIND_BY_TIME,
+          Service.TRIM,
           Service.CONTROLLER,
           Service.GROUPS,
           Service.MQTT,

@@ -53,7 +53,9 @@ public enum Service {
   /** Asks a leader for its partition's milestones. Only feature level 6 sends it. */
   MILESTONES(0),
   /** Tells a new voter of the other voters' runs. It takes wire version 6. */
-  INTRODUCTION;
+  INTRODUCTION,
+  /** Asks a leader to move its partition's start. Only feature level 7 sends it. */
+  TRIM(0);
 
   private final int partitionIdAt;
 

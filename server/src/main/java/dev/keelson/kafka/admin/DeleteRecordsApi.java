@@ -8,8 +8,7 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.Routing;
-import dev.keelson.partition.LeaderHandle;
-import dev.keelson.partition.Outcome;
+import dev.keelson.partition.PartitionReader;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
@@ -107,18 +106,12 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
           continue;
         }
         parts.begin();
-        routing.confirmLeader(
+        routing.confirmReader(
             call,
             new Routing.Question(AclOperation.DELETE, topic.name(), index, -1),
-            leadership -> {
+            reader -> {
               if (recorded.contains(topic)) {
-                trim(
-                    call,
-                    routing.topic(topic.name()),
-                    leadership,
-                    partition.offset(),
-                    answer,
-                    parts);
+                trim(call, routing.topic(topic.name()), reader, partition.offset(), answer, parts);
               } else {
                 // The record had no room or could not be saved, or the topic or the right to it has
                 // only just arrived.
@@ -131,14 +124,14 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     parts.seal();
   }
 
-  private static void trim(
+  private void trim(
       Call call,
       @Nullable Topic topic,
-      LeaderHandle leadership,
+      PartitionReader reader,
       long asked,
       DeleteRecordsPartitionResult answer,
       Countdown parts) {
-    long offset = asked == DeleteRecordsRequest.HIGH_WATERMARK ? leadership.endOffset() : asked;
+    long offset = asked == DeleteRecordsRequest.HIGH_WATERMARK ? reader.endOffset() : asked;
     // In this order: what is published after the client has given up lies beyond the offset.
     if (!call.requester().isWaiting().getAsBoolean()) {
       end(answer, Errors.REQUEST_TIMED_OUT, parts);
@@ -146,15 +139,15 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
       end(answer, OfferedBatch.INTERNAL_TOPIC.error(), parts);
     } else if (topic != null && topic.settings().compacts() && !topic.settings().deletes()) {
       end(answer, Errors.POLICY_VIOLATION, parts);
-    } else if (offset < 0 || offset > leadership.endOffset()) {
+    } else if (offset < 0 || offset > reader.endOffset()) {
       end(answer, Errors.OFFSET_OUT_OF_RANGE, parts);
     } else {
-      leadership.trimBefore(
+      routing.trimBefore(
+          reader.partitionId(),
           offset,
-          outcome -> {
-            boolean saved = outcome instanceof Outcome.Saved;
+          saved -> {
             if (saved) {
-              answer.setLowWatermark(Math.max(offset, leadership.startOffset()));
+              answer.setLowWatermark(Math.max(offset, reader.startOffset()));
             }
             end(answer, saved ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER, parts);
           });

@@ -4,6 +4,7 @@ import dev.keelson.access.Identity;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.SlowResponses;
@@ -96,21 +97,47 @@ public final class MetadataApi implements Api<MetadataRequestData> {
             metadataWaiters.awaitLeaders(
                 call,
                 askedAtNanos -> hasSettledLeaders(wanted, askedAtNanos),
-                () ->
-                    answers.answer(
-                        call,
-                        sizeOf(wanted),
-                        creatable.isEmpty() && call.client().clingsToRack().isEmpty()
-                            ? keyOf(call, request, List.of(List.copyOf(wanted), steering))
-                            : call,
-                        () ->
-                            plan(
-                                call,
-                                request,
-                                wanted,
-                                topic -> describe(call, topic, creatable),
-                                (partitionId, partition) ->
-                                    steering.amend(routing, call, partitionId, partition)))));
+                () -> listWanted(call, request, wanted, creatable, steering)));
+  }
+
+  private void listWanted(
+      Call call,
+      MetadataRequestData request,
+      Set<TopicKey> wanted,
+      Set<String> creatable,
+      Steering steering) {
+    int gateway = gatewayFor(call);
+    answers.answer(
+        call,
+        sizeOf(wanted),
+        creatable.isEmpty() && call.client().clingsToRack().isEmpty()
+            ? keyOf(call, request, List.of(List.copyOf(wanted), steering, gateway))
+            : call,
+        () ->
+            plan(
+                call,
+                request,
+                wanted,
+                topic -> describe(call, topic, creatable),
+                (partitionId, partition) -> {
+                  steering.amend(routing, call, partitionId, partition);
+                  nameGateway(gateway, partition);
+                }));
+  }
+
+  /** -1 for a client that is told of the true leaders. */
+  private int gatewayFor(Call call) {
+    return call.shows(Quirk.NEEDS_ONE_LEADER) ? routing.gatewayFor(call) : -1;
+  }
+
+  /**
+   * A partition with no leader gets the gateway too. At any partition's error kafkajs rejects the
+   * whole answer, and so could not leave a gateway that has failed.
+   */
+  private static void nameGateway(int gateway, MetadataResponsePartition partition) {
+    if (gateway >= 0) {
+      partition.setLeaderId(gateway).setErrorCode(Errors.NONE.code());
+    }
   }
 
   /** All that a response depends on, beside the cluster's state. */
@@ -139,17 +166,18 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   }
 
   private void listAll(Call call, MetadataRequestData request) {
+    int gateway = gatewayFor(call);
     answers.answer(
         call,
         cluster.metadata().partitionCount(),
-        keyOf(call, request, List.of()),
+        keyOf(call, request, List.of(gateway)),
         () ->
             plan(
                 call,
                 request,
                 cluster.metadata().topics(),
                 topic -> listed(call, topic),
-                (_, _) -> {}));
+                (_, partition) -> nameGateway(gateway, partition)));
   }
 
   /** A long list is not looked through, since that is done again at each change of a leader. */

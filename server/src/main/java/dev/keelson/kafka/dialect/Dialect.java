@@ -25,6 +25,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * The one table of clients' brands. All other code asks for a {@link Quirk}, and not for a brand.
@@ -32,6 +33,17 @@ import java.util.regex.Pattern;
 public final class Dialect {
   /** Nothing is assumed of a client that gives no name. */
   public static final Dialect UNNAMED = new Dialect("");
+
+  /** A client that gives no name, and whose handshake shows that it is not kafkajs. */
+  private static final Dialect OTHER_UNNAMED = new Dialect("");
+
+  private static final Dialect KAFKAJS =
+      new Dialect("", Quirk.NEEDS_ONE_LEADER, Quirk.REUSES_NUMBERS, TAKES_PARTIAL_FETCH);
+
+  /** A client of Kafka 2.0 asks for metadata as kafkajs does, and so must be served as it is. */
+  private static final Dialect OF_KAFKA_2_0 = new Dialect("", Quirk.NEEDS_ONE_LEADER);
+
+  private static final int HANDSHAKE_OF_KAFKAJS = 2;
 
   private static final String LIBRDKAFKA = ".*rdkafka.*|confluent-kafka.*|karafka.*";
 
@@ -99,6 +111,34 @@ public final class Dialect {
   public static Dialect of(String softwareName, String softwareVersion) {
     return named(softwareVersion.contains("rdkafka-") ? "librdkafka" : softwareName)
         .at(softwareVersion);
+  }
+
+  /** By all that an ApiVersions request shows. */
+  public static Dialect ofHandshake(int version, String softwareName, String softwareVersion) {
+    Dialect named = of(softwareName, softwareVersion);
+    return named.equals(UNNAMED) && version != HANDSHAKE_OF_KAFKAJS ? OTHER_UNNAMED : named;
+  }
+
+  /**
+   * The dialect of one request. kafkajs gives no name, has any client ID, and sends ApiVersions on
+   * only one of its connections. So it is known by the versions of its requests.
+   */
+  public Dialect shownBy(ApiKeys api, int version) {
+    if (!equals(UNNAMED)) {
+      return this;
+    } else if (api == ApiKeys.FETCH && version == 8) {
+      return OF_KAFKA_2_0;
+    }
+    int versionOfKafkajs =
+        switch (api) {
+          case PRODUCE -> 7;
+          case FETCH -> 11;
+          case LIST_OFFSETS -> 3;
+          case METADATA -> 6;
+          case DELETE_RECORDS -> 1;
+          default -> -1;
+        };
+    return version == versionOfKafkajs ? KAFKAJS : this;
   }
 
   private static Dialect named(String softwareName) {

@@ -4,6 +4,15 @@ package dev.keelson.kafka.dialect;
  * A way in which some of Kafka's clients differ from others. {@link Dialect} says which have it.
  */
 public enum Quirk {
+  /**
+   * When it retries a send that went to several nodes, it can drop or repeat a part. So it is told
+   * that one node, its gateway, leads every partition.
+   */
+  NEEDS_ONE_LEADER,
+
+  /** It gives a failed request's sequence numbers to its next send. */
+  REUSES_NUMBERS,
+
   /** It takes a base offset of -1 to mean that none of the batch's offsets is known. */
   KNOWS_UNKNOWN_OFFSET,
 

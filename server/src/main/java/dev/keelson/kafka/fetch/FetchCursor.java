@@ -3,7 +3,9 @@ package dev.keelson.kafka.fetch;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.ReservationPool.Reservation;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.routing.ForwardedReader;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -53,6 +55,9 @@ final class FetchCursor {
   private static final long UNCONFIRMED = -1;
   private static final long NO_ROUND = Long.MAX_VALUE;
   private static final long MAX_ROUND_NANOS = Nanos.seconds(1);
+
+  /** Every idle partition of a gateway's client has such a read waiting, so it is small. */
+  private static final int AWAITED_BYTES = 16 << 10;
 
   final Key key;
 
@@ -327,6 +332,9 @@ final class FetchCursor {
     if (nextOffset >= endOffset && nextOffset <= serving.endOffset()) {
       unservedSinceNanos = SERVED;
       cold = false;
+      if (serving instanceof ForwardedReader forwarded) {
+        awaitMore(forwarded);
+      }
     } else if (mustRebuildTable(call)) {
       fail(Errors.OFFSET_OUT_OF_RANGE);
     } else if (hasStagedEnough()) {
@@ -341,6 +349,30 @@ final class FetchCursor {
         poll.readOn();
       }
     }
+  }
+
+  /** What the long poll brings is staged if there is room. Otherwise a visit reads it again. */
+  private void awaitMore(ForwardedReader forwarded) {
+    long offset = nextOffset;
+    forwarded.awaitMore(
+        offset,
+        Math.min(maxBytes, AWAITED_BYTES),
+        poll.isolation(),
+        result -> {
+          if (!forwarded.equals(reader)) {
+            return;
+          }
+          if (result instanceof ReadResult.Batches read
+              && !read.batches().isEmpty()
+              && sizeOf(read.batches()) <= LongPoll.ANSWER_BYTES
+              && !reading
+              && !hasStagedEnough()
+              && !context.responseBudget().isWanted()) {
+            accept(offset, read);
+          }
+          poll.revisit(this);
+          poll.onReadEnded();
+        });
   }
 
   /**
@@ -367,7 +399,10 @@ final class FetchCursor {
   }
 
   /** As {@link #confirm}, for a partition that is to be listed even if it gets no visit. */
-  void findAndConfirm(Call call) {
+  void findAndConfirm(Call call, boolean mayOmit) {
+    if (mayOmit && reader instanceof ForwardedReader && !awaitsReport) {
+      return; // To list an idle partition would cost each fetch two calls to its leader.
+    }
     if (!reading && (reader == null || (!isConfirmed() && reader.isOver()))) {
       findReader(call);
     }
@@ -455,7 +490,7 @@ final class FetchCursor {
     long partitionId = topic == null ? -1 : topic.partitionId(key.partition());
     if (partitionId >= 0) {
       confirmation = null;
-      route(partitionId);
+      route(partitionId, clientEpoch < 0 && call.shows(Quirk.NEEDS_ONE_LEADER));
     } else {
       confirmation = confirmation == null ? context.routing().confirmMetadata() : confirmation;
       holdOrFail(Routing.unknownTopic(isFinal, topic == null ? key.topicId() : Uuid.ZERO_UUID));
@@ -463,7 +498,7 @@ final class FetchCursor {
     return reader;
   }
 
-  private void route(long partitionId) {
+  private void route(long partitionId, boolean forwards) {
     boolean triesFollower = poll.near().isHere() && !hasTriedFollower && preferredReplica < 0;
     hasTriedFollower = false;
     switch (context.routing().route(partitionId, clientEpoch)) {
@@ -471,8 +506,10 @@ final class FetchCursor {
       case Routing.Route _ when triesFollower -> {
         reading = true;
         readBeganIn = poll.diskReadBegan();
-        context.partitions().openFollower(partitionId, this::onFollower);
+        context.partitions().openFollower(partitionId, opened -> onFollower(opened, forwards));
       }
+      case Routing.Route _ when forwards ->
+          watch(new ForwardedReader(context.loop(), context.partitions(), partitionId), false);
       case Routing.Elsewhere(LeaderAndEpoch leader) -> {
         hint = leader;
         fail(Errors.NOT_LEADER_OR_FOLLOWER);
@@ -491,7 +528,7 @@ final class FetchCursor {
    * A follower that is only between two leaders holds its consumer for a while. Any other names the
    * leader as the replica to read from, since at an error some clients stay for five minutes.
    */
-  private void onFollower(@Nullable PartitionReader opened) {
+  private void onFollower(@Nullable PartitionReader opened, boolean forwards) {
     reading = false;
     if (closed) {
       poll.diskReadEnded(readBeganIn);
@@ -502,7 +539,7 @@ final class FetchCursor {
     if (opened != null && opened.epoch() >= clientEpoch && opened.epoch() != failedEpoch) {
       watch(opened, true);
       poll.revisit(this);
-    } else if ((isWell && !hasWaitedEnough()) || !sendToLeader()) {
+    } else if (forwards || (isWell && !hasWaitedEnough()) || !sendToLeader()) {
       hasTriedFollower = true;
       poll.revisit(this);
     }
@@ -682,6 +719,8 @@ final class FetchCursor {
       }
     }
     if (cold) {
+      // Every forwarded read waits. Only one that leaves more behind it may be of the disk.
+      cold = isBehind() || !(reader instanceof ForwardedReader);
       poll.diskReadEnded(readBeganIn);
     }
   }

@@ -130,12 +130,11 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
     private void list(
         String topic, ListOffsetsPartition asked, ListOffsetsPartitionResponse answer) {
       confirmations.begin();
-      routing.confirmLeader(
+      routing.confirmReader(
           call,
           new Routing.Question(
               AclOperation.DESCRIBE, topic, asked.partitionIndex(), asked.currentLeaderEpoch()),
-          leadership -> {
-            PartitionReader reader = leadership.reader();
+          reader -> {
             long time = asked.timestamp();
             if (time == ListOffsetsRequest.LATEST_TIMESTAMP) {
               found(

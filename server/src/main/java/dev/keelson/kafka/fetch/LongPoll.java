@@ -133,7 +133,7 @@ final class LongPoll {
             Math.min(Math.min(request.minBytes(), request.maxBytes()), MAX_MIN_BYTES),
             request.maxBytes(),
             loop.nanos(),
-            listed == null || call.client().has(Quirk.TAKES_PARTIAL_FETCH),
+            listed == null || call.shows(Quirk.TAKES_PARTIAL_FETCH),
             listed);
     isolation = request.isolation();
     deadlineNanos = loop.nanos() + waitNanos;
@@ -263,7 +263,7 @@ final class LongPoll {
     if (current.listed() == null) {
       toReport.forEach(FetchCursor::confirm);
     } else {
-      current.listed().forEach(cursor -> cursor.findAndConfirm(current.call()));
+      current.listed().forEach(cursor -> cursor.findAndConfirm(current.call(), current.mayOmit()));
     }
   }
 
@@ -520,6 +520,10 @@ final class LongPoll {
   void diskReadEnded(long beganIn) {
     diskWait.onReadEnded(beganIn);
     diskReads--;
+    onReadEnded();
+  }
+
+  void onReadEnded() {
     wake();
     expectFetch();
   }

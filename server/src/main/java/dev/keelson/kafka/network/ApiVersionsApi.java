@@ -37,7 +37,8 @@ public final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
 
   @Override
   public void handle(Call call, ApiVersionsRequestData request) {
-    call.client().introduce(request.clientSoftwareName(), request.clientSoftwareVersion());
+    call.client()
+        .introduce(call.version(), request.clientSoftwareName(), request.clientSoftwareVersion());
     var response = new ApiVersionsResponseData();
     String clusterId = request.clusterId();
     if ((clusterId == null) != (request.nodeId() == -1)) {

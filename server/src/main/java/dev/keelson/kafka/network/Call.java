@@ -194,6 +194,11 @@ public final class Call extends Pipeline.Entry {
     return connection.client();
   }
 
+  /** By the name of its software, or else by this request's version. */
+  public boolean shows(Quirk quirk) {
+    return client().dialect().shownBy(api, version).has(quirk);
+  }
+
   /** By the name of its software, or by its client id. */
   public boolean clientHas(Quirk quirk) {
     return client().has(quirk, clientId);

@@ -174,8 +174,8 @@ public final class ClientContext {
         || Dialect.of(clientId.substring(0, Math.min(clientId.length(), 32))).has(quirk);
   }
 
-  public boolean hasNamedItsSoftware() {
-    return !dialect.equals(Dialect.UNNAMED);
+  Dialect dialect() {
+    return dialect;
   }
 
   /** Whether the client has sent ApiVersions on this connection. */
@@ -183,8 +183,8 @@ public final class ClientContext {
     return hasAskedForVersions;
   }
 
-  void introduce(String softwareName, String softwareVersion) {
+  void introduce(int version, String softwareName, String softwareVersion) {
     hasAskedForVersions = true;
-    dialect = Dialect.of(softwareName, softwareVersion);
+    dialect = Dialect.ofHandshake(version, softwareName, softwareVersion);
   }
 }

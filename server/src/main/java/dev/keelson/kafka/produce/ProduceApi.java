@@ -53,7 +53,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProduceApi implements Api<ProduceRequest> {
   private static final int FIRST_VERSION_WITH_HINTS = 10;
-  private static final int VERSION_OF_KAFKAJS = 7;
 
   /** From this version on, a batch adds its partition to its transaction (KIP-890). */
   private static final int FIRST_VERSION_THAT_JOINS = 12;
@@ -116,6 +115,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
     private final ProducerSession producer;
     private List<Part> parts = new ArrayList<>(1);
     private boolean failed;
+    private @Nullable Boolean goesElsewhere;
     private @Nullable InTransaction within;
 
     Produce(Call call, short acks) {
@@ -157,14 +157,6 @@ public final class ProduceApi implements Api<ProduceRequest> {
       } else {
         start();
       }
-    }
-
-    /**
-     * When kafkajs retries a send, it skips the nodes that have answered, and so silently drops a
-     * partition that has moved to one of them. It is known only by its version and lack of a name.
-     */
-    private boolean mayDropItsRetry() {
-      return call.version() == VERSION_OF_KAFKAJS && !call.client().hasNamedItsSoftware();
     }
 
     private @Nullable Refusal refusalOfTransaction(String id) {
@@ -231,7 +223,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
         } else if (verdict.error() != Errors.NONE) {
           refuse(verdict.error());
           return;
-        } else if (!joins() && !mayDropItsRetry() && mayBeLate(verdict)) {
+        } else if (!joins() && !call.shows(Quirk.NEEDS_ONE_LEADER) && mayBeLate(verdict)) {
           refuse(Errors.CONCURRENT_TRANSACTIONS);
           return;
         }
@@ -464,9 +456,11 @@ public final class ProduceApi implements Api<ProduceRequest> {
         if (stray != null) {
           return stray;
         }
-        return refusing || shouldGoElsewhere(header())
-            ? Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER)
-            : null;
+        // kafkajs retries its whole request, so a part that was stored would be stored again.
+        if (goesElsewhere == null || !call.shows(Quirk.NEEDS_ONE_LEADER)) {
+          goesElsewhere = refusing || shouldGoElsewhere(header());
+        }
+        return goesElsewhere ? Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER) : null;
       }
 
       /**
@@ -478,7 +472,6 @@ public final class ProduceApi implements Api<ProduceRequest> {
        */
       private boolean shouldGoElsewhere(DefaultRecordBatch batch) {
         return (batch.hasProducerId() || (partitions.isSick() && acks != 0))
-            && !mayDropItsRetry()
             && partitions.leadership(partitionId()) == null
             && routing.otherLeaderOf(partitionId()) != null
             && (redirecting
@@ -498,7 +491,9 @@ public final class ProduceApi implements Api<ProduceRequest> {
         }
         resends = producer.arrived(partitionId(), position);
         call.publishedTo(partitionId());
-        return producer.sender();
+        return call.shows(Quirk.REUSES_NUMBERS) && header().hasProducerId()
+            ? producer.sender().reusingNumbers()
+            : producer.sender();
       }
 
       /** Later batches may meet the gap before it is known whether this refusal is final. */

@@ -6,10 +6,13 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
 import java.util.List;
 import java.util.UUID;
@@ -43,6 +46,7 @@ public final class Routing {
   private final Partitions partitions;
   private final Cluster cluster;
   private final MetadataWaiters metadataWaiters;
+  private final Gateways gateways;
 
   public Routing(
       Loop loop, Partitions partitions, Cluster cluster, MetadataWaiters metadataWaiters) {
@@ -50,6 +54,7 @@ public final class Routing {
     this.partitions = partitions;
     this.cluster = cluster;
     this.metadataWaiters = metadataWaiters;
+    this.gateways = new Gateways(loop, partitions, cluster);
   }
 
   public static Uuid idOf(Topic topic) {
@@ -158,6 +163,24 @@ public final class Routing {
         : heard;
   }
 
+  /**
+   * The node that a client with {@link Quirk#NEEDS_ONE_LEADER} should use for everything. Only for
+   * the control loop.
+   */
+  public int gatewayFor(Call call) {
+    return gateways.choose(call.client().host() + " " + call.clientId(), liveNodes());
+  }
+
+  /** Moves a partition's start, here or at the leader. {@code done} is told if that is saved. */
+  public void trimBefore(long partitionId, long offset, Consumer<Boolean> done) {
+    LeaderHandle leadership = partitions.leadership(partitionId);
+    if (leadership != null) {
+      leadership.trimBefore(offset, outcome -> done.accept(outcome instanceof Outcome.Saved));
+    } else {
+      partitions.forwardTrim(partitionId, offset, done);
+    }
+  }
+
   /** The leader, if that is another node and worth sending a client to. */
   public @Nullable LeaderAndEpoch otherLeaderOf(long partitionId) {
     LeaderAndEpoch leader = leaderOf(partitionId);
@@ -220,15 +243,83 @@ public final class Routing {
    */
   public record Question(AclOperation operation, String topic, int partition, int clientEpoch) {}
 
+  /** One try to confirm what a question needs. */
+  private interface Attempt<T> {
+    void make(long partitionId, Consumer<T> answer, Consumer<Errors> retry);
+  }
+
   /** Calls {@code answer} once a majority has confirmed that this node leads, or {@code refuse}. */
   public void confirmLeader(
       Call call, Question question, Consumer<LeaderHandle> answer, Consumer<Errors> refuse) {
+    confirm(
+        call,
+        question,
+        (partitionId, confirmed, retry) -> {
+          switch (route(partitionId, question.clientEpoch())) {
+            case Elsewhere _ -> refuse.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+            case Unsettled(Errors error) -> retry.accept(error);
+            case Here(LeaderHandle leadership) -> confirmHere(leadership, confirmed, retry);
+          }
+        },
+        answer,
+        refuse);
+  }
+
+  /** As {@link #confirmLeader}. But a client that needs one leader is answered for any leader. */
+  public void confirmReader(
+      Call call, Question question, Consumer<PartitionReader> answer, Consumer<Errors> refuse) {
+    if (call.shows(Quirk.NEEDS_ONE_LEADER)) {
+      confirm(call, question, this::confirmAnywhere, answer, refuse);
+    } else {
+      confirmLeader(call, question, leadership -> answer.accept(leadership.reader()), refuse);
+    }
+  }
+
+  private void confirmAnywhere(
+      long partitionId, Consumer<PartitionReader> answer, Consumer<Errors> retry) {
+    LeaderHandle leadership = partitions.leadership(partitionId);
+    if (leadership != null) {
+      confirmHere(leadership, _ -> answer.accept(leadership.reader()), retry);
+      return;
+    }
+    var reader = new ForwardedReader(loop, partitions, partitionId);
+    reader.askForEnds(
+        isAnswered -> {
+          if (isAnswered) {
+            answer.accept(reader);
+          } else {
+            retry.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+          }
+        });
+  }
+
+  private void confirmHere(
+      LeaderHandle leadership, Consumer<LeaderHandle> answer, Consumer<Errors> retry) {
+    leadership
+        .reader()
+        .confirm(
+            partitions.takeTicket(),
+            leads -> {
+              if (leads && !leadership.isOver()) {
+                answer.accept(leadership);
+              } else {
+                retry.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+              }
+            });
+  }
+
+  private <T> void confirm(
+      Call call,
+      Question question,
+      Attempt<T> attempt,
+      Consumer<T> answer,
+      Consumer<Errors> refuse) {
     BooleanSupplier isAllowed =
         () -> call.may(question.operation(), ResourceType.TOPIC, question.topic());
-    Consumer<LeaderHandle> ifStillAllowed =
-        leadership -> {
+    Consumer<T> ifStillAllowed =
+        confirmed -> {
           if (isAllowed.getAsBoolean()) {
-            answer.accept(leadership);
+            answer.accept(confirmed);
           } else {
             refuse.accept(Errors.TOPIC_AUTHORIZATION_FAILED);
           }
@@ -236,7 +327,12 @@ public final class Routing {
     if (isAllowed.getAsBoolean()) {
       BooleanSupplier confirmation = partitionOf(question) < 0 ? confirmMetadata() : () -> false;
       confirmBy(
-          loop.nanos() + MAX_LEADER_WAIT_NANOS, confirmation, question, ifStillAllowed, refuse);
+          loop.nanos() + MAX_LEADER_WAIT_NANOS,
+          confirmation,
+          question,
+          attempt,
+          ifStillAllowed,
+          refuse);
     } else {
       refuse.accept(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
@@ -247,42 +343,28 @@ public final class Routing {
     return topic == null ? -1 : topic.partitionId(question.partition());
   }
 
-  private void confirmBy(
+  private <T> void confirmBy(
       long deadlineNanos,
       BooleanSupplier confirmation,
       Question question,
-      Consumer<LeaderHandle> answer,
+      Attempt<T> attempt,
+      Consumer<T> answer,
       Consumer<Errors> refuse) {
     Consumer<Errors> retry =
         error -> {
           if (loop.nanos() < deadlineNanos) {
             metadataWaiters.next(
-                () -> confirmBy(deadlineNanos, confirmation, question, answer, refuse));
+                () -> confirmBy(deadlineNanos, confirmation, question, attempt, answer, refuse));
           } else {
             refuse.accept(error);
           }
         };
     boolean isConfirmed = confirmation.getAsBoolean(); // Before the partition is looked up.
     long partitionId = partitionOf(question);
-    Route route =
-        partitionId < 0
-            ? new Unsettled(unknownPartition(isConfirmed))
-            : route(partitionId, question.clientEpoch());
-    switch (route) {
-      case Elsewhere _ -> refuse.accept(Errors.NOT_LEADER_OR_FOLLOWER);
-      case Unsettled(Errors error) -> retry.accept(error);
-      case Here(LeaderHandle leadership) ->
-          leadership
-              .reader()
-              .confirm(
-                  partitions.takeTicket(),
-                  leads -> {
-                    if (leads && !leadership.isOver()) {
-                      answer.accept(leadership);
-                    } else {
-                      retry.accept(Errors.NOT_LEADER_OR_FOLLOWER);
-                    }
-                  });
+    if (partitionId < 0) {
+      retry.accept(unknownPartition(isConfirmed));
+    } else {
+      attempt.make(partitionId, answer, retry);
     }
   }
 }

@@ -1,0 +1,196 @@
+package dev.keelson.kafka.routing;
+
+import dev.keelson.kafka.network.Countdown;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.PartitionReader;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
+import java.util.function.Consumer;
+import org.agrona.collections.MutableInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a partition that another node leads, for one client whose gateway this node is. Each call
+ * goes to whichever node leads just then, so the client never hears of a change of leader.
+ *
+ * <p>Unlike other readers it belongs to one loop. It learns of growth only by {@link #awaitMore},
+ * and never runs a watcher. It is over once it is unwatched, or this node leads.
+ */
+public final class ForwardedReader implements PartitionReader {
+  private static final long LONG_POLL_NANOS = Nanos.seconds(10);
+  private static final long BEFORE_RETRY_NANOS = Nanos.millis(100);
+
+  private final Loop loop;
+  private final Partitions partitions;
+  private final long partitionId;
+  private long startOffset;
+  private long stableOffset;
+  private long endOffset;
+  private long confirmedTicket = -1;
+  private boolean isAwaitingMore;
+  private boolean isOver;
+
+  public ForwardedReader(Loop loop, Partitions partitions, long partitionId) {
+    this.loop = loop;
+    this.partitions = partitions;
+    this.partitionId = partitionId;
+  }
+
+  @Override
+  public long partitionId() {
+    return partitionId;
+  }
+
+  /** These clients know no leader epochs. */
+  @Override
+  public int epoch() {
+    return -1;
+  }
+
+  @Override
+  public boolean isOver() {
+    isOver = isOver || partitions.leadership(partitionId) != null;
+    return isOver;
+  }
+
+  @Override
+  public long startOffset() {
+    return startOffset;
+  }
+
+  @Override
+  public long endOffset() {
+    return endOffset;
+  }
+
+  @Override
+  public long stableOffset() {
+    return stableOffset;
+  }
+
+  @Override
+  public void read(long offset, int maxBytes, Isolation isolation, Consumer<ReadResult> done) {
+    readOrWait(offset, maxBytes, 0, isolation, done);
+  }
+
+  /** Reads once there is something at {@code offset}. It does nothing if it is already waiting. */
+  public void awaitMore(long offset, int maxBytes, Isolation isolation, Consumer<ReadResult> done) {
+    if (!isAwaitingMore) {
+      isAwaitingMore = true;
+      readOrWait(
+          offset,
+          maxBytes,
+          LONG_POLL_NANOS,
+          isolation,
+          result -> {
+            isAwaitingMore = false;
+            done.accept(result);
+          });
+    }
+  }
+
+  /** A failure is answered after a pause, since the caller will try again. */
+  private void readOrWait(
+      long offset, int maxBytes, long waitNanos, Isolation isolation, Consumer<ReadResult> done) {
+    partitions.read(
+        partitionId,
+        offset,
+        maxBytes,
+        waitNanos,
+        isolation,
+        result -> {
+          switch (result) {
+            case ReadResult.Batches read -> {
+              // A reader that is beyond the stable offset is told of its own offset as the end.
+              note(read.startOffset(), read.batches().isEmpty() ? 0 : read.endOffset(), isolation);
+              done.accept(result);
+            }
+            case ReadResult.OutOfRange range -> {
+              // Only the answer to a question for the ends respects the isolation.
+              boolean isAsked = offset == Long.MAX_VALUE;
+              note(range.startOffset(), range.endOffset(), isAsked ? isolation : Isolation.STORED);
+              done.accept(result);
+            }
+            case ReadResult.Unavailable _ ->
+                loop.schedule(BEFORE_RETRY_NANOS, () -> done.accept(result));
+          }
+        });
+  }
+
+  /** Answers may overtake each other. */
+  private void note(long start, long end, Isolation isolation) {
+    startOffset = Math.max(startOffset, start);
+    stableOffset = isolation == Isolation.STORED ? stableOffset : Math.max(stableOffset, end);
+    endOffset = Math.max(endOffset, end);
+  }
+
+  /** Asks the leader once for the start, the stable offset and the end. */
+  void askForEnds(Consumer<Boolean> done) {
+    var failures = new MutableInteger();
+    var answers = new Countdown(() -> done.accept(failures.get() == 0));
+    for (Isolation isolation : new Isolation[] {Isolation.COMMITTED, Isolation.STORED}) {
+      answers.begin();
+      read(
+          Long.MAX_VALUE,
+          1,
+          isolation,
+          result -> {
+            failures.addAndGet(result instanceof ReadResult.OutOfRange ? 0 : 1);
+            answers.end();
+          });
+    }
+    answers.seal();
+  }
+
+  @Override
+  public boolean isConfirmedFor(long ticket) {
+    return confirmedTicket >= ticket;
+  }
+
+  @Override
+  public void confirm(long ticket, Consumer<Boolean> done) {
+    askForEnds(
+        isAnswered -> {
+          if (isAnswered) {
+            confirmedTicket = Math.max(confirmedTicket, ticket);
+            done.accept(true);
+          } else if (isOver()) {
+            done.accept(false);
+          } else {
+            confirm(ticket, done);
+          }
+        });
+  }
+
+  @Override
+  public long readRecent(long offset, int maxBytes, Isolation isolation, BatchSink sink) {
+    return offset;
+  }
+
+  @Override
+  public void findByTime(long timeMillis, Consumer<ReadResult> done) {
+    partitions.findByTime(
+        partitionId,
+        timeMillis,
+        found ->
+            found.ifPresentOrElse(
+                offset -> read(offset, 1, done), () -> done.accept(new ReadResult.Unavailable())));
+  }
+
+  @Override
+  public void endOfEpoch(int epoch, Consumer<@Nullable EpochEnd> done) {
+    done.accept(null);
+  }
+
+  @Override
+  public void watch(Runnable watcher) {}
+
+  @Override
+  public void watchOnAnyLoop(Runnable watcher) {}
+
+  @Override
+  public void unwatch(Runnable watcher) {
+    isOver = true;
+  }
+}

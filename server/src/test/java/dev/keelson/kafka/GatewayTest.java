@@ -1,0 +1,281 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.kafka.KafkaRequests.fetch;
+import static dev.keelson.kafka.KafkaRequests.listOffsets;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** kafkajs is told that one node leads every partition. Node 4 holds none of them. */
+class GatewayTest {
+  private static final int PARTITIONS = 3;
+
+  private final Simulation cluster =
+      Simulation.ofNodes(4)
+          .withTopics(
+              List.of(
+                  new NewTopic(
+                      "scans",
+                      PARTITIONS,
+                      3,
+                      TopicSettings.DEFAULT,
+                      List.of(List.of(1, 2, 3), List.of(2, 3, 1), List.of(3, 1, 2)))));
+  private final Map<Integer, KafkaListener> listeners = new HashMap<>();
+  private final Client kafkajs = new Client(4);
+  private final long[] offsets = new long[PARTITIONS];
+
+  @Test
+  void everyNodeNamesTheSameGatewayAndClientsAreSpread() {
+    var gateways = new ArrayList<Integer>();
+    for (int i = 0; i < 40; i++) {
+      String id = "client-" + i;
+      var named = IntStream.rangeClosed(1, 4).mapToObj(node -> new Client(node, id).leaders());
+      List<Integer> all = named.flatMap(List::stream).distinct().toList();
+      assertThat(all).hasSize(1);
+      gateways.addAll(all);
+    }
+    assertThat(gateways).contains(1, 2, 3, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gatewayThatStopsOrDiesIsReplacedAtOnce(boolean dies) {
+    int gateway = kafkajs.leaders().getFirst();
+    var elsewhere = new Client(gateway % 4 + 1);
+
+    if (dies) {
+      cluster.node(gateway).crash();
+    } else {
+      SimNode node = cluster.node(gateway);
+      node.loop().execute(() -> node.core().replicaManager().leave(() -> {}));
+    }
+    cluster.runFor(millis(300));
+
+    assertThat(elsewhere.leaders()).hasSize(1).doesNotContain(gateway);
+  }
+
+  @Test
+  void otherClientsAreToldOfTheTrueLeadersAndSentThere() {
+    var named = new ApiVersionsRequestData().setClientSoftwareName("librdkafka");
+    kafkajs.ask(3, named.setClientSoftwareVersion("2.0.2"), new ApiVersionsResponseData());
+    var unnamed = new Client(4);
+    unnamed.ask(0, new ApiVersionsRequestData(), new ApiVersionsResponseData());
+
+    for (Client client : List.of(kafkajs, unnamed)) {
+      assertThat(client.leaders()).containsExactlyInAnyOrder(1, 2, 3);
+      assertThat(client.fetchOnce(500))
+          .extracting(PartitionData::errorCode)
+          .containsOnly(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    }
+  }
+
+  @Test
+  void longPollEndsAsSoonAsAnyLeaderSavesAMessage() {
+    assertThat(read(500)).isEmpty();
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      kafkajs.send(11, fetch("scans", offsets));
+      cluster.runFor(seconds(2));
+      assertThat(kafkajs.channel.outboundMessages()).isEmpty();
+
+      publish(partition, "new");
+      long savedAtNanos = cluster.nanos();
+
+      assertThat(take(kafkajs.fetched())).containsExactly("new");
+      assertThat(cluster.nanos() - savedAtNanos).isLessThan(millis(5));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumerReadsOnThroughALeadersFailureWithNoError(boolean isPause) {
+    publish(0, "before");
+    assertThat(read(500)).containsExactly("before");
+
+    if (isPause) {
+      cluster.node(1).pause();
+    } else {
+      cluster.node(1).crash();
+    }
+    var seen = new ArrayList<>(read(2_000));
+    publish(0, "after");
+    publish(1, "beside");
+    for (int fetches = 0; fetches < 3 && seen.size() < 2; fetches++) {
+      seen.addAll(read(500));
+    }
+
+    assertThat(seen).containsExactlyInAnyOrder("after", "beside");
+  }
+
+  @Test
+  void partitionWithNoLeaderHoldsUpNoOther() {
+    cluster.withTopics(
+        List.of(new NewTopic("alone", 1, 1, TopicSettings.DEFAULT, List.of(List.of(1)))));
+    cluster.node(1).crash();
+    cluster.runFor(seconds(5));
+
+    for (int i = 0; i < 20; i++) {
+      publish(1, "live");
+      var request = fetch("scans", offsets);
+      request.topics().addAll(fetch("alone", 0).topics());
+      long askedAtNanos = cluster.nanos();
+      kafkajs.send(11, request);
+
+      assertThat(take(kafkajs.fetched())).containsExactly("live");
+      assertThat(cluster.nanos() - askedAtNanos).isLessThan(millis(i == 0 ? 100 : 10));
+    }
+  }
+
+  @Test
+  void highWatermarkCoversWhatWasSavedAfterAnEarlierLongPollEnded() {
+    assertThat(read(100)).isEmpty();
+    publish(0, "a");
+    publish(0, "b");
+    cluster.runFor(millis(10));
+
+    assertThat(kafkajs.fetchOnce(500))
+        .filteredOn(part -> part.partitionIndex() == 0)
+        .extracting(PartitionData::highWatermark)
+        .containsExactly(2L);
+  }
+
+  @Test
+  void offsetsAreListedAndRecordsDeletedThroughTheGateway() {
+    List.of("a", "b", "c").forEach(value -> publish(0, value));
+    var partition = new DeleteRecordsPartition().setOffset(2);
+    var topic = new DeleteRecordsTopic().setName("scans").setPartitions(List.of(partition));
+
+    var deleted =
+        kafkajs.ask(
+            1,
+            new DeleteRecordsRequestData().setTopics(List.of(topic)).setTimeoutMs(5_000),
+            new DeleteRecordsResponseData());
+
+    assertThat(deleted.topics().find("scans").partitions().find(0).lowWatermark()).isEqualTo(2);
+    assertThat(List.of(offsetAt(-2), offsetAt(-1), offsetAt(1_000), offsetAt(1_001)))
+        .containsExactly(2L, 3L, 2L, -1L);
+    assertThat(kafkajs.fetchOnce(500))
+        .extracting(PartitionData::errorCode)
+        .contains(Errors.OFFSET_OUT_OF_RANGE.code());
+  }
+
+  private long offsetAt(long time) {
+    var listed = kafkajs.ask(3, listOffsets("scans", time), new ListOffsetsResponseData());
+    var answer = listed.topics().getFirst().partitions().getFirst();
+    assertThat(answer.errorCode()).isZero();
+    return answer.offset();
+  }
+
+  private void publish(int partition, String value) {
+    var request = KafkaRequests.produce("scans", KafkaRequests.batch(value));
+    request.topicData().iterator().next().partitionData().getFirst().setIndex(partition);
+    var response = new Client(4).ask(7, request, new ProduceResponseData());
+    assertThat(KafkaRequests.errorOf(response)).isEqualTo(Errors.NONE);
+  }
+
+  private List<String> read(int waitMillis) {
+    return take(kafkajs.fetchOnce(waitMillis));
+  }
+
+  private List<String> take(List<PartitionData> parts) {
+    var all = new ArrayList<String>();
+    for (PartitionData part : parts) {
+      assertThat(part.errorCode()).isZero();
+      List<String> values = KafkaRequests.values(part.records());
+      offsets[part.partitionIndex()] += values.size();
+      all.addAll(values);
+    }
+    return all;
+  }
+
+  /** One connection. */
+  private final class Client {
+    private final SimNode node;
+    private final String id;
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+
+    Client(int node) {
+      this(node, "test");
+    }
+
+    Client(int nodeId, String id) {
+      this.node = cluster.node(nodeId);
+      this.id = id;
+      listeners.computeIfAbsent(nodeId, _ -> SimKafka.listenerOn(node)).serve(channel);
+    }
+
+    List<Integer> leaders() {
+      MetadataRequestData request = KafkaRequests.metadata("scans");
+      return ask(6, request, new MetadataResponseData())
+          .topics()
+          .find("scans")
+          .partitions()
+          .stream()
+          .map(partition -> partition.leaderId())
+          .distinct()
+          .toList();
+    }
+
+    List<PartitionData> fetchOnce(int waitMillis) {
+      send(11, fetch("scans", offsets).setMaxWaitMs(waitMillis).setIsolationLevel((byte) 1));
+      return fetched();
+    }
+
+    List<PartitionData> fetched() {
+      return answer(11, new FetchResponseData()).responses().stream()
+          .flatMap(topic -> topic.partitions().stream())
+          .toList();
+    }
+
+    <T extends ApiMessage> T ask(int version, ApiMessage request, T response) {
+      send(version, request);
+      return answer(version, response);
+    }
+
+    void send(int version, ApiMessage request) {
+      ByteBuf sent = Unpooled.wrappedBuffer(TestKafkaListener.frame(request, version, 1, id));
+      node.loop().execute(() -> channel.writeInbound(sent));
+    }
+
+    private <T extends ApiMessage> T answer(int version, T response) {
+      cluster.await("an answer", () -> !channel.outboundMessages().isEmpty());
+      ByteBuf frame = channel.readOutbound();
+      byte[] body = ByteBufUtil.getBytes(frame.skipBytes(2 * Integer.BYTES));
+      frame.release();
+      response.read(new ByteBufferAccessor(ByteBuffer.wrap(body)), (short) version);
+      return response;
+    }
+  }
+}
