@@ -11,4 +11,6 @@ On real processes, eight producers had failed commits in most of 12 restarts bef
 
 **Undone,** since it traded an error for a loss. kafkajs also looks its coordinator up in the middle of a send. That send then waited until the node had gone, and silently dropped the node's share (UC1).
 
-**Test.** `TransactionApisTest.aStoppingNodeDoesNotDrawACommitToAConnectionThatItCloses` is expected to fail.
+**Made again** once a send was [one request](../one-leader-for-kafkajs.md), which has no share to drop.
+
+**Test.** `TransactionApisTest.aStoppingNodeDoesNotDrawACommitToAConnectionThatItCloses`.

@@ -6,12 +6,8 @@
 
 **Cause.** When kafkajs 2.2.4 retries a send, it skips every node that has answered (`responsePerBroker` in `sendMessages.js`). So any retriable error or closed connection drops a partition that has moved to such a node. A sick or stopping node gave that error on purpose, to send producers to the leader.
 
-**Fixed in part.** Such a node forwards the batches of a client that gives no name and uses version 7 of Produce.
+**First tried.** A sick or stopping node forwarded kafkajs's batches, and gave no error. Two of three orderly restarts still lost part of a send, in the node's last moment.
 
-**Cost.** Those clients stay slow at a sick node until they refresh their metadata.
+**Fix.** kafkajs is told that [one node leads every partition](../one-leader-for-kafkajs.md). That also ends RA4, in which a retry sent another node's unanswered share again under a new number.
 
-**What is left.** A send still loses messages if a node fails during it, or is in the last moment of its stop. With three busy producers, two of three orderly restarts still lost part of a send.
-That build had [a fix for TY2](ty2-kafkajs-stuck-at-restart.md), which made the moment longer in a transaction, and was undone.
-Metadata could name one node as the leader of all partitions, so that a send is one request. That was not tried: kafkajs's consumers ask in the same words, and need the true leaders.
-
-**Tests.** `MovingProducersTest.sickOrStoppingNodeForwardsForKafkajsAndSendsOthersToTheLeader`. `kafkajsLosesNoShareOfASendInANodesLastMoments` is expected to fail.
+**Tests.** `GatewayTest`, and `MovingProducersTest.kafkajsLosesNoShareOfASendInANodesLastMoments`.

@@ -7,6 +7,9 @@
 **Cause.** After any failed request, kafkajs 2.2.4 takes its sequence number back (`updateSequence` in `sendMessages.js`), and the next send uses it. Outside a transaction, Keelson knows a Kafka producer's duplicate by its numbers alone.
 By that code, a send that follows one which failed for good is at the same risk.
 
-**Not fixed.** The leader could compare such a client's duplicate with the log, as it does a device's, and refuse one that differs. That was not tried. The refusal must be final, since kafkajs [can drop a retry](uc1-kafkajs-drops-a-retry.md). But kafkajs takes the number back after a refusal too, so its later sends would meet the same one.
+**Fix.** The leader compares such a client's duplicate with the log, as it does a device's, and refuses one that differs with `INVALID_RECORD`.
 
-**Test.** `TransactionApisTest.kafkajsLosesNoSendThatTakesTheNumberOfAnUnansweredOne` is expected to fail.
+**What is left.** kafkajs takes the number back after a refusal too. Its sends to that partition fail until the original's retry has moved the number on, or the producer is made again.
+If two sends have equal keys, values and headers, nothing tells one from the other's retry.
+
+**Test.** `TransactionApisTest.kafkajsLosesNoSendThatTakesTheNumberOfAnUnansweredOne`.

@@ -24,6 +24,7 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ProducerIds;
 import dev.keelson.partition.Transaction;
+import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
@@ -187,14 +188,18 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   /**
    * Where a client that repeats no request should go on with the described ID, or null if it should
-   * ask again. That is this node if a transaction is open.
+   * ask again. That is this node if a transaction is open, but a stopping node never names itself.
    */
   public @Nullable Node nodeFor(String id, TransactionReply described) {
     Node node =
         described.openTransaction().isPresent()
             ? cluster.metadata().node(cluster.self())
             : nodeFor(id);
-    return described.error() == Errors.NONE ? node : null;
+    boolean closesSoon =
+        node != null
+            && node.id() == cluster.self()
+            && cluster.fitnessOf(node.id()) == Fitness.LEAVING;
+    return described.error() != Errors.NONE || closesSoon ? null : node;
   }
 
   /**

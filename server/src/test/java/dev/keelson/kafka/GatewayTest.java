@@ -88,6 +88,18 @@ class GatewayTest {
   }
 
   @Test
+  void stoppingGatewaySendsItsConsumersAway() {
+    assertThat(read(100)).isEmpty();
+    SimNode node = cluster.node(4);
+    node.loop().execute(() -> node.core().replicaManager().leave(() -> {}));
+    cluster.runFor(millis(300));
+
+    assertThat(kafkajs.fetchOnce(500))
+        .extracting(PartitionData::errorCode)
+        .contains(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @Test
   void otherClientsAreToldOfTheTrueLeadersAndSentThere() {
     var named = new ApiVersionsRequestData().setClientSoftwareName("librdkafka");
     kafkajs.ask(3, named.setClientSoftwareVersion("2.0.2"), new ApiVersionsResponseData());

@@ -627,7 +627,6 @@ class TransactionApisTest {
    * The node stops by the steps of {@code ControlledShutdown}, between the lookup and the commit.
    */
   @Test
-  @KnownBug(id = "TY2", failsWith = "the connection for the commit is open")
   void aStoppingNodeDoesNotDrawACommitToAConnectionThatItCloses() {
     List<Client> all = cluster.nodes().stream().map(Client::new).toList();
     client = all.get(client.findCoordinator() - 1);

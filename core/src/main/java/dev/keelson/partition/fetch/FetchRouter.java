@@ -16,6 +16,7 @@ import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;

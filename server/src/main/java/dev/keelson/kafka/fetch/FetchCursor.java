@@ -220,6 +220,12 @@ final class FetchCursor {
     }
   }
 
+  void stopForwarding() {
+    if (reader instanceof ForwardedReader) {
+      unwatch();
+    }
+  }
+
   /**
    * Lets go of what may not be sent: what is unconfirmed, or has been deleted or forbidden since it
    * was read. A visit reads it again, or gives the error.
@@ -490,7 +496,9 @@ final class FetchCursor {
     long partitionId = topic == null ? -1 : topic.partitionId(key.partition());
     if (partitionId >= 0) {
       confirmation = null;
-      route(partitionId, clientEpoch < 0 && call.shows(Quirk.NEEDS_ONE_LEADER));
+      boolean forwards =
+          clientEpoch < 0 && call.shows(Quirk.NEEDS_ONE_LEADER) && !context.routing().isUnfitAsGateway();
+      route(partitionId, forwards);
     } else {
       confirmation = confirmation == null ? context.routing().confirmMetadata() : confirmation;
       holdOrFail(Routing.unknownTopic(isFinal, topic == null ? key.topicId() : Uuid.ZERO_UUID));

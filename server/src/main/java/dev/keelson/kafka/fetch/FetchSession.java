@@ -1,5 +1,6 @@
 package dev.keelson.kafka.fetch;
 
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.fetch.FetchRequest.PartitionList;
 import dev.keelson.kafka.network.Call;
@@ -88,6 +89,9 @@ final class FetchSession {
     leaveDeletedPartitions();
     if (request.isolation() != poll.isolation()) {
       cursors.toList().forEach(FetchCursor::unwatch);
+    }
+    if (call.shows(Quirk.NEEDS_ONE_LEADER) && context.routing().isUnfitAsGateway()) {
+      cursors.toList().forEach(FetchCursor::stopForwarding);
     }
     poll.begin(call, request, id, full ? listed : null);
   }

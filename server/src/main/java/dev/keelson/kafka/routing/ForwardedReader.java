@@ -6,6 +6,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.record.RecordBatches;
 import java.util.function.Consumer;
 import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
@@ -102,14 +103,17 @@ public final class ForwardedReader implements PartitionReader {
         result -> {
           switch (result) {
             case ReadResult.Batches read -> {
-              // A reader that is beyond the stable offset is told of its own offset as the end.
-              note(read.startOffset(), read.batches().isEmpty() ? 0 : read.endOffset(), isolation);
+              noteEnds(read.startOffset(), read.endOffset());
+              if (isolation != Isolation.STORED && !read.batches().isEmpty()) {
+                noteStable(RecordBatches.offsetAfter(read.batches().getLast()));
+              }
               done.accept(result);
             }
             case ReadResult.OutOfRange range -> {
-              // Only the answer to a question for the ends respects the isolation.
-              boolean isAsked = offset == Long.MAX_VALUE;
-              note(range.startOffset(), range.endOffset(), isAsked ? isolation : Isolation.STORED);
+              noteEnds(range.startOffset(), range.endOffset());
+              if (isolation != Isolation.STORED && offset == Long.MAX_VALUE) {
+                noteStable(range.endOffset());
+              }
               done.accept(result);
             }
             case ReadResult.Unavailable _ ->
@@ -119,10 +123,14 @@ public final class ForwardedReader implements PartitionReader {
   }
 
   /** Answers may overtake each other. */
-  private void note(long start, long end, Isolation isolation) {
+  private void noteEnds(long start, long end) {
     startOffset = Math.max(startOffset, start);
-    stableOffset = isolation == Isolation.STORED ? stableOffset : Math.max(stableOffset, end);
     endOffset = Math.max(endOffset, end);
+  }
+
+  private void noteStable(long offset) {
+    stableOffset = Math.max(stableOffset, offset);
+    endOffset = Math.max(endOffset, offset);
   }
 
   /** Asks the leader once for the start, the stable offset and the end. */

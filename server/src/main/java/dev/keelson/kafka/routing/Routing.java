@@ -1,5 +1,6 @@
 package dev.keelson.kafka.routing;
 
+import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
@@ -169,6 +170,11 @@ public final class Routing {
    */
   public int gatewayFor(Call call) {
     return gateways.choose(call.client().host() + " " + call.clientId(), liveNodes());
+  }
+
+  /** Whether the clients whose gateway this is should be sent to look for another. */
+  public boolean isUnfitAsGateway() {
+    return partitions.isSick() || cluster.fitnessOf(cluster.self()) == Fitness.LEAVING;
   }
 
   /** Moves a partition's start, here or at the leader. {@code done} is told if that is saved. */
