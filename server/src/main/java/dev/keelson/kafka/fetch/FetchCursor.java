@@ -497,7 +497,9 @@ final class FetchCursor {
     if (partitionId >= 0) {
       confirmation = null;
       boolean forwards =
-          clientEpoch < 0 && call.shows(Quirk.NEEDS_ONE_LEADER) && !context.routing().isUnfitAsGateway();
+          clientEpoch < 0
+              && call.shows(Quirk.NEEDS_ONE_LEADER)
+              && !context.routing().isUnfitAsGateway();
       route(partitionId, forwards);
     } else {
       confirmation = confirmation == null ? context.routing().confirmMetadata() : confirmation;

@@ -1,7 +1,7 @@
 package dev.keelson.kafka.fetch;
 
-import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.fetch.FetchRequest.PartitionList;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.ClientContext;

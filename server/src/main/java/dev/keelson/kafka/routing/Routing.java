@@ -1,6 +1,5 @@
 package dev.keelson.kafka.routing;
 
-import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
@@ -15,6 +14,7 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
+import dev.keelson.peer.health.DiskReport.Fitness;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
