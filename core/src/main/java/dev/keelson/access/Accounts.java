@@ -183,6 +183,12 @@ public final class Accounts {
     return isAdministrator(user) || account(user).isGranted(Rules::usesSomeTopic);
   }
 
+  /** As {@link Rights#allowSomeKeyOfEach}, for a user who need not be signed in. */
+  public boolean mayReadEach(String user, @Nullable Set<String> streams) {
+    return isAdministrator(user)
+        || account(user).allowsSomeKeyOfEach(AclOperation.READ, streams, this::nameForRules);
+  }
+
   /** The topics that a user may describe under the present rules. Any thread may use the test. */
   public Predicate<String> topicsVisibleTo(String user) {
     Account account = account(user);

@@ -1,6 +1,7 @@
 package dev.keelson.access;
 
 import dev.keelson.cluster.AccountKeys;
+import java.util.Set;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,16 @@ public final class Identity implements Rights {
   @Override
   public boolean allowSomeKey(AclOperation operation, String stream) {
     return decide(operation, ResourceType.TOPIC, stream, Rules.Keys.SOME);
+  }
+
+  @Override
+  public boolean allowSomeKeyOfEach(AclOperation operation, @Nullable Set<String> streams) {
+    Account account = account();
+    return account != null
+        && !hasExpired()
+        && accounts.areConfirmed()
+        && (isAdministrator
+            || account.allowsSomeKeyOfEach(operation, streams, accounts::nameForRules));
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.keelson.access;
 
+import java.util.Set;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,13 @@ public interface Rights {
   /** Whether the client may read or write the whole stream, or at least some of its keys. */
   default boolean allowSomeKey(AclOperation operation, String stream) {
     return allow(operation, ResourceType.TOPIC, stream);
+  }
+
+  /** The same, for each of these streams. Null stands for every stream that there may ever be. */
+  default boolean allowSomeKeyOfEach(AclOperation operation, @Nullable Set<String> streams) {
+    return streams == null
+        ? allowSomeKey(operation, ResourcePattern.WILDCARD_RESOURCE)
+        : streams.stream().allMatch(each -> allowSomeKey(operation, each));
   }
 
   /** The same, for the messages with one key. A message with no key counts as having "". */

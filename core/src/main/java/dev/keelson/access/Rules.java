@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
@@ -87,6 +88,11 @@ final class Rules {
 
   boolean managesSomeTopic() {
     return managesSomeTopic;
+  }
+
+  boolean deniesSomeTopic(AclOperation operation) {
+    return Stream.concat(byExactName.values().stream().flatMap(List::stream), byPattern.stream())
+        .anyMatch(each -> each.on(operation, ResourceType.TOPIC, Keys.SOME, null) == Ruling.DENY);
   }
 
   Ruling on(

@@ -9,13 +9,13 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.ClientSession;
 import dev.keelson.door.Numbering;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.deliver.Coverage;
 import dev.keelson.mqtt.deliver.Interest;
 import dev.keelson.mqtt.deliver.Recipient;
 import dev.keelson.mqtt.deliver.Subscriber;
 import dev.keelson.mqtt.publish.Inflow;
 import dev.keelson.mqtt.publish.MqttUser;
 import dev.keelson.mqtt.publish.ProducerProperties;
-import dev.keelson.mqtt.publish.SpareProducers;
 import dev.keelson.mqtt.publish.Unreleased;
 import dev.keelson.mqtt.publish.Wills;
 import dev.keelson.mqtt.state.MqttState;
@@ -324,18 +324,13 @@ public final class Conversation {
     unreleased.write(out);
     return out.tagged(1, subscriber, null, each -> each.write(out))
         .tagged(2, unreleased.spreads(), null, all -> out.list(all, out::number))
+        .ignorable(
+            3,
+            subscriber == null ? null : subscriber.coverageWriter(),
+            null,
+            each -> each.accept(out))
         .end()
         .written();
-  }
-
-  /** The filters of a saved session's shared subscriptions. */
-  static List<String> sharesIn(ByteBuffer contents) {
-    if (!contents.hasRemaining()) {
-      return List.of();
-    }
-    var in = new Decoder(contents.duplicate());
-    new Unreleased(new SpareProducers()).read(in);
-    return in.tagged(1, () -> Subscriber.sharesIn(in), List.of());
   }
 
   private @Nullable Subscriber read(ByteBuffer contents) {
@@ -346,6 +341,9 @@ public final class Conversation {
     unreleased.read(in);
     Subscriber found = in.tagged(1, () -> newSubscriber().read(in));
     unreleased.setSpreads(in.tagged(2, () -> in.list(in::integer), List.of()));
+    if (found != null) {
+      found.setCoverage(in.tagged(3, () -> Coverage.read(in)));
+    }
     in.end();
     return found;
   }

@@ -7,7 +7,6 @@ import dev.keelson.door.FrontDoor;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.MemoryAccount;
-import dev.keelson.mqtt.deliver.ConfirmedTime;
 import dev.keelson.mqtt.deliver.PageRoom;
 import dev.keelson.mqtt.deliver.Sources;
 import dev.keelson.mqtt.feed.Feeds;
@@ -20,6 +19,7 @@ import dev.keelson.mqtt.state.MqttState;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.transport.PeerRpc;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -76,7 +76,14 @@ public final class MqttBroker {
             stateBytes,
             user -> accounts != null && !accounts.usesSomeTopic(user),
             user -> accounts != null && accounts.isRevokedByName(user),
-            Conversation::sharesIn);
+            SavedSubscriptions::sharesIn,
+            (user, contents) ->
+                accounts == null
+                    ? List.of()
+                    : SavedSubscriptions.in(contents)
+                        .narrowed(
+                            filter ->
+                                accounts.mayReadEach(user, settings.topics().streamsFor(filter))));
     inflows =
         new Inflow.Shared(
             loops,
@@ -98,7 +105,6 @@ public final class MqttBroker {
             loops,
             parts.cluster(),
             state.settled(),
-            new ConfirmedTime(parts.cluster(), parts.partitions()),
             parts.partitions(),
             topics,
             feeds,

@@ -231,6 +231,7 @@ final class Listeners {
                     Notice.of(settings.id(), store.uncompactableLogs(), groups.fullness()),
                     Notice.ofUnloadedGroups(settings.id(), groups.waitsForMemory()),
                     Notice.of(settings.id(), archive),
+                    Notice.of(settings.id(), broker.state().narrowed()),
                     Stream.ofNullable(signIn)
                         .flatMap(each -> each.faults().stream())
                         .map(text -> new Notice(true, text))

@@ -4,6 +4,7 @@ import dev.keelson.archive.Origin;
 import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.archive.ArchiveHealth;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.mqtt.state.NarrowedSessions;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
@@ -72,6 +73,31 @@ public record NodeStatus(
   /** Something that only one node can see, in words for the cluster's status. */
   public record Notice(boolean degrades, String text) {
     private static final int GROUP_ROOM_PERCENT = 60;
+
+    /** Names the sessions that this node keeps, and that get less than their filters match. */
+    public static List<Notice> of(int node, NarrowedSessions.Tally narrowed) {
+      if (narrowed.count() == 0) {
+        return List.of();
+      }
+      List<String> listed =
+          narrowed.listed().stream()
+              .map(
+                  each ->
+                      "%s's '%s' on '%s'"
+                          .formatted(
+                              each.session().user(), each.session().clientId(), each.filter()))
+              .map(text -> text.replaceAll("\\p{C}", "?"))
+              .toList();
+      return List.of(
+          new Notice(
+              false,
+              "node %d keeps %s whose subscription is narrowed to the streams that its user could read (%s%s): have each client name its streams, and unsubscribe from that filter"
+                  .formatted(
+                      node,
+                      Words.count(narrowed.count(), "MQTT session"),
+                      String.join(", ", listed),
+                      narrowed.count() > listed.size() ? " and more" : "")));
+    }
 
     /** Names the oldest of the transactions that have held their readers back for long. */
     public static List<Notice> of(

@@ -32,7 +32,11 @@ final class Bookmarks {
   private record Bookmark(long serial, long goneMillis, long offset, Map<String, Long> starts) {}
 
   /** Partitions that were created and deleted while the session was away. */
-  private record Unseen(long serial, long fromId, long toId) {}
+  private record Unseen(long serial, long fromId, long toId) {
+    boolean has(long partitionId) {
+      return fromId <= partitionId && partitionId < toId;
+    }
+  }
 
   private final List<Unseen> unseen = new ArrayList<>();
   private final SequencedMap<Long, Bookmark> byPartition = new LinkedHashMap<>();
@@ -58,6 +62,11 @@ final class Bookmarks {
 
   boolean has(long partitionId) {
     return byPartition.containsKey(partitionId);
+  }
+
+  /** Whether the partition was deleted or lost when the session last looked. */
+  boolean awaits(long partitionId) {
+    return has(partitionId) || unseen.stream().anyMatch(each -> each.has(partitionId));
   }
 
   /**
@@ -96,15 +105,12 @@ final class Bookmarks {
 
   /**
    * Gives the reading a cursor, if the partition has a bookmark. It has gone on at {@code
-   * resumeOffset}. A shared subscription's keeper has its place in those that it has seen.
+   * resumeOffset}.
    */
   void resume(Reading reading, long partitionId, String stream, long resumeOffset) {
-    Bookmark mark = reading.isShared ? null : byPartition.remove(partitionId);
+    Bookmark mark = byPartition.remove(partitionId);
     for (Unseen each : unseen) {
-      if (mark == null
-          && resumeOffset != Reading.UNKNOWN
-          && each.fromId <= partitionId
-          && partitionId < each.toId) {
+      if (mark == null && each.has(partitionId)) {
         mark = new Bookmark(each.serial, 0, 0, Map.of());
       }
     }

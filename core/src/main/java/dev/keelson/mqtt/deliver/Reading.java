@@ -3,7 +3,6 @@ package dev.keelson.mqtt.deliver;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.mqtt.feed.Inbox;
 import dev.keelson.mqtt.feed.Tap;
-import dev.keelson.mqtt.position.Denial;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.partition.ReadHistory;
@@ -36,9 +35,6 @@ final class Reading {
   /** For the numbers that are saved with a cursor, a start or a filter. */
   private static final int SAVED_NUMBERS_BYTES = 32;
 
-  /** In place of an offset that has yet to be found. */
-  static final long UNKNOWN = Denial.NO_OFFSET;
-
   /** The reading of one partition. */
   final class Cursor {
     final long partitionId;
@@ -61,9 +57,6 @@ final class Reading {
     /** Whether it has ever been, so that its offset is a shared subscription's progress. */
     boolean wasAssigned;
 
-    /** Whether the keeper of its shared subscription knows of the partition. */
-    boolean isReported;
-
     /** Its stream is deleted, but it stays for the messages that are unacknowledged. */
     boolean awaitsRestore;
 
@@ -84,11 +77,6 @@ final class Reading {
       this.partitionId = partitionId;
       readOffset = offset;
       sentBelow = offset;
-    }
-
-    /** Until then it is neither read, nor saved, nor reported. */
-    boolean hasOffset() {
-      return readOffset != UNKNOWN;
     }
 
     private boolean isOver() {
@@ -130,7 +118,7 @@ final class Reading {
 
     /** Returns whether it has begun to read. */
     boolean open() {
-      if (tap != null || !isAssigned || !isLive || !hasOffset() || filters.isEmpty()) {
+      if (tap != null || !isAssigned || !isLive || filters.isEmpty()) {
         return false;
       }
       tap = sources.feeds().open(this, stream, partitionId, readOffset, historyId, filters, inbox);
@@ -201,7 +189,7 @@ final class Reading {
         streams.put(cursor.partitionId, presentName(cursor));
       }
       var starts = new ArrayList<>(cursor.starts.keySet());
-      if (more != null && offsets.getOrDefault(cursor.partitionId, UNKNOWN) > cursor.readOffset) {
+      if (more != null && offsets.getOrDefault(cursor.partitionId, 0L) > cursor.readOffset) {
         starts.add(more.text());
       }
       heapBytes += (long) START_BYTES * starts.size();
@@ -259,10 +247,6 @@ final class Reading {
         .orElse(null);
   }
 
-  List<Cursor> cursorsWithOffsets() {
-    return cursors.values().stream().filter(Cursor::hasOffset).toList();
-  }
-
   /** The partition's cursor. A new one begins at {@code offset}. */
   Cursor cursorAt(long partitionId, String stream, long offset) {
     return cursors.computeIfAbsent(partitionId, _ -> new Cursor(partitionId, stream, offset));
@@ -272,7 +256,6 @@ final class Reading {
   @Nullable Cursor cursorBefore(Interest interest, StoredMessage stored) {
     Cursor cursor = cursors.get(stored.partitionId());
     return cursor != null
-            && cursor.hasOffset()
             && stored.offset()
                 >= Math.max(cursor.sentBelow, cursor.starts.getOrDefault(interest.text(), 0L))
         ? cursor
@@ -284,20 +267,6 @@ final class Reading {
     Cursor cursor = cursorAt(partitionId, stream, offset);
     if (offset > cursor.readOffset) {
       cursor.starts.put(interest.text(), offset);
-    }
-  }
-
-  Stream<Long> unknownStarts() {
-    return cursors.values().stream()
-        .filter(each -> !each.hasOffset())
-        .map(each -> each.partitionId);
-  }
-
-  void onStart(long partitionId, long offset) {
-    Cursor cursor = cursors.get(partitionId);
-    if (cursor != null && !cursor.hasOffset()) {
-      cursor.moveTo(offset);
-      cursor.open();
     }
   }
 
@@ -338,7 +307,7 @@ final class Reading {
   void writeCursors(Encoder out) {
     catchUp();
     out.list(
-        cursorsWithOffsets(),
+        cursors.values(),
         cursor ->
             out.number(cursor.partitionId)
                 .text(cursor.stream)

@@ -1,7 +1,6 @@
 package dev.keelson.mqtt.deliver;
 
 import dev.keelson.loop.Nanos;
-import dev.keelson.mqtt.position.ShareHorizon;
 import dev.keelson.mqtt.position.SharePosition;
 import dev.keelson.mqtt.position.ShareProgress;
 import dev.keelson.mqtt.state.SessionName;
@@ -10,10 +9,7 @@ import dev.keelson.mqtt.topic.ReasonCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** A session's part in a shared subscription: it reads the partitions that it is told to. */
 final class ShareMember {
@@ -28,17 +24,6 @@ final class ShareMember {
   private final Unacknowledged unacknowledged;
   private final SessionName share;
   private final long member;
-
-  /**
-   * Partitions that are not reported until their start has been searched for from the keeper's
-   * horizon.
-   */
-  private final Set<Long> unplaced = new TreeSet<>();
-
-  private final Set<Long> searched = new TreeSet<>();
-  private final LackingOffsets<Long> starts;
-  private @Nullable ShareHorizon keepersHorizon;
-  private @Nullable ShareHorizon horizon;
   private long reportedNanos;
   private boolean isReporting;
   private boolean isJoining;
@@ -53,21 +38,6 @@ final class ShareMember {
     reading = new Reading(sources, outflow.inbox, true);
     share = new SessionName(session.user(), text);
     member = session.hash();
-    starts = new LackingOffsets<>(sources, client, unplaced::stream, this::onStart, () -> {});
-  }
-
-  /** Up to there, it has an offset for each partition that it may read. */
-  void onReached(ShareHorizon reached) {
-    horizon = reached;
-  }
-
-  private void onStart(long partitionId, long offset) {
-    Reading.Cursor cursor = reading.cursors.get(partitionId);
-    if (unplaced.remove(partitionId) && cursor != null && cursor.hasOffset()) {
-      cursor.sentBelow = offset;
-      cursor.moveTo(offset);
-      searched.add(partitionId);
-    }
   }
 
   /** A new subscription's cursors know nothing of what the share is owed. */
@@ -76,20 +46,12 @@ final class ShareMember {
     report(then);
   }
 
-  boolean hasReportedAll() {
-    return reading.cursors.values().stream().allMatch(each -> each.isReported);
-  }
-
-  private void searchForStarts() {
-    ShareHorizon from = keepersHorizon;
-    if (from != null) {
-      unplaced.retainAll(reading.cursors.keySet());
-      starts.goOn((id, answer) -> new GrantSearch(sources, id, from.denial(), answer).start());
-    }
+  /** Whether the keeper has yet to answer the first report of a new subscription. */
+  boolean isJoining() {
+    return isJoining;
   }
 
   void tick() {
-    searchForStarts();
     if ((!reading.cursors.isEmpty() && !client.isOverRequestQuota())
         || sources.loops().nanos() - reportedNanos >= SLOW_REPORT_NANOS) {
       report(() -> {});
@@ -103,7 +65,6 @@ final class ShareMember {
       return;
     }
     isReporting = true;
-    List<Reading.Cursor> reported = placedCursors();
     reportedNanos = sources.loops().nanos();
     client.chargeRequest(POSITION_BYTES * reading.cursors.size());
     sources
@@ -120,13 +81,7 @@ final class ShareMember {
               if (hasLeft) {
                 return;
               } else if (reply instanceof StateReply.Assigned assigned) {
-                horizon = isJoining ? null : horizon;
                 isJoining = false;
-                noteUnplaced(assigned.unplaced());
-                for (Reading.Cursor each : reported) {
-                  each.isReported = !unplaced.contains(each.partitionId);
-                  searched.remove(each.partitionId);
-                }
                 follow(assigned.positions());
                 then.run();
               } else {
@@ -141,30 +96,14 @@ final class ShareMember {
    */
   void leave(long expirySeconds) {
     hasLeft = true;
-    starts.reset();
     sources.state().report(share, member, false, expirySeconds, progress(), client, _ -> {});
     reading.close();
-  }
-
-  private void noteUnplaced(StateReply.@Nullable Unplaced more) {
-    if (more != null) {
-      starts.reset();
-      unplaced.addAll(more.partitionIds());
-      keepersHorizon = more.horizon();
-      searchForStarts();
-    }
-  }
-
-  private List<Reading.Cursor> placedCursors() {
-    return reading.cursorsWithOffsets().stream()
-        .filter(each -> !unplaced.contains(each.partitionId))
-        .toList();
   }
 
   private ShareProgress progress() {
     reading.catchUp();
     var positions = new ArrayList<SharePosition>();
-    for (Reading.Cursor cursor : placedCursors()) {
+    for (Reading.Cursor cursor : reading.cursors.values()) {
       long doneBelow = unacknowledged.doneBelow(cursor);
       positions.add(
           new SharePosition(
@@ -173,7 +112,7 @@ final class ShareMember {
               cursor.wasAssigned,
               cursor.isAssigned || doneBelow < cursor.sentBelow));
     }
-    return new ShareProgress(positions, isJoining, horizon, List.copyOf(searched));
+    return new ShareProgress(positions, isJoining);
   }
 
   private void follow(List<SharePosition> assigned) {

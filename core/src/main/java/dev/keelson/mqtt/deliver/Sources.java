@@ -20,7 +20,6 @@ public record Sources(
     Loops loops,
     Cluster cluster,
     SettledMetadata settled,
-    ConfirmedTime confirmed,
     Partitions partitions,
     TopicMap topics,
     Feeds feeds,

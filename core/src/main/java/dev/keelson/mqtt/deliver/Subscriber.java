@@ -1,21 +1,17 @@
 package dev.keelson.mqtt.deliver;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.logging.BoundedLog;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
-import dev.keelson.mqtt.position.Denial;
-import dev.keelson.mqtt.position.ShareHorizon;
 import dev.keelson.mqtt.state.MqttState;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.state.SettledMetadata;
 import dev.keelson.mqtt.topic.ApplicationMessage;
-import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.ReasonCode;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.partition.Partitions;
@@ -26,16 +22,12 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.kafka.common.acl.AclOperation;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A session's subscriptions. Each begins where its partitions ended when it was made, and the
@@ -44,7 +36,7 @@ import org.apache.kafka.common.acl.AclOperation;
  */
 public final class Subscriber {
   public static final int MAX_SUBSCRIPTIONS = 256;
-  private static final int MAX_PARTITIONS = 10_000;
+  private static final BoundedLog LOG = new BoundedLog(LoggerFactory.getLogger(Subscriber.class));
 
   /** A session is saved as one record. The rest of a batch is for what it comes to hold later. */
   private static final int MAX_SAVED_BYTES = Partitions.MAX_BATCH_BYTES / 2;
@@ -74,17 +66,22 @@ public final class Subscriber {
   public static final ReasonCode TOO_MANY =
       ReasonCode.NO_ROOM.because(
           "A session has %d subscriptions at most, over %d partitions, within its node's memory."
-              .formatted(MAX_SUBSCRIPTIONS, MAX_PARTITIONS));
+              .formatted(MAX_SUBSCRIPTIONS, Coverage.MAX_PARTITIONS));
+  private static final ReasonCode TOO_WIDE =
+      ReasonCode.NOT_AUTHORIZED.because(
+          "A lasting or shared subscription needs the right to read every stream that its filter can match, existing or not.");
+  private static final ReasonCode STREAM_OPENED =
+      ReasonCode.BUSY.because(
+          "The client may now read another stream that its filter matches. Connect and subscribe again.");
 
   private final Sources sources;
   private final Recipient client;
-  private final Rights rights;
+  private final Coverage coverage;
   private final SessionName name;
   private final Outflow outflow;
   private final Reading own;
   private final Bookmarks bookmarks = new Bookmarks();
-  private final LackingOffsets<Long> starts;
-  private final LackingOffsets<PartitionEnd> keyEnds;
+  private final EndSearch keyEnds;
   private final Map<String, ShareMember> shares = new TreeMap<>();
 
   /**
@@ -95,17 +92,13 @@ public final class Subscriber {
   /** A node with older metadata could lack a right that the client has, and pass over messages. */
   private long metadataVersion;
 
-  /**
-   * A stream that is opened later is read from here on. It moves only while no offset is lacking.
-   */
-  private Denial denial = Denial.UNKNOWN;
-
   private long reviewedVersion = -1;
   private Weight charged = Weight.NONE;
   private long savedNanos;
   private boolean hasNews;
   private boolean isWide;
-
+  private boolean isConfirmingRules;
+  private boolean areRulesConfirmed;
   private boolean isClosed;
 
   /**
@@ -115,15 +108,20 @@ public final class Subscriber {
       Sources sources, Recipient client, Rights rights, SessionName name, int window) {
     this.sources = sources;
     this.client = client;
-    this.rights = rights;
+    coverage = new Coverage(sources, rights);
     this.name = name;
     outflow = new Outflow(sources, client, rights, name, window);
     own = outflow.own;
-    starts =
-        lacking(
-            () -> readings().stream().flatMap(Reading::unknownStarts),
-            (id, offset) -> readings().forEach(each -> each.onStart(id, offset)));
-    keyEnds = lacking(outflow.keyOrder::unknownEnds, outflow.keyOrder::onEnd);
+    keyEnds =
+        new EndSearch(
+            sources,
+            client,
+            outflow.keyOrder::unknownEnds,
+            (id, end) -> {
+              outflow.keyOrder.onEnd(id, end);
+              hasNews = true;
+            },
+            outflow::sendMore);
     savedNanos = sources.loops().nanos();
   }
 
@@ -139,18 +137,20 @@ public final class Subscriber {
 
   // Subscribing.
 
-  /** Whether some message that the client may read could match. */
+  /** Whether the rules that this node has allow the subscription. */
   public boolean mayRead(Interest interest) {
-    TopicFilter filter = interest.filter();
-    Destination only =
-        filter.hasWildcard() ? null : sources.topics().destinationOf(filter.toString());
-    if (only != null) {
-      return rights.allowKey(AclOperation.READ, only.stream(), requireNonNullElse(only.key(), ""));
+    return refusalOf(interest) == null;
+  }
+
+  /** A client may repeat a subscription that its session has, though it could not make it now. */
+  private @Nullable ReasonCode refusalOf(Interest interest) {
+    if (!coverage.mayReadSome(interest.filter())) {
+      return ReasonCode.NOT_AUTHORIZED;
     }
-    Set<String> streams = sources.topics().streamsFor(filter);
-    return streams == null
-        || streams.isEmpty()
-        || streams.stream().anyMatch(each -> rights.allowSomeKey(AclOperation.READ, each));
+    boolean mustBeWhole = interest.isShared() || client.expirySeconds() > 0;
+    return mustBeWhole && !has(interest.text()) && !coverage.mayReadEach(interest.filter())
+        ? TOO_WIDE
+        : null;
   }
 
   /** {@code done} gets the codes for SUBACK, once the subscriptions would outlive this node. */
@@ -175,6 +175,9 @@ public final class Subscriber {
     Consumer<ReasonCode> next =
         code -> {
           if (client.areRightsKnown()) {
+            if (code.isFailure()) {
+              logRefusal(interest, code);
+            }
             codes.add(code);
             subscribeNext(asked, codes, done);
           } else {
@@ -182,10 +185,10 @@ public final class Subscriber {
           }
         };
     long firstNewId = sources.settled().mark().nextPartitionId();
-    Map<Long, String> partitions = partitionsOf(List.of(interest));
+    Map<Long, String> partitions = beginningsOf(interest, reachOf(interest));
     ReasonCode code = judge(interest, partitions, Map.of());
     findEnds(
-        has(interest.text()) || code.isFailure() ? Set.of() : partitions.keySet(),
+        code.isFailure() ? Set.of() : partitions.keySet(),
         ends -> {
           if (code.isFailure()) {
             next.accept(code);
@@ -193,6 +196,36 @@ public final class Subscriber {
             add(interest, ends, firstNewId, next, () -> subscribeNext(asked, codes, done));
           }
         });
+  }
+
+  private void logRefusal(Interest interest, ReasonCode code) {
+    String event =
+        "Refused the subscription of %s's client '%s' to '%s'"
+            .formatted(name.user(), name.clientId(), interest.text());
+    if (code.equals(TOO_WIDE)) {
+      List<String> advice = coverage.adviceFor(interest.filter());
+      event +=
+          advice.isEmpty()
+              ? ". It should begin its filter with the name of a stream that it may read"
+              : ". It could subscribe to " + String.join(" and ", advice);
+    }
+    LOG.info(event, code.text());
+  }
+
+  private Coverage.Reach reachOf(Interest interest) {
+    return coverage.reachOf(interest, has(interest.text()));
+  }
+
+  /**
+   * The partitions in which the subscription would begin now. A repeat may widen a narrowed one.
+   */
+  private Map<Long, String> beginningsOf(Interest interest, Coverage.Reach reach) {
+    var partitions = new TreeMap<>(reach.partitions());
+    if (has(interest.text())) {
+      partitions.keySet().removeAll(coverage.partitionsOf(List.of(interest)).keySet());
+      partitions.keySet().removeAll(readingOf(interest).cursors.keySet());
+    }
+    return partitions;
   }
 
   private void findEnds(Set<Long> partitionIds, Consumer<Map<Long, Long>> then) {
@@ -221,10 +254,10 @@ public final class Subscriber {
       long firstNewId,
       Consumer<ReasonCode> then,
       Runnable startOver) {
-    long version = sources.settled().mark().version();
     // The earlier subscriptions must come first to a new partition, to begin at its start.
     review();
-    Map<Long, String> partitions = partitionsOf(List.of(interest));
+    Coverage.Reach reach = reachOf(interest);
+    Map<Long, String> partitions = beginningsOf(interest, reach);
     if (!client.areRightsKnown()) {
       client.close(RIGHTS_UNKNOWN); // It would have been given no partitions.
     }
@@ -236,38 +269,37 @@ public final class Subscriber {
     if (code.isFailure()) {
       then.accept(code);
       return;
-    } else if (!has(interest.text())
-        && partitions.keySet().stream().anyMatch(id -> id < firstNewId && !ends.containsKey(id))) {
+    } else if (partitions.keySet().stream()
+        .anyMatch(id -> id < firstNewId && !ends.containsKey(id))) {
       startOver.run(); // An old stream has been opened or restored since the ends were asked for.
       return;
     }
-    var deniedNow = new Denial(sources.partitions().clock().earliestMillis(), version);
     if (own.interests.isEmpty() && shares.isEmpty()) {
-      denial = deniedNow;
       bookmarks.clear();
     }
-    ShareMember member = interest.isShared() ? memberFor(interest) : null;
-    Reading reading = member == null ? own : member.reading;
+    Reading reading = readingOf(interest);
     boolean isNew = reading.interests.put(interest.text(), interest) == null;
+    coverage.onSubscribed(interest, reach, isNew);
     if (isNew) {
       bookmarks.onSubscribed(interest.text());
-      // A partition that has appeared since the ends were asked for is newer than the subscription.
-      partitions.forEach(
-          (id, stream) -> reading.begin(interest, id, stream, ends.getOrDefault(id, 0L)));
     }
+    // A partition that has appeared since the ends were asked for is newer than the subscription.
+    partitions.forEach(
+        (id, stream) -> reading.begin(interest, id, stream, ends.getOrDefault(id, 0L)));
     reading.retune();
     recount();
     if (interest.wantsRetained(isNew)) {
       outflow.retained.add(interest, isNew);
     }
-    if (member == null) {
-      then.accept(code);
+    if (interest.isShared()) {
+      memberFor(interest).onSubscribed(isNew, () -> then.accept(code));
     } else {
-      if (isNew) {
-        member.onReached(new ShareHorizon(firstNewId, deniedNow));
-      }
-      member.onSubscribed(isNew, () -> then.accept(code));
+      then.accept(code);
     }
+  }
+
+  private Reading readingOf(Interest interest) {
+    return interest.isShared() ? memberFor(interest).reading : own;
   }
 
   private ShareMember memberFor(Interest interest) {
@@ -285,10 +317,12 @@ public final class Subscriber {
       return FILTER_TOO_LONG;
     } else if (!has(interest.text()) && sources.topics().isUnserved(interest.filter())) {
       return FILTER_UNSERVED;
-    } else if (!mayRead(interest)) {
-      return ReasonCode.NOT_AUTHORIZED;
     }
-    return has(interest.text()) || hasRoomFor(interest, partitions, ends)
+    ReasonCode refusal = refusalOf(interest);
+    if (refusal != null) {
+      return refusal;
+    }
+    return (has(interest.text()) && partitions.isEmpty()) || hasRoomFor(interest, partitions, ends)
         ? new ReasonCode(interest.grantedQos(), "")
         : TOO_MANY;
   }
@@ -313,7 +347,7 @@ public final class Subscriber {
   /** A session grows to half of what is free at most, so there is always room for smaller ones. */
   private boolean hasRoomFor(Weight weight) {
     MemoryAccount.Share memory = sources.memory();
-    return weight.partitions() <= MAX_PARTITIONS
+    return weight.partitions() <= Coverage.MAX_PARTITIONS
         && weight.totalBytes()
             <= Math.max(charged.totalBytes(), (memory.limitBytes() - memory.usedBytes()) / 2);
   }
@@ -323,6 +357,7 @@ public final class Subscriber {
     for (String text : texts) {
       codes.add(has(text) ? ReasonCode.SUCCESS : NO_SUCH_SUBSCRIPTION);
       bookmarks.onUnsubscribed(text);
+      coverage.onUnsubscribed(text);
       if (own.interests.remove(text) != null) {
         outflow.retained.cancel(text);
         if (outflow.unacknowledged.mayNeed(text)) {
@@ -341,44 +376,21 @@ public final class Subscriber {
 
   // Following the streams.
 
-  /** The partitions that the client may read for these subscriptions, with their streams' names. */
-  private NavigableMap<Long, String> partitionsOf(Collection<Interest> interests) {
-    Metadata metadata = sources.cluster().metadata();
-    var names = new TreeSet<String>();
-    boolean isAny = false;
-    for (Interest each : interests) {
-      Set<String> named = sources.topics().streamsFor(each.filter());
-      isAny |= named == null;
-      names.addAll(requireNonNullElse(named, Set.of()));
-    }
-    Stream<Topic> streams =
-        isAny
-            ? metadata.topicsInAnyOrder().stream()
-            : names.stream().map(metadata::topic).filter(Objects::nonNull);
-    var found = new TreeMap<Long, String>();
-    streams
-        .filter(
-            each ->
-                !each.settings().isReadOnly()
-                    && rights.allowSomeKey(AclOperation.READ, each.name()))
-        .takeWhile(_ -> found.size() <= MAX_PARTITIONS)
-        .forEach(each -> each.partitionIds().forEach(id -> found.put(id, each.name())));
-    return found;
-  }
-
   /**
-   * Gives the subscriptions the partitions that have been created, brought back or opened to the
-   * client since. All of that is weighed before any of it is read.
+   * Gives the subscriptions the partitions that have been created or brought back since. All of
+   * that is weighed before any of it is read.
    */
   private void review() {
     SettledMetadata.Mark metadata = sources.settled().mark();
-    if (metadata.version() < metadataVersion || metadata.contentVersion() == reviewedVersion) {
+    boolean isDue =
+        metadata.contentVersion() != reviewedVersion || (areRulesConfirmed && !coverage.isFinal());
+    if (metadata.version() < metadataVersion || !isDue || !widenCoverage()) {
       return;
     }
     var missing = new LinkedHashMap<Reading, Map<Long, String>>();
     Weight weight = Weight.NONE;
     for (Reading reading : readings()) {
-      Map<Long, String> partitions = partitionsOf(reading.interests.values());
+      Map<Long, String> partitions = coverage.partitionsOf(reading.interests.values());
       partitions.keySet().removeIf(reading.cursors::containsKey);
       missing.put(reading, partitions);
       weight = weight.plus(reading.weightWith(null, partitions, Map.of()));
@@ -387,12 +399,9 @@ public final class Subscriber {
         return;
       }
     }
-    if (!client.areRightsKnown()) {
-      return;
-    }
-    resetSearches();
+    keyEnds.reset();
     own.catchUp();
-    own.cursorsWithOffsets().forEach(this::noteFateOf);
+    List.copyOf(own.cursors.values()).forEach(this::noteFateOf);
     if (!own.interests.isEmpty() || !shares.isEmpty()) {
       bookmarks.noteUnseen(nextPartitionId, metadata.nextPartitionId(), sources.settled()::isGone);
     }
@@ -408,7 +417,40 @@ public final class Subscriber {
     nextPartitionId = metadata.nextPartitionId();
     outflow.unacknowledged.enter(sources.state().historyOf(name));
     recount();
-    searchForOffsets();
+    keyEnds.goOn();
+  }
+
+  /** Returns whether the review can go on. */
+  private boolean widenCoverage() {
+    Coverage.Growth growth =
+        coverage.growthOf(
+            interests(),
+            stream ->
+                stream.partitionId(0) >= nextPartitionId
+                    || bookmarks.awaits(stream.partitionId(0)));
+    if (!client.areRightsKnown()) {
+      return false;
+    } else if (growth.opensAnOldStream()) {
+      client.close(STREAM_OPENED);
+      return false;
+    }
+    hasNews |= !coverage.isFinal();
+    coverage.apply(growth, areRulesConfirmed);
+    return true;
+  }
+
+  private void confirmRules() {
+    if (!coverage.isFinal() && !areRulesConfirmed && !isConfirmingRules) {
+      isConfirmingRules = true;
+      client.confirmMetadata(
+          isConfirmed -> {
+            isConfirmingRules = false;
+            areRulesConfirmed = isConfirmed;
+            if (isConfirmed && !isClosed) {
+              review();
+            }
+          });
+    }
   }
 
   private void noteFateOf(Reading.Cursor cursor) {
@@ -420,61 +462,29 @@ public final class Subscriber {
       cursor.awaitsRestore = outflow.unacknowledged.mayAwaitRestoreOf(cursor);
     } else if (bookmarks.has(cursor.partitionId)
         && sources.cluster().metadata().topicOf(cursor.partitionId) != null) {
-      long backAt = sources.settled().offsetOfReturn(cursor.partitionId, denial);
+      long backAt = sources.settled().offsetOfRestore(cursor.partitionId);
       bookmarks.resume(own, cursor.partitionId, cursor.stream, backAt);
     }
   }
 
+  /** The keeper of a shared subscription has its places, so the session has no bookmarks for it. */
   private void extend(Reading reading, Map<Long, String> partitions) {
-    var added = new ArrayList<Long>();
     partitions.forEach(
         (id, stream) -> {
-          long backAt = sources.settled().offsetOfReturn(id, denial);
-          bookmarks.resume(reading, id, stream, backAt);
-          long firstOffset = id >= nextPartitionId || backAt == 0 ? 0 : Reading.UNKNOWN;
-          if (reading.cursorAt(id, stream, firstOffset).hasOffset()) {
-            added.add(id);
+          long backAt = sources.settled().offsetOfRestore(id);
+          if (reading.equals(own)) {
+            bookmarks.resume(own, id, stream, backAt);
           }
+          reading.cursorAt(id, stream, id >= nextPartitionId ? 0 : backAt);
         });
     if (reading.equals(own)) {
-      outflow.keyOrder.onAdded(added);
+      outflow.keyOrder.onAdded(List.copyOf(partitions.keySet()));
     }
     reading.retune();
   }
 
-  private <T> LackingOffsets<T> lacking(
-      Supplier<Stream<Long>> partitionIds, BiConsumer<Long, T> onFound) {
-    return new LackingOffsets<>(
-        sources,
-        client,
-        partitionIds,
-        onFound.andThen((_, _) -> hasNews = true),
-        outflow::sendMore);
-  }
-
-  private void searchForOffsets() {
-    Denial last = denial;
-    starts.goOn((id, answer) -> new GrantSearch(sources, id, last, answer).start());
-    keyEnds.goOn((id, answer) -> PartitionEnd.find(sources, id, answer));
-  }
-
-  private void resetSearches() {
-    starts.reset();
-    keyEnds.reset();
-  }
-
-  private void noteDenials() {
-    long confirmedMillis = sources.confirmed().millis(); // Before the version is looked at.
-    SettledMetadata.Mark metadata = sources.settled().mark();
-    if (!starts.mayLackSome()
-        && metadata.contentVersion() == reviewedVersion
-        && shares.values().stream().allMatch(ShareMember::hasReportedAll)) {
-      long millis = Math.max(denial.untilMillis(), confirmedMillis);
-      denial =
-          new Denial(
-              Math.min(millis, sources.partitions().clock().earliestMillis()), metadata.version());
-      shares.values().forEach(each -> each.onReached(new ShareHorizon(nextPartitionId, denial)));
-    }
+  private List<Interest> interests() {
+    return readings().stream().flatMap(each -> each.interests.values().stream()).toList();
   }
 
   private List<Reading> readings() {
@@ -495,8 +505,7 @@ public final class Subscriber {
     boolean wasWide = isWide;
     isWide =
         !isClosed
-            && readings().stream()
-                .flatMap(each -> each.interests.values().stream())
+            && interests().stream()
                 .anyMatch(each -> sources.topics().streamsFor(each.filter()) == null);
     sources.wideSubscribers().addAndGet(Boolean.compare(isWide, wasWide));
   }
@@ -509,8 +518,8 @@ public final class Subscriber {
     if (isClosed || isBehind()) {
       return;
     }
-    searchForOffsets();
-    noteDenials();
+    keyEnds.goOn();
+    confirmRules();
     if (own.endedFilters.removeIf(each -> !outflow.unacknowledged.mayNeed(each))) {
       own.retune();
       recount();
@@ -578,9 +587,10 @@ public final class Subscriber {
     hasNews = false;
     outflow.hasSent = false;
     out.number(nextPartitionId).number(metadataVersion);
-    out.list(
-        readings().stream().flatMap(each -> each.interests.values().stream()).toList(),
-        each -> each.write(out));
+    // A resumed member would make the share anew, and know nothing of where it was to begin.
+    var joined = new ArrayList<>(interests());
+    joined.removeIf(each -> each.isShared() && memberFor(each).isJoining());
+    out.list(joined, each -> each.write(out));
     Unacknowledged unacknowledged = outflow.unacknowledged;
     Collection<Unacknowledged.Retained> begun = unacknowledged.retained().values();
     List<String> owed =
@@ -598,10 +608,24 @@ public final class Subscriber {
         .ignorable(3, own.endedFilters.isEmpty(), true, _ -> out.list(own.endedFilters, out::text))
         .ignorable(
             4, unacknowledged.isOfFirstHistory(), true, _ -> unacknowledged.writeHistory(out))
-        .ignorable(5, denial.untilMillis(), Long.MAX_VALUE, out::number)
         .ignorable(6, bookmarks.isEmpty(), true, _ -> bookmarks.write(out))
-        .ignorable(7, denial.untilVersion(), Long.MAX_VALUE, out::number)
         .end();
+  }
+
+  /** Null while the subscriptions that an earlier release has saved are yet to be judged. */
+  public @Nullable Consumer<Encoder> coverageWriter() {
+    return coverage.isFinal() ? coverage::write : null;
+  }
+
+  /**
+   * Follows {@link #read}. {@code narrowed} is null if an earlier release has saved the session.
+   */
+  public void setCoverage(@Nullable Map<String, List<String>> narrowed) {
+    if (narrowed == null) {
+      coverage.resumeUnjudged(interests());
+    } else {
+      coverage.resume(narrowed);
+    }
   }
 
   private void writeRetained(Encoder out) {
@@ -618,21 +642,18 @@ public final class Subscriber {
     return outflow.retained.read(in, List.copyOf(own.interests.values()));
   }
 
-  /** Reads only the filters of the shared subscriptions. */
-  public static List<String> sharesIn(Decoder in) {
+  /** Reads only the subscriptions. */
+  public static List<Interest> interestsIn(Decoder in) {
     in.number();
     in.number();
-    return in.list(() -> Interest.read(in)).stream()
-        .filter(Interest::isShared)
-        .map(Interest::text)
-        .toList();
+    return in.list(() -> Interest.read(in));
   }
 
   public Subscriber read(Decoder in) {
     nextPartitionId = in.number();
     metadataVersion = in.number();
     for (Interest each : in.list(() -> Interest.read(in))) {
-      (each.isShared() ? memberFor(each).reading : own).interests.put(each.text(), each);
+      readingOf(each).interests.put(each.text(), each);
     }
     List<String> owed = in.list(in::text);
     own.readCursors(in);
@@ -643,9 +664,7 @@ public final class Subscriber {
     var _ = in.tagged(2, () -> outflow.keyOrder.read(in));
     own.endedFilters.addAll(in.tagged(3, () -> in.list(in::text), List.of()));
     var _ = in.tagged(4, () -> outflow.unacknowledged.readHistory(in));
-    long deniedUntilMillis = in.tagged(5, in::number, Long.MAX_VALUE);
     var _ = in.tagged(6, () -> bookmarks.read(in));
-    denial = new Denial(deniedUntilMillis, in.tagged(7, in::number, metadataVersion));
     return in.end(this);
   }
 
@@ -663,7 +682,7 @@ public final class Subscriber {
 
   public void close() {
     isClosed = true;
-    resetSearches();
+    keyEnds.reset();
     if (client.expirySeconds() > 0 && charged.savedBytes() > SMALL_SAVED_BYTES) {
       long bytes = charged.bytesWhileSaving();
       MemoryAccount.Share memory = sources.memory();

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -69,6 +70,7 @@ public final class MqttState {
   private final Predicate<String> hasNoStream;
   private final Predicate<String> isRevoked;
   private final Function<ByteBuffer, List<String>> sharesIn;
+  private final BiFunction<String, ByteBuffer, List<String>> narrowedIn;
   private final long run;
   private final SettledMetadata settled;
   private @Nullable WillPublisher wills;
@@ -81,7 +83,7 @@ public final class MqttState {
    * {@code nodeBytes} is the heap for all the partitions that this node may come to lead. {@code
    * hasNoStream} tells whether a user may neither read nor write any, and {@code isRevoked} whether
    * it is a device that has been revoked by name. {@code sharesIn} finds the shared subscriptions
-   * in a session's contents.
+   * in a session's contents, and {@code narrowedIn} the narrowed ones in those of a user's session.
    */
   public MqttState(
       Loop control,
@@ -92,7 +94,9 @@ public final class MqttState {
       long nodeBytes,
       Predicate<String> hasNoStream,
       Predicate<String> isRevoked,
-      Function<ByteBuffer, List<String>> sharesIn) {
+      Function<ByteBuffer, List<String>> sharesIn,
+      BiFunction<String, ByteBuffer, List<String>> narrowedIn) {
+    this.narrowedIn = narrowedIn;
     this.sharesIn = sharesIn;
     this.isRevoked = isRevoked;
     this.hasNoStream = hasNoStream;
@@ -251,6 +255,13 @@ public final class MqttState {
         () -> to.call(request, patienceNanos, reply -> home.execute(() -> done.accept(reply))));
   }
 
+  /** The sessions with a narrowed subscription, in the partitions that are led here. */
+  public NarrowedSessions.Tally narrowed() {
+    return leaders.values().stream()
+        .map(leader -> leader.narrowed.tally())
+        .reduce(NarrowedSessions.Tally.NONE, NarrowedSessions.Tally::plus);
+  }
+
   /** The heap that the partitions led here take. */
   public long usedBytes() {
     return leaders.values().stream().mapToLong(leader -> leader.room.usedBytes()).sum();
@@ -306,6 +317,7 @@ public final class MqttState {
               requireNonNull(wills),
               new ShareLeaver(loops.shardOf(partitionId), this, sharesIn),
               isRevoked,
+              narrowedIn,
               new StreamReads(loops.shardOf(partitionId), partitions, pages),
               settled,
               new DisplacedState(loops.shardOf(partitionId), cluster, partitions, leadership),

@@ -15,6 +15,7 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -135,6 +136,11 @@ final class SessionKeeper {
     this.shares = shares;
     this.fences = fences;
     this.confirmLeadership = confirmLeadership;
+  }
+
+  /** A view, by name. */
+  Map<SessionName, StoredSession> all() {
+    return Collections.unmodifiableMap(sessions);
   }
 
   private long nowMillis() {

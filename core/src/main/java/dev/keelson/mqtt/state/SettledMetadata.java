@@ -1,32 +1,20 @@
 package dev.keelson.mqtt.state;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.PartitionFate;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.ValueFamily;
-import dev.keelson.mqtt.position.Denial;
-import java.nio.ByteBuffer;
-import java.util.Map;
 
 /**
  * How far the metadata had got when it was last whole. It changes in place, so a shard could
  * otherwise see a new partition's id given out before it sees the partition. Any loop may ask.
  */
 public final class SettledMetadata {
-  /**
-   * Every partition with an id below {@code nextPartitionId} is in the metadata, or is deleted. No
-   * restore, recovery or merge has brought one back after {@code returnsVersion}.
-   */
-  public record Mark(
-      long version, long contentVersion, long nextPartitionId, long returnsVersion) {}
+  /** Every partition with an id below {@code nextPartitionId} is in the metadata, or is deleted. */
+  public record Mark(long version, long contentVersion, long nextPartitionId) {}
 
   private final Cluster cluster;
-  private volatile Mark mark = new Mark(0, 0, 0, 0);
-
-  /** Each merge changes these values. The metadata does not record when. */
-  private Map<String, ByteBuffer> histories = Map.of();
+  private volatile Mark mark = new Mark(0, 0, 0);
 
   SettledMetadata(Cluster cluster) {
     this.cluster = cluster;
@@ -36,18 +24,7 @@ public final class SettledMetadata {
 
   private void settle() {
     Metadata metadata = cluster.metadata();
-    Map<String, ByteBuffer> before = histories;
-    histories = metadata.values(ValueFamily.HISTORIES.prefix());
-    long returnsVersion =
-        histories.equals(before)
-            ? Math.max(mark.returnsVersion(), metadata.historiesVersion())
-            : metadata.version();
-    mark =
-        new Mark(
-            metadata.version(),
-            metadata.contentVersion(),
-            metadata.nextPartitionId(),
-            returnsVersion);
+    mark = new Mark(metadata.version(), metadata.contentVersion(), metadata.nextPartitionId());
   }
 
   public Mark mark() {
@@ -60,30 +37,16 @@ public final class SettledMetadata {
         && !live.stream().equals(stream);
   }
 
-  /** Whether a restore or a merge may have brought the partition back since the denial. */
-  boolean mayHaveReturned(long partitionId, Denial denial) {
-    return cluster.metadata().placement(partitionId) == null
-        || offsetOfReturn(partitionId, denial) != Denial.NO_OFFSET;
-  }
-
   /**
-   * Where the partition went on, if a restore or a merge may have brought it back since the denial,
-   * and else {@link Denial#NO_OFFSET}. A move looks the same, if any partition may have come back.
+   * Where a subscription begins in an older partition in which it has no place. If the partition
+   * has been restored from the bucket, it was deleted when the subscription was made, so that is
+   * where it went on. In any doubt it is earlier, so that messages are repeated and not skipped.
    */
-  public long offsetOfReturn(long partitionId, Denial denial) {
-    Metadata metadata = cluster.metadata();
-    Placement placement = metadata.placement(partitionId);
-    Mark settled = mark;
-    if (placement == null
-        || placement.version() <= denial.untilVersion()
-        || (placement.version() <= settled.version()
-            && settled.returnsVersion() <= denial.untilVersion())) {
-      return Denial.NO_OFFSET;
-    }
-    long offset = placement.recovery().resumeOffset();
-    return offset > placement.recovery().firstOffset() || partitionId < History.idOf(metadata)
-        ? offset
-        : Denial.NO_OFFSET;
+  public long offsetOfRestore(long partitionId) {
+    Placement placement = cluster.metadata().placement(partitionId);
+    return placement == null || placement.recovery().restoredTerm() == 0
+        ? 0
+        : placement.recovery().knownCuts().getFirst().resumeOffset();
   }
 
   /** Whether what is remembered about the partition may be dropped. */

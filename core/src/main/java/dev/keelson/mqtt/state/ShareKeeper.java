@@ -4,10 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
-import dev.keelson.mqtt.position.ShareHorizon;
 import dev.keelson.mqtt.position.SharePosition;
-import dev.keelson.mqtt.position.ShareProgress;
-import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -49,9 +46,6 @@ final class ShareKeeper {
      */
     long nextPartitionId;
 
-    /** Saved along with other changes. Null while only nodes of 0.4.0 have reported. */
-    @Nullable ShareHorizon horizon;
-
     final NavigableMap<Long, Long> heardMillisByMember = new TreeMap<>();
     final Map<Long, Long> readerByPartition = new HashMap<>();
     final NavigableMap<Long, Long> namedMillisByPartition = new TreeMap<>();
@@ -59,22 +53,15 @@ final class ShareKeeper {
   }
 
   private final StateClock clock;
-  private final MajorityClock timeOfDay;
   private final ChangeLog log;
   private final StateRoom room;
   private final SettledMetadata metadata;
   private final NavigableMap<SessionName, Share> shares = new TreeMap<>();
   private @Nullable SessionName sweptTo;
 
-  ShareKeeper(
-      StateClock clock,
-      MajorityClock timeOfDay,
-      ChangeLog log,
-      StateRoom room,
-      SettledMetadata metadata) {
+  ShareKeeper(StateClock clock, ChangeLog log, StateRoom room, SettledMetadata metadata) {
     this.metadata = metadata;
     this.clock = clock;
-    this.timeOfDay = timeOfDay;
     this.log = log;
     this.room = room;
   }
@@ -107,7 +94,6 @@ final class ShareKeeper {
             .forEach(each -> saved.put(each.getKey(), each.getValue()));
       }
     }
-    share.horizon = value == null ? null : value.tagged(1, () -> ShareHorizon.read(value));
     recount(name, share);
   }
 
@@ -126,16 +112,17 @@ final class ShareKeeper {
             && room.allows(name.user(), moreBytes, shares.containsKey(name)))) {
       return StateReply.Plain.NO_ROOM;
     }
-    if (shares.put(name, share) == null) {
+    boolean isCreation = shares.put(name, share) == null;
+    if (isCreation) {
       share.nextPartitionId = report.nextPartitionId();
     }
     int placed = share.offsetByPartition.size();
-    StateReply.Unplaced unplaced =
-        place(share, report.progress(), isNew || report.progress().isJoining());
-    List<SharePosition> positions =
-        report.progress().positions().stream()
-            .filter(each -> share.offsetByPartition.containsKey(each.partitionId()))
-            .toList();
+    List<SharePosition> positions = report.progress().positions();
+    boolean joinsOthers = !isCreation && report.progress().isJoining();
+    for (SharePosition each : positions) {
+      share.offsetByPartition.computeIfAbsent(
+          each.partitionId(), _ -> startOf(share, each, joinsOthers));
+    }
     boolean hasChanged = note(share, member, positions) || share.offsetByPartition.size() > placed;
     long endMillis = clock.millis() + report.expirySeconds() * 1_000;
     if (!report.isConnected()) {
@@ -153,57 +140,21 @@ final class ShareKeeper {
       save(name, share);
     }
     return new StateReply.Assigned(
-        report.isConnected() ? assign(share, member, positions) : List.of(), unplaced);
+        report.isConnected() ? assign(share, member, positions) : List.of());
   }
 
   /**
-   * Gives the share a start in the partitions that are new to it. Returns those that need a search,
-   * if any.
+   * Where the share begins in a partition that is new to it. A member that joins proposes the end,
+   * and would pass over what has waited for the others.
    */
-  private StateReply.@Nullable Unplaced place(
-      Share share, ShareProgress progress, boolean isJoining) {
-    List<Long> searched = progress.searched();
-    ShareHorizon horizon = searched == null ? null : share.horizon;
-    Set<Long> heeded = searched == null ? Set.of() : Set.copyOf(searched);
-    var unplaced = new ArrayList<Long>();
-    for (SharePosition each : progress.positions()) {
-      long id = each.partitionId();
-      if (share.offsetByPartition.containsKey(id)) {
-        continue;
-      }
-      if (!each.isProgress() && isOwedWhole(share, each, horizon, isJoining)) {
-        share.offsetByPartition.put(id, 0L);
-      } else if (each.isProgress() || horizon == null || heeded.contains(id)) {
-        share.offsetByPartition.put(id, each.offset());
-      } else {
-        unplaced.add(id);
-      }
-    }
-    if (!unplaced.isEmpty()) {
-      return new StateReply.Unplaced(requireNonNull(horizon), unplaced);
-    }
-    // The controller has not confirmed the horizon of a member that is joining.
-    ShareHorizon reached = progress.horizon();
-    if (reached != null && horizon == null) {
-      share.horizon = reached;
-    } else if (reached != null && horizon != null && !isJoining) {
-      share.horizon = horizon.advancedTo(reached, timeOfDay.earliestMillis());
-    }
-    return null;
-  }
-
-  /**
-   * Of a restored partition, only a member that was there before knows whether the share had seen
-   * it denied.
-   */
-  private boolean isOwedWhole(
-      Share share, SharePosition proposed, @Nullable ShareHorizon horizon, boolean isJoining) {
+  private long startOf(Share share, SharePosition proposed, boolean joinsOthers) {
     long id = proposed.partitionId();
-    boolean mayBeUnseen = proposed.offset() == 0 || (isJoining && id >= share.nextPartitionId);
-    return horizon == null
-        ? mayBeUnseen
-        : id >= horizon.nextPartitionId()
-            || (mayBeUnseen && metadata.mayHaveReturned(id, horizon.denial()));
+    if (proposed.isProgress()) {
+      return proposed.offset();
+    } else if (id >= share.nextPartitionId) {
+      return 0;
+    }
+    return joinsOthers ? metadata.offsetOfRestore(id) : proposed.offset();
   }
 
   /** Returns whether an offset has moved. */
@@ -289,7 +240,6 @@ final class ShareKeeper {
           saved.entrySet(),
           each -> out.number(each.getKey().longValue()).number(each.getValue().longValue()));
     }
-    out.ignorable(1, share.horizon, null, each -> each.write(out));
     log.add(
         name.write(new Encoder().number(RECORD_KIND)).toArray(),
         share.endMillisByMember.isEmpty() ? null : out.end().toArray());

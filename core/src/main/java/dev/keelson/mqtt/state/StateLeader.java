@@ -17,8 +17,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -31,6 +33,7 @@ final class StateLeader {
   private static final long EVICTION_GAP_NANOS = Nanos.seconds(10);
 
   final StateRoom room;
+  final NarrowedSessions narrowed;
   private final Loop loop;
   private final LeaderHandle leadership;
   private final ChangeLog log;
@@ -54,6 +57,7 @@ final class StateLeader {
       WillPublisher wills,
       ShareLeaver shareLeaver,
       Predicate<String> isRevoked,
+      BiFunction<String, ByteBuffer, List<String>> narrowedIn,
       StreamReads streams,
       SettledMetadata metadata,
       DisplacedState displaced,
@@ -76,7 +80,8 @@ final class StateLeader {
             done -> leadership.readIndex(leads -> loop.execute(() -> done.accept(leads))));
     retained = new RetainedKeeper(clock, log, room, streams, metadata);
     this.isRevoked = isRevoked;
-    shares = new ShareKeeper(clock, displaced.partitions().clock(), log, room, metadata);
+    narrowed = new NarrowedSessions(sessions.all(), narrowedIn);
+    shares = new ShareKeeper(clock, log, room, metadata);
     log.load(
         this::replay,
         () -> {
@@ -153,6 +158,7 @@ final class StateLeader {
       sessions.tick();
       retained.tick();
       shares.tick();
+      narrowed.tick(loop.nanos());
       adoptDisplaced();
       evictRevoked();
     }

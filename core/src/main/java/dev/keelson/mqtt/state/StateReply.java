@@ -1,6 +1,5 @@
 package dev.keelson.mqtt.state;
 
-import dev.keelson.mqtt.position.ShareHorizon;
 import dev.keelson.mqtt.position.SharePosition;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.partition.state.Fence;
@@ -9,7 +8,6 @@ import dev.keelson.schema.Encoder;
 import dev.keelson.schema.TooNewException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The answer of a partition's leader to a request. */
 public sealed interface StateReply {
@@ -32,10 +30,7 @@ public sealed interface StateReply {
           case 4 ->
               new RetainedPage(
                   in.list(() -> StoredMessage.read(in)), in.text(), in.tagged(1, in::integer, 0));
-          case 5 ->
-              new Assigned(
-                  SharePosition.read(in),
-                  in.tagged(1, () -> new Unplaced(ShareHorizon.read(in), in.list(in::number))));
+          case 5 -> new Assigned(SharePosition.read(in));
           case 8 -> Standing.readFields(in);
           default -> throw new TooNewException("MQTT reply " + kind);
         });
@@ -127,25 +122,10 @@ public sealed interface StateReply {
   }
 
   /** The partitions that a member of a shared subscription is to read. */
-  record Assigned(List<SharePosition> positions, @Nullable Unplaced unplaced)
-      implements StateReply {
+  record Assigned(List<SharePosition> positions) implements StateReply {
     @Override
     public Encoder write(Encoder out) {
-      return SharePosition.write(positions, out.number(5))
-          .ignorable(
-              1,
-              unplaced,
-              null,
-              some ->
-                  some.horizon
-                      .write(out)
-                      .list(some.partitionIds, each -> out.number(each.longValue())));
+      return SharePosition.write(positions, out.number(5));
     }
   }
-
-  /**
-   * Partitions in which the share has no start yet. It is to be searched for from the horizon, and
-   * then proposed.
-   */
-  record Unplaced(ShareHorizon horizon, List<Long> partitionIds) {}
 }

@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.topic;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** A topic with wildcards: {@code +} for one level, and a last {@code #} for any number. */
@@ -77,6 +78,31 @@ public record TopicFilter(List<String> levels) {
       }
     }
     return true;
+  }
+
+  /** Whether every topic that matches the other filter matches this one. */
+  boolean covers(TopicFilter other) {
+    for (int i = 0; i < levels.size(); i++) {
+      String ours = levels.get(i);
+      String theirs = i < other.levels.size() ? other.levels.get(i) : ALL_LEVELS;
+      if (ours.equals(ALL_LEVELS)) {
+        return true;
+      } else if (theirs.equals(ALL_LEVELS) || !(ours.equals(ONE_LEVEL) || ours.equals(theirs))) {
+        return false;
+      }
+    }
+    return levels.size() == other.levels.size();
+  }
+
+  /** The part of this filter that has {@code name} in place of the wildcard at this level. */
+  TopicFilter naming(int level, String name) {
+    var named = new ArrayList<>(levels);
+    if (named.get(level).equals(ALL_LEVELS)) {
+      named.add(level, name);
+    } else {
+      named.set(level, name);
+    }
+    return new TopicFilter(named);
   }
 
   public static boolean isWildcard(String level) {

@@ -2,6 +2,7 @@ package dev.keelson.mqtt.topic;
 
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Topic;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -70,12 +71,18 @@ public record TopicMap(List<TopicRule> rules) {
 
   /** Whether the filter begins with a dollar sign, and no topic that is served can match it. */
   public boolean isUnserved(TopicFilter filter) {
-    String first = filter.levels().getFirst();
-    return first.startsWith("$")
-        && Stream.concat(rules.stream(), Stream.of(BRIDGES))
-            .map(TopicRule::filter)
-            .noneMatch(
-                each -> each.levels().getFirst().equals(first) && each.overlaps(filter.levels()));
+    return filter.levels().getFirst().startsWith("$") && rulesFor(filter).findAny().isEmpty();
+  }
+
+  /** The rules that map some topic that the filter matches, in their order. */
+  private Stream<TopicRule> rulesFor(TopicFilter filter) {
+    return Stream.concat(rules.stream(), Stream.of(BRIDGES))
+        .filter(rule -> rule.filter().overlaps(filter.levels()))
+        .filter(rule -> isForServers(rule.filter()) == isForServers(filter));
+  }
+
+  private static boolean isForServers(TopicFilter filter) {
+    return filter.levels().getFirst().startsWith("$");
   }
 
   /**
@@ -115,17 +122,37 @@ public record TopicMap(List<TopicRule> rules) {
 
   /** The streams whose messages may match a filter, or null if any stream's may. */
   public @Nullable Set<String> streamsFor(TopicFilter filter) {
-    List<String> levels = filter.levels();
-    String first = levels.get(levels.size() > 1 && levels.getFirst().isEmpty() ? 1 : 0);
-    if (TopicFilter.isWildcard(first)) {
-      return null;
+    var streams = new TreeSet<String>();
+    boolean isAllMapped = false;
+    for (Iterator<TopicRule> each = rulesFor(filter).iterator(); !isAllMapped && each.hasNext(); ) {
+      TopicRule rule = each.next();
+      streams.add(rule.stream());
+      isAllMapped = rule.filter().covers(filter);
     }
-    String named = streamNamedBy(first);
-    var streams = new TreeSet<String>(named == null ? Set.of() : Set.of(named));
-    Stream.concat(rules.stream(), Stream.of(BRIDGES))
-        .filter(rule -> rule.filter().overlaps(levels))
-        .forEach(rule -> streams.add(rule.stream()));
+    String first = filter.levels().get(streamLevelOf(filter));
+    if (TopicFilter.isWildcard(first)) {
+      // A record whose key fits in no topic has its stream's name as its topic.
+      return isAllMapped && !filter.matches(List.of(first)) ? streams : null;
+    }
+    String named = isAllMapped ? null : streamNamedBy(first);
+    if (named != null) {
+      streams.add(named);
+    }
     return streams;
+  }
+
+  private static int streamLevelOf(TopicFilter filter) {
+    return filter.levels().size() > 1 && filter.levels().getFirst().isEmpty() ? 1 : 0;
+  }
+
+  /** Filters for parts of what this one matches: by each of these streams, and by each rule. */
+  public Stream<TopicFilter> partsOf(TopicFilter filter, Stream<String> streams) {
+    int level = streamLevelOf(filter);
+    return Stream.concat(
+        TopicFilter.isWildcard(filter.levels().get(level))
+            ? streams.map(each -> filter.naming(level, each))
+            : Stream.empty(),
+        rulesFor(filter).map(TopicRule::filter));
   }
 
   public boolean mayMatch(TopicFilter filter, String stream) {

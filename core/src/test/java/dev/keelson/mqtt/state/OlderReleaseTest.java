@@ -2,10 +2,6 @@ package dev.keelson.mqtt.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.mqtt.position.Denial;
-import dev.keelson.mqtt.position.ShareHorizon;
-import dev.keelson.mqtt.position.SharePosition;
-import dev.keelson.mqtt.position.ShareProgress;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -65,30 +61,6 @@ class OlderReleaseTest {
                     in.number(),
                     in.bytes())))
         .isEqualTo(List.of(1L, 2L, true, TERMS, 3L, 4L, contents));
-  }
-
-  @Test
-  void readsAReportAndItsReplyThatHaveAHorizon() {
-    var horizon = new ShareHorizon(9, new Denial(8, 7));
-    var positions = List.of(new SharePosition(1, 2, false, false));
-    var progress = new ShareProgress(positions, false, horizon, List.of(1L));
-    Decoder in = fieldsOf(new StateRequest.Report(NAME, 3, true, 4, 5, progress), 7);
-    var assigned =
-        new StateReply.Assigned(positions, new StateReply.Unplaced(horizon, List.of(6L)));
-    var reply = new Decoder(assigned.write(new Encoder()).end().written());
-
-    assertThat(
-            in.end(
-                List.of(
-                    SessionName.read(in),
-                    in.bits(),
-                    in.flag(),
-                    in.number(),
-                    in.number(),
-                    SharePosition.read(in))))
-        .isEqualTo(List.of(NAME, 3L, true, 4L, 5L, positions));
-    assertThat(reply.end(List.of(reply.integer(), SharePosition.read(reply))))
-        .isEqualTo(List.of(5, positions));
   }
 
   private static Decoder fieldsOf(StateRequest request, int kind) {

@@ -78,4 +78,27 @@ class TopicMapTest {
     assertThat(topics.topicOf(new Destination("scans", "7"), "$scans/7")).isEqualTo("$scans/7");
     assertThat(topics.streamsFor(TopicFilter.of("$scans/#"))).containsExactly("scans");
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fleet/7/scan/#, scans",
+    "fleet/+/scan, scans",
+    "fleet/7/#, fleet scans",
+    "site/+/+, doors",
+    "site/#, doors site",
+    "$SYS/#, mqtt-bridges"
+  })
+  void aFilterThatARuleMapsWhollyMatchesNoOtherStream(String filter, String streams) {
+    assertThat(topics.streamsFor(TopicFilter.of(filter))).containsExactly(streams.split(" "));
+  }
+
+  @Test
+  void aFilterHasAPartForEachStreamAndEachRuleThatItMayMatch() {
+    assertThat(topics.partsOf(TopicFilter.of("+/7"), Stream.of("a")))
+        .map(TopicFilter::toString)
+        .containsExactly("a/7");
+    assertThat(topics.partsOf(TopicFilter.of("#"), Stream.of("a")))
+        .map(TopicFilter::toString)
+        .containsExactly("a/#", "fleet/+/scan/#", "site/+/+");
+  }
 }

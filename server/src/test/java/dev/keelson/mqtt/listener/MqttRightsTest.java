@@ -1,26 +1,22 @@
 package dev.keelson.mqtt.listener;
 
+import static dev.keelson.mqtt.listener.SimUsers.PASSWORD;
+import static dev.keelson.mqtt.listener.SimUsers.as;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.keelson.KnownBug;
 import dev.keelson.access.Credential;
 import dev.keelson.access.Fleet;
 import dev.keelson.access.Revocation;
 import dev.keelson.access.StoredAccounts;
-import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
-import dev.keelson.cluster.Operator;
-import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.security.Issuers;
 import dev.keelson.security.TokenIssuer;
-import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
@@ -31,28 +27,19 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.resource.PatternType;
-import org.apache.kafka.common.resource.ResourcePattern;
-import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rights are judged when a message is stored or sent, and not only when a client connects. */
 class MqttRightsTest {
-  private static final Credential PASSWORD =
-      Credential.ofPassword(ScramMechanism.SCRAM_SHA_256, "secret");
-
   private final Simulation cluster =
       Simulation.ofNodes(3).withStream("orders").withStream("payroll");
   private final SimMqtt mqtt = SimMqtt.secured(cluster);
@@ -64,18 +51,12 @@ class MqttRightsTest {
   }
 
   private static AclBinding ruleOnOwnKey(AclOperation operation) {
-    return new AclBinding(
-        new ResourcePattern(ResourceType.TOPIC, "orders/7", PatternType.LITERAL),
-        new AccessControlEntry("User:seven", "*", operation, AclPermissionType.ALLOW));
+    return SimUsers.rule(AclPermissionType.ALLOW, operation, "orders/7");
   }
 
   private void change(Command command) {
     cluster.submit(command);
     cluster.runFor(Nanos.millis(500));
-  }
-
-  private static MqttMessageBuilders.ConnectBuilder as(String user) {
-    return Packets.resume(MQTT_5, "truck").username(user).password("secret".getBytes(UTF_8));
   }
 
   private static MqttConnectMessage withWill(String topic) {
@@ -118,7 +99,8 @@ class MqttRightsTest {
   @Test
   void aWildcardBringsOnlyWhatTheClientMayRead() {
     retain("orders/7", "orders/8", "payroll/7");
-    SimMqttClient client = mqtt.connect(2, as("seven").build());
+    SimMqttClient client =
+        mqtt.connect(2, as("seven").properties(MqttProperties.NO_PROPERTIES).build());
 
     assertThat(client.send(Packets.subscribe(0, "orders/8", "payroll/#", "#")).soon())
         .containsExactly("SUBACK 87 87 0", "PUBLISH orders/7 m");
@@ -259,7 +241,9 @@ class MqttRightsTest {
   void aUserWithNoRightToAnyStreamGetsLittleOfTheRoom() {
     change(StoredAccounts.put("nobody", PASSWORD));
     String[] filters =
-        IntStream.range(0, 40).mapToObj(i -> "+/" + "f".repeat(990) + i).toArray(String[]::new);
+        IntStream.range(0, 40)
+            .mapToObj(i -> "no stream/" + "f".repeat(990) + i)
+            .toArray(String[]::new);
 
     for (int i = 0; i < 40; i++) {
       mqtt.attempt(1, as("nobody").clientId("idler-" + i).build())
@@ -279,7 +263,9 @@ class MqttRightsTest {
   void aRevokedDeviceGivesBackTheRoomThatItHasFilled() throws GeneralSecurityException {
     TokenIssuer issuer = trustFleet();
     String[] filters =
-        IntStream.range(0, 60).mapToObj(i -> "+/" + "f".repeat(990) + i).toArray(String[]::new);
+        IntStream.range(0, 60)
+            .mapToObj(i -> "orders/+/" + "f".repeat(990) + i)
+            .toArray(String[]::new);
     IntStream.iterate(0, i -> i + 1)
         .mapToObj(i -> new SessionName("trucks:7", "idler-" + i))
         .filter(name -> Math.floorMod(name.hash(), 16) == 0)
@@ -382,353 +368,5 @@ class MqttRightsTest {
     assertThat(client.untilClosed()).containsExactly("DISCONNECT 0x87");
     cluster.runFor(Nanos.seconds(20));
     assertThat(mqtt.values("orders")).containsExactly("gone");
-  }
-
-  private static AclBinding readingPayroll() {
-    return new AclBinding(
-        new ResourcePattern(ResourceType.TOPIC, "payroll", PatternType.LITERAL),
-        new AccessControlEntry("User:seven", "*", AclOperation.READ, AclPermissionType.ALLOW));
-  }
-
-  @Test
-  void aSessionThatWasAwayGetsWhatWasSavedAfterANewGrant() {
-    SimMqttClient admin = mqtt.connect(1, as("admin").build());
-    admin.send(Packets.publish("payroll/7", "before", 1, 1)).next();
-    cluster.runFor(Nanos.millis(100));
-    mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
-
-    change(StoredAccounts.put(readingPayroll()));
-    admin.send(Packets.publish("payroll/7", "after", 1, 1)).next();
-    cluster.runFor(Nanos.seconds(10));
-
-    assertThat(mqtt.connect(3, as("seven").build()).takeAll())
-        .containsExactly("PUBLISH payroll/7 after");
-  }
-
-  @Test
-  void aConnectedSessionGetsWhatIsSavedJustAfterANewGrantAndNothingOld() {
-    SimMqttClient admin = mqtt.connect(1, as("admin").build());
-    SimMqttClient client = mqtt.connect(2, as("seven").build()).subscribe(1, "+/7");
-    admin.send(Packets.publish("payroll/7", "before", 1, 1)).next();
-    cluster.runFor(Nanos.seconds(5));
-
-    cluster.submit(StoredAccounts.put(readingPayroll()));
-    admin.send(Packets.publish("payroll/7", "after", 1, 1)).next();
-    cluster.runFor(Nanos.seconds(1));
-
-    assertThat(client.takeAll()).containsExactly("PUBLISH payroll/7 after");
-  }
-
-  private void producePayroll(String text, long aheadMillis) {
-    long millis = cluster.node(1).loop().wallMillis() + aheadMillis;
-    mqtt.produce("payroll", new SimpleRecord(millis, "7".getBytes(UTF_8), text.getBytes(UTF_8)));
-  }
-
-  @Test
-  void aGrantReplaysNoOldCommandsThoughOneIsDatedAhead() {
-    producePayroll("ahead", 86_400_000);
-    producePayroll("old", 0);
-    cluster.runFor(Nanos.seconds(1));
-    SimMqttClient client = mqtt.connect(2, as("seven").build()).subscribe(1, "+/7");
-
-    change(StoredAccounts.put(readingPayroll()));
-    producePayroll("new", 0);
-
-    assertThat(client.takeAll()).containsExactly("PUBLISH payroll/7 new");
-  }
-
-  @Test
-  void aSessionThatWasAwayGetsWhatASlowClockDatedAfterANewGrant() {
-    mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
-
-    change(StoredAccounts.put(readingPayroll()));
-    producePayroll("after", -60_000);
-
-    assertThat(mqtt.connect(3, as("seven").build()).takeAll())
-        .containsExactly("PUBLISH payroll/7 after");
-  }
-
-  @Test
-  void aSessionThatWasAwayGetsJustWhatFollowsAGrantWhateverTheDatesAndTheLeader() {
-    assertAGrantIsFoundBehind(6, MqttRightsTest::ruleForAnother);
-  }
-
-  @Test
-  void changesOfPasswordsAndRevocationsDoNotBlurWhereAGrantBegan() {
-    assertAGrantIsFoundBehind(
-        20,
-        i ->
-            i % 2 == 0
-                ? StoredAccounts.put("other-" + i, PASSWORD)
-                : new Revocation("trucks:" + i, null, null).put());
-  }
-
-  @Test
-  @KnownBug(id = "TI3", failsWith = "payroll/7 slow")
-  void aSlowClocksMessageFollowsAGrantThoughTheRulesHaveChangedManyTimesSince() {
-    assertAGrantIsFoundBehind(20, MqttRightsTest::ruleForAnother);
-  }
-
-  private static Command ruleForAnother(int number) {
-    return StoredAccounts.put(
-        new AclBinding(
-            readingPayroll().pattern(),
-            new AccessControlEntry(
-                "User:other-" + number, "*", AclOperation.READ, AclPermissionType.ALLOW)));
-  }
-
-  private void assertAGrantIsFoundBehind(int changes, IntFunction<Command> each) {
-    producePayroll("a day ahead", 86_400_000);
-    producePayroll("ahead into the absence", 8_000);
-    IntStream.range(0, 10).forEach(_ -> producePayroll("old", 0));
-    cluster.runFor(Nanos.seconds(1));
-    mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
-
-    change(StoredAccounts.put(readingPayroll()));
-    producePayroll("slow", -60_000);
-    var expected = new ArrayList<>(List.of("PUBLISH payroll/7 slow"));
-    for (int i = 0; i < changes; i++) {
-      change(each.apply(i));
-      producePayroll("new " + i, 0);
-      expected.add("PUBLISH payroll/7 new " + i);
-    }
-    cluster.nodes().forEach(SimNode::restart);
-    cluster.runFor(Nanos.seconds(10));
-
-    assertThat(mqtt.connect(3, as("seven").build()).takeAll()).isEqualTo(expected);
-  }
-
-  @Test
-  void aSessionGetsWhatFollowedAGrantThoughTheStreamHasBeenRecoveredSince() {
-    producePayroll("before", 0);
-    cluster.runFor(Nanos.seconds(1));
-    mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
-    change(StoredAccounts.put(readingPayroll()));
-    producePayroll("after", 0);
-    cluster.runFor(Nanos.seconds(2));
-
-    cluster.nodes().subList(0, 2).forEach(SimNode::crash);
-    cluster.runFor(Nanos.seconds(10));
-    new Operator(cluster).recover(cluster.node(3));
-    cluster.nodes().forEach(SimNode::start);
-    cluster.runFor(Nanos.seconds(30));
-
-    assertThat(mqtt.connect(3, as("seven").build()).takeAll())
-        .containsExactly("PUBLISH payroll/7 after");
-  }
-
-  @Test
-  void aGrantBringsASharedSubscriptionNoOldJobsOfAStreamThatIsNewerThanIt() {
-    change(
-        new Command.DeleteTopics(
-            List.of(requireNonNull(cluster.metadata().topic("payroll")).id())));
-    SimMqttClient worker = mqtt.connect(2, as("seven").build()).subscribe(1, "$share/g/+/7");
-    SimMqttClient admin = mqtt.connect(1, as("admin").build());
-    admin.send(Packets.publish("payroll/7", "old", 1, 1)).next();
-    cluster.runFor(Nanos.seconds(10));
-
-    change(StoredAccounts.put(readingPayroll()));
-    admin.send(Packets.publish("payroll/7", "new", 1, 1)).next();
-
-    assertThat(worker.takeAll()).containsExactly("PUBLISH payroll/7 new");
-  }
-
-  @Test
-  void aSubscribeThatCrossesAGrantBringsNothingOld() {
-    producePayroll("old", 0);
-    SimNode leader = cluster.leaderOf("orders");
-    SimNode other = cluster.node(leader.id() % 3 + 1);
-    SimMqttClient client = mqtt.connect(other.id(), as("seven").build());
-    cluster.runFor(Nanos.seconds(1));
-
-    // The grant arrives while the node asks for the end of the other stream.
-    for (int micros = 0; micros < 4_000; micros += 100) {
-      cluster.after(Nanos.micros(micros), () -> client.send(Packets.subscribe(0, "+/7")));
-      change(StoredAccounts.put(readingPayroll()));
-      client.send(MqttMessageBuilders.unsubscribe().messageId(2).addTopicFilter("+/7").build());
-      change(StoredAccounts.delete(readingPayroll()));
-    }
-
-    assertThat(client.soon()).containsOnly("SUBACK 0", "UNSUBACK");
-  }
-
-  @Test
-  void anOldDateHidesNothingThatALeaderStoredBeforeItHeardOfTheGrant() {
-    SimNode lone = cluster.addNode();
-    cluster.runFor(Nanos.seconds(5));
-    cluster.withTopics(
-        List.of(
-            new Command.NewTopic("pay", 1, 1, TopicSettings.DEFAULT, List.of(List.of(lone.id())))));
-    mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
-
-    cluster.cutOff(List.of(lone));
-    change(
-        StoredAccounts.put(
-            new AclBinding(
-                new ResourcePattern(ResourceType.TOPIC, "pay", PatternType.LITERAL),
-                readingPayroll().entry())));
-    mqtt.produce(
-        "pay",
-        new SimpleRecord(cluster.wallMillis(), "7".getBytes(UTF_8), "after".getBytes(UTF_8)));
-    mqtt.produce("pay", new SimpleRecord(1, "8".getBytes(UTF_8), new byte[1]));
-    cluster.network().heal();
-    cluster.runFor(Nanos.seconds(10));
-
-    assertThat(mqtt.connect(3, as("seven").build()).takeAll())
-        .containsExactly("PUBLISH pay/7 after");
-  }
-
-  /** The stream is newer than the share, and is opened to it once its only worker has left. */
-  private void openOldJobsToAShare() {
-    change(
-        new Command.DeleteTopics(
-            List.of(requireNonNull(cluster.metadata().topic("payroll")).id())));
-    SimMqttClient worker = mqtt.connect(2, as("seven").build()).subscribe(1, "$share/g/+/7");
-    mqtt.connect(1, as("admin").build()).send(Packets.publish("payroll/7", "old", 1, 1)).next();
-    cluster.runFor(Nanos.seconds(10));
-    worker.leave();
-    change(StoredAccounts.put(readingPayroll()));
-  }
-
-  @Test
-  void aWorkerThatRepeatsItsSubscriptionAfterAGrantGetsNoOldJobs() {
-    openOldJobsToAShare();
-
-    SimMqttClient worker = mqtt.connect(2, as("seven").build());
-    cluster.runFor(Nanos.millis(20));
-
-    assertThat(worker.subscribe(1, "$share/g/+/7").takeAll()).isEmpty();
-  }
-
-  @Test
-  void aWorkerThatJoinsAfterAGrantGetsNoOldJobs() {
-    openOldJobsToAShare();
-
-    assertThat(
-            mqtt.connect(2, as("seven").clientId("van").build())
-                .subscribe(1, "$share/g/+/7")
-                .takeAll())
-        .isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWorkerThatJoinsAfterAGrantGetsTheJobsThatFollowedIt(boolean leavesAtOnce) {
-    SimMqttClient first = mqtt.connect(2, as("seven").build()).subscribe(1, "$share/g/+/7");
-    producePayroll("old", 0);
-    cluster.runFor(Nanos.seconds(10));
-    first.leave();
-    cluster.nodes().forEach(SimNode::restart);
-    cluster.runFor(Nanos.seconds(10));
-    change(StoredAccounts.put(readingPayroll()));
-    producePayroll("new", 0);
-    cluster.runFor(Nanos.seconds(10));
-
-    SimMqttClient van =
-        mqtt.connect(3, as("seven").clientId("van").build()).subscribe(1, "$share/g/+/7");
-    if (leavesAtOnce) {
-      van.leave();
-      van = mqtt.connect(1, as("seven").clientId("van").build());
-    }
-
-    assertThat(van.takeAll()).containsExactly("PUBLISH payroll/7 new");
-  }
-
-  @Test
-  void aGrantBringsNothingOldFromAStreamWhoseDeletionAndRestoreTheSessionOnceMissed() {
-    Simulation backed =
-        Simulation.setup(4)
-            .archive(bucket -> bucket.graceNanos = Nanos.seconds(600))
-            .archive(true)
-            .start()
-            .withStream("orders");
-    SimMqtt broker = SimMqtt.secured(backed);
-    backed.submit(StoredAccounts.put("seven", PASSWORD));
-    backed.runFor(Nanos.seconds(1));
-    broker.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
-    broker.connect(1, as("admin").build()).send(Packets.publish("payroll/7", "old", 1, 1)).next();
-    backed.runFor(Nanos.seconds(20));
-    Topic payroll = requireNonNull(backed.metadata().topic("payroll"));
-    backed.submit(new Command.DeleteTopics(List.of(payroll.id())));
-    backed.runFor(Nanos.seconds(3));
-    SimMqttClient truck = broker.connect(2, as("seven").build());
-    backed.restore(
-        (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, "payroll", "payroll", reply));
-    backed.runFor(Nanos.seconds(10));
-    truck.leave();
-
-    backed.submit(
-        new Command.Reassign(
-            List.of(new Command.Reassignment(payroll.partitionId(0), List.of(1, 2, 3, 4)))));
-    backed.submit(StoredAccounts.put(readingPayroll()));
-    backed.runFor(Nanos.seconds(10));
-
-    assertThat(broker.connect(2, as("seven").build()).takeAll()).isEmpty();
-  }
-
-  @Test
-  void aGrantBringsNothingOldFromAStreamThatIsMovedLongAfterARecovery() {
-    assertThat(afterAMoveAndAGrantInARecoveredCluster(() -> {})).isEmpty();
-  }
-
-  @Test
-  @KnownBug(id = "TO8", failsWith = "payroll/7 old")
-  void aGrantBringsNothingOldAfterARecoveryAndAMoveThoughTheNodesHaveRestarted() {
-    assertThat(
-            afterAMoveAndAGrantInARecoveredCluster(() -> cluster.nodes().forEach(SimNode::restart)))
-        .isEmpty();
-  }
-
-  private void movePayroll(List<Integer> nodes) {
-    long partitionId = requireNonNull(cluster.metadata().topic("payroll")).partitionId(0);
-    cluster.submit(new Command.Reassign(List.of(new Command.Reassignment(partitionId, nodes))));
-    cluster.runFor(Nanos.seconds(10));
-  }
-
-  private List<String> afterAMoveAndAGrantInARecoveredCluster(Runnable beforeTheReturn) {
-    movePayroll(List.of(3));
-    cluster.nodes().subList(0, 2).forEach(SimNode::crash);
-    cluster.runFor(Nanos.seconds(10));
-    new Operator(cluster).recover(cluster.node(3));
-    cluster.nodes().forEach(SimNode::start);
-    cluster.runFor(Nanos.seconds(30));
-    producePayroll("old", 0);
-    cluster.runFor(Nanos.seconds(5));
-    mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
-
-    movePayroll(List.of(1, 2, 3));
-    change(StoredAccounts.put(readingPayroll()));
-    beforeTheReturn.run();
-    cluster.runFor(Nanos.seconds(10));
-    return mqtt.connect(2, as("seven").build()).takeAll();
-  }
-
-  @Test
-  @KnownBug(id = "TO1", failsWith = "payroll/7 old")
-  void aGrantReplaysNoOldCommandsThoughOneIsDatedOnlySecondsAhead() {
-    producePayroll("ahead", 30_000);
-    producePayroll("old", 0);
-    cluster.runFor(Nanos.seconds(5));
-    SimMqttClient client = mqtt.connect(2, as("seven").build()).subscribe(1, "+/7");
-
-    change(StoredAccounts.put(readingPayroll()));
-    producePayroll("new", 0);
-
-    assertThat(client.takeAll()).containsExactly("PUBLISH payroll/7 new");
-  }
-
-  @Test
-  @KnownBug(id = "TW3", failsWith = "payroll/7 old")
-  void aWorkerThatJoinsAfterAGrantAndARecoveryGetsNoOldJobs() {
-    openOldJobsToAShare();
-    cluster.runFor(Nanos.seconds(2));
-    cluster.nodes().subList(0, 2).forEach(SimNode::crash);
-    cluster.runFor(Nanos.seconds(10));
-    new Operator(cluster).recover(cluster.node(3));
-    cluster.nodes().forEach(SimNode::start);
-    cluster.runFor(Nanos.seconds(30));
-
-    SimMqttClient van = mqtt.connect(2, as("seven").clientId("van").build());
-    assertThat(van.subscribe(1, "$share/g/+/7").takeAll()).isEmpty();
   }
 }

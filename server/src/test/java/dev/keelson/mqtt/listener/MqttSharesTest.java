@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MqttSharesTest {
   private static final int STEPS = 60;
   private static final int STREAMS = 8;
+  private static final int WORKERS = 6;
 
   @ParameterizedTest
   @MethodSource("dev.keelson.mqtt.listener.MqttFaultsTest#seeds")
@@ -79,6 +80,16 @@ class MqttSharesTest {
       cluster.submit(
           StoredAccounts.put(
               "worker", Credential.ofPassword(ScramMechanism.SCRAM_SHA_256, "secret")));
+      var everyStream =
+          new AclBinding(
+              new ResourcePattern(ResourceType.TOPIC, "*", PatternType.LITERAL),
+              new AccessControlEntry("User:worker", "*", AclOperation.READ, AclPermissionType.ALLOW));
+      cluster.submit(StoredAccounts.put(everyStream));
+      cluster.runFor(seconds(1));
+      for (int i = 0; i < WORKERS; i++) {
+        connect("worker", "worker-" + i).subscribe(1, "$share/g/+/7").leave();
+      }
+      cluster.submit(StoredAccounts.delete(everyStream));
       cluster.runFor(seconds(1));
       join();
     }
@@ -118,9 +129,7 @@ class MqttSharesTest {
 
     /** No worker acknowledges a job, so the last one gets them all. */
     void join() {
-      SimMqttClient worker = connect("worker", "worker-" + dice.below(6));
-      workers.add(
-          worker.connAck().isSessionPresent() ? worker : worker.subscribe(1, "$share/g/+/7"));
+      workers.add(connect("worker", "worker-" + dice.below(WORKERS)));
     }
 
     void leave() {

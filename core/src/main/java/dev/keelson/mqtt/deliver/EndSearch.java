@@ -7,23 +7,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps searching for offsets of one kind that a session lacks. A partition that is down is asked
- * again at each call, and holds up no other.
+ * Keeps searching for the ends of partitions that a session lacks. A partition that is down is
+ * asked again at each call, and holds up no other.
  */
-final class LackingOffsets<T> {
+final class EndSearch {
   private final Sources sources;
   private final Recipient client;
   private final Supplier<Stream<Long>> partitionIds;
-  private final BiConsumer<Long, T> onFound;
+  private final BiConsumer<Long, PartitionEnd> onFound;
   private final Runnable onOver;
-  private @Nullable PartitionSurvey<T> search;
+  private @Nullable PartitionSurvey<PartitionEnd> search;
   private boolean mayLackSome;
 
-  LackingOffsets(
+  EndSearch(
       Sources sources,
       Recipient client,
       Supplier<Stream<Long>> partitionIds,
-      BiConsumer<Long, T> onFound,
+      BiConsumer<Long, PartitionEnd> onFound,
       Runnable onOver) {
     this.sources = sources;
     this.client = client;
@@ -32,22 +32,25 @@ final class LackingOffsets<T> {
     this.onOver = onOver;
   }
 
-  boolean mayLackSome() {
-    return mayLackSome;
-  }
-
-  void goOn(PartitionSurvey.Question<T> question) {
+  void goOn() {
     takeFound();
     if (mayLackSome && search == null) {
-      List<Long> ids = partitionIds.get().distinct().toList();
+      List<Long> ids = partitionIds.get().toList();
       mayLackSome = !ids.isEmpty();
       if (mayLackSome) {
-        search = PartitionSurvey.run(sources, ids, question, 0, client, this::onSearched);
+        search =
+            PartitionSurvey.run(
+                sources,
+                ids,
+                (id, answer) -> PartitionEnd.find(sources, id, answer),
+                0,
+                client,
+                this::onSearched);
       }
     }
   }
 
-  /** Ends the search that is under way. To be called before more offsets come to be lacking. */
+  /** Ends the search that is under way. To be called before more ends come to be lacking. */
   void reset() {
     takeFound();
     if (search != null) {
@@ -57,7 +60,7 @@ final class LackingOffsets<T> {
     mayLackSome = true;
   }
 
-  private void onSearched(PartitionSurvey<T> over) {
+  private void onSearched(PartitionSurvey<PartitionEnd> over) {
     if (over.equals(search)) {
       reset();
       onOver.run();
