@@ -5,7 +5,6 @@ import dev.keelson.cluster.metadata.Topic;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.Resource;
@@ -45,13 +44,8 @@ record Account(
         && (former.equals(judged) || !denies(operation, former, keys));
   }
 
-  /** See {@link Rights#allowSomeKeyOfEach}. Only a rule for every name matches the empty one. */
-  boolean allowsSomeKeyOfEach(
-      AclOperation operation, @Nullable Set<String> streams, UnaryOperator<String> judged) {
-    if (streams != null) {
-      return streams.stream()
-          .allMatch(each -> allowsStream(operation, each, judged.apply(each), Rules.Keys.SOME));
-    }
+  /** Only a rule for every name matches the empty name. */
+  boolean allowsSomeKeyOfEveryStream(AclOperation operation) {
     return allows(operation, ResourceType.TOPIC, "", Rules.Keys.SOME)
         && Stream.of(own, fleets, everyones).noneMatch(each -> each.deniesSomeTopic(operation));
   }

@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
 
@@ -183,10 +184,29 @@ public final class Accounts {
     return isAdministrator(user) || account(user).isGranted(Rules::usesSomeTopic);
   }
 
-  /** As {@link Rights#allowSomeKeyOfEach}, for a user who need not be signed in. */
-  public boolean mayReadEach(String user, @Nullable Set<String> streams) {
-    return isAdministrator(user)
-        || account(user).allowsSomeKeyOfEach(AclOperation.READ, streams, this::nameForRules);
+  /** What the present rules let a user do with streams. The user need not be signed in. */
+  public Rights streamRightsOf(String user) {
+    if (isAdministrator(user)) {
+      return Rights.ALL;
+    }
+    Account account = account(user);
+    return new Rights() {
+      @Override
+      public boolean allow(AclOperation operation, ResourceType type, String name) {
+        return type == ResourceType.TOPIC
+            && account.allowsStream(operation, name, nameForRules(name), Rules.Keys.ALL);
+      }
+
+      @Override
+      public boolean allowSomeKey(AclOperation operation, String stream) {
+        return account.allowsStream(operation, stream, nameForRules(stream), Rules.Keys.SOME);
+      }
+
+      @Override
+      public boolean allowSomeKeyOfEveryStream(AclOperation operation) {
+        return account.allowsSomeKeyOfEveryStream(operation);
+      }
+    };
   }
 
   /** The topics that a user may describe under the present rules. Any thread may use the test. */

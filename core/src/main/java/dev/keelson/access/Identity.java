@@ -1,7 +1,6 @@
 package dev.keelson.access;
 
 import dev.keelson.cluster.AccountKeys;
-import java.util.Set;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
@@ -77,13 +76,12 @@ public final class Identity implements Rights {
   }
 
   @Override
-  public boolean allowSomeKeyOfEach(AclOperation operation, @Nullable Set<String> streams) {
+  public boolean allowSomeKeyOfEveryStream(AclOperation operation) {
     Account account = account();
     return account != null
         && !hasExpired()
         && accounts.areConfirmed()
-        && (isAdministrator
-            || account.allowsSomeKeyOfEach(operation, streams, accounts::nameForRules));
+        && (isAdministrator || account.allowsSomeKeyOfEveryStream(operation));
   }
 
   @Override

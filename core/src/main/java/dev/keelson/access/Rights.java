@@ -1,6 +1,5 @@
 package dev.keelson.access;
 
-import java.util.Set;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -20,11 +19,9 @@ public interface Rights {
     return allow(operation, ResourceType.TOPIC, stream);
   }
 
-  /** The same, for each of these streams. Null stands for every stream that there may ever be. */
-  default boolean allowSomeKeyOfEach(AclOperation operation, @Nullable Set<String> streams) {
-    return streams == null
-        ? allowSomeKey(operation, ResourcePattern.WILDCARD_RESOURCE)
-        : streams.stream().allMatch(each -> allowSomeKey(operation, each));
+  /** The same, for every stream that there is or may ever be. */
+  default boolean allowSomeKeyOfEveryStream(AclOperation operation) {
+    return allowSomeKey(operation, ResourcePattern.WILDCARD_RESOURCE);
   }
 
   /** The same, for the messages with one key. A message with no key counts as having "". */

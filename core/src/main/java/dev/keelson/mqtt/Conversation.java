@@ -325,7 +325,7 @@ public final class Conversation {
     return out.tagged(1, subscriber, null, each -> each.write(out))
         .tagged(2, unreleased.spreads(), null, all -> out.list(all, out::number))
         .ignorable(
-            3,
+            SavedSubscriptions.COVERAGE_TAG,
             subscriber == null ? null : subscriber.coverageWriter(),
             null,
             each -> each.accept(out))
@@ -342,7 +342,7 @@ public final class Conversation {
     Subscriber found = in.tagged(1, () -> newSubscriber().read(in));
     unreleased.setSpreads(in.tagged(2, () -> in.list(in::integer), List.of()));
     if (found != null) {
-      found.setCoverage(in.tagged(3, () -> Coverage.read(in)));
+      found.setCoverage(in.tagged(SavedSubscriptions.COVERAGE_TAG, () -> Coverage.read(in)));
     }
     in.end();
     return found;

@@ -19,7 +19,6 @@ import dev.keelson.mqtt.state.MqttState;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.transport.PeerRpc;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -77,13 +76,7 @@ public final class MqttBroker {
             user -> accounts != null && !accounts.usesSomeTopic(user),
             user -> accounts != null && accounts.isRevokedByName(user),
             SavedSubscriptions::sharesIn,
-            (user, contents) ->
-                accounts == null
-                    ? List.of()
-                    : SavedSubscriptions.in(contents)
-                        .narrowed(
-                            filter ->
-                                accounts.mayReadEach(user, settings.topics().streamsFor(filter))));
+            new Narrowing(parts.cluster(), topics, accounts));
     inflows =
         new Inflow.Shared(
             loops,

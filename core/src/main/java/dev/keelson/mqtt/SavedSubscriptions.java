@@ -5,12 +5,10 @@ import dev.keelson.mqtt.deliver.Interest;
 import dev.keelson.mqtt.deliver.Subscriber;
 import dev.keelson.mqtt.publish.SpareProducers;
 import dev.keelson.mqtt.publish.Unreleased;
-import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.schema.Decoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param coverage see {@link Subscriber#setCoverage}
  */
 record SavedSubscriptions(List<Interest> interests, @Nullable Map<String, List<String>> coverage) {
+  static final int COVERAGE_TAG = 3;
+
   static SavedSubscriptions in(ByteBuffer contents) {
     if (!contents.hasRemaining()) {
       return new SavedSubscriptions(List.of(), null);
@@ -28,23 +28,11 @@ record SavedSubscriptions(List<Interest> interests, @Nullable Map<String, List<S
     new Unreleased(new SpareProducers()).read(in);
     List<Interest> interests = in.tagged(1, () -> Subscriber.interestsIn(in), List.of());
     var _ = in.tagged(2, () -> in.list(in::integer));
-    return new SavedSubscriptions(interests, in.tagged(3, () -> Coverage.read(in)));
+    return new SavedSubscriptions(interests, in.tagged(COVERAGE_TAG, () -> Coverage.read(in)));
   }
 
   /** The filters of the shared subscriptions. */
   static List<String> sharesIn(ByteBuffer contents) {
     return in(contents).interests.stream().filter(Interest::isShared).map(Interest::text).toList();
-  }
-
-  /** The filters that are narrowed, or that will be when the client is back. */
-  List<String> narrowed(Predicate<TopicFilter> mayReadEach) {
-    return interests.stream()
-        .filter(
-            each ->
-                coverage == null
-                    ? !mayReadEach.test(each.filter())
-                    : coverage.containsKey(each.text()))
-        .map(Interest::text)
-        .toList();
   }
 }

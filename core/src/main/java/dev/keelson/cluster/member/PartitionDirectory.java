@@ -1,7 +1,6 @@
 package dev.keelson.cluster.member;
 
 import dev.keelson.archive.DeletedReplicas;
-import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.controller.ControllerClient;
@@ -134,9 +133,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   public Milestone latestMilestoneOf(long partitionId) {
     Metadata metadata = cluster.metadata();
     Topic topic = metadata.topicOf(partitionId);
-    return new Milestone(
-        metadata.hasValues(AccountKeys.RULES) ? metadata.rulesVersion() : 0,
-        topic == null || topic.earlierCounts().isEmpty() ? 0 : topic.partitions());
+    return new Milestone(topic == null || topic.earlierCounts().isEmpty() ? 0 : topic.partitions());
   }
 
   @Override

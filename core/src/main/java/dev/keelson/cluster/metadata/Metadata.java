@@ -62,7 +62,6 @@ public final class Metadata implements ValueFamily.Values {
 
   private volatile long contentVersion;
   private volatile long accountsVersion;
-  private volatile long rulesVersion;
   private boolean hasPublished;
   private volatile long settingsVersion;
   private volatile long historiesVersion;
@@ -122,11 +121,6 @@ public final class Metadata implements ValueFamily.Values {
   /** As {@link #contentVersion}, for passwords, access rules, fleets and revocations alone. */
   public long accountsVersion() {
     return accountsVersion;
-  }
-
-  /** As {@link #contentVersion}, for access rules alone. */
-  public long rulesVersion() {
-    return rulesVersion;
   }
 
   /** No stream's settings have changed after this version. It rises before they are seen to. */
@@ -474,9 +468,6 @@ public final class Metadata implements ValueFamily.Values {
     // A snapshot replaces other metadata, and has no change for what was deleted in between.
     if (!hasPublished || changesAValue(applied, ValueFamily::isOfAccounts)) {
       accountsVersion = version;
-    }
-    if (!hasPublished || changesAValue(applied, ValueFamily.ACCESS_RULES::owns)) {
-      rulesVersion = version;
     }
     if (!applied.stream().allMatch(Metadata::isAboutGrants)) {
       contentVersion = version;

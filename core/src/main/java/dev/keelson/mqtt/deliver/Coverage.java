@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 import static org.apache.kafka.common.acl.AclOperation.READ;
 
 import dev.keelson.access.Rights;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.TopicFilter;
+import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
@@ -47,9 +49,10 @@ public final class Coverage {
   record Reach(boolean isWhole, NavigableMap<Long, String> partitions) {}
 
   /** The streams that narrowed subscriptions are to follow from now on, by their filters. */
-  record Growth(Map<String, Set<String>> streams, boolean opensAnOldStream) {}
+  public record Growth(Map<String, Set<String>> streams, boolean opensAnOldStream) {}
 
-  private final Sources sources;
+  private final Cluster cluster;
+  private final TopicMap topics;
   private final Rights rights;
 
   /** The names of the streams that each narrowed subscription follows. */
@@ -61,33 +64,35 @@ public final class Coverage {
   /** The narrowed subscriptions that this connection has made, and that end with it. */
   private final Set<String> fleeting = new HashSet<>();
 
-  Coverage(Sources sources, Rights rights) {
-    this.sources = sources;
+  public Coverage(Cluster cluster, TopicMap topics, Rights rights) {
+    this.cluster = cluster;
+    this.topics = topics;
     this.rights = rights;
   }
 
   /** Whether some message that the client may read could match. */
   boolean mayReadSome(TopicFilter filter) {
-    Destination only =
-        filter.hasWildcard() ? null : sources.topics().destinationOf(filter.toString());
+    Destination only = filter.hasWildcard() ? null : topics.destinationOf(filter.toString());
     if (only != null) {
       return rights.allowKey(READ, only.stream(), requireNonNullElse(only.key(), ""));
     }
-    Set<String> streams = sources.topics().streamsFor(filter);
+    Set<String> streams = topics.streamsFor(filter);
     return streams == null
         || streams.isEmpty()
         || streams.stream().anyMatch(each -> rights.allowSomeKey(READ, each));
   }
 
   /** Whether the client may read some keys, at least, of every stream that could match. */
-  boolean mayReadEach(TopicFilter filter) {
-    return rights.allowSomeKeyOfEach(READ, sources.topics().streamsFor(filter));
+  public boolean mayReadEach(TopicFilter filter) {
+    Set<String> streams = topics.streamsFor(filter);
+    return streams == null
+        ? rights.allowSomeKeyOfEveryStream(READ)
+        : streams.stream().allMatch(each -> rights.allowSomeKey(READ, each));
   }
 
   /** A few filters that overlap this one, and for which the client has the rights. */
   List<String> adviceFor(TopicFilter filter) {
-    return sources
-        .topics()
+    return topics
         .partsOf(filter, readableStreamsOf(filter).map(Topic::name).sorted())
         .filter(this::mayReadEach)
         .map(TopicFilter::toString)
@@ -129,7 +134,7 @@ public final class Coverage {
    *
    * @param isUnseen whether the session meets a stream for the first time
    */
-  Growth growthOf(Collection<Interest> interests, Predicate<Topic> isUnseen) {
+  public Growth growthOf(Collection<Interest> interests, Predicate<Topic> isUnseen) {
     var streams = new TreeMap<String, Set<String>>();
     boolean opensAnOldStream = false;
     for (Interest each : interests) {
@@ -156,7 +161,7 @@ public final class Coverage {
    * A narrowing is final only if the controller has confirmed the rules, since a node that has yet
    * to hear of a grant would leave that stream out for good.
    */
-  void apply(Growth growth, boolean areRulesConfirmed) {
+  public void apply(Growth growth, boolean areRulesConfirmed) {
     List.copyOf(unjudged).stream()
         .filter(text -> !growth.streams.containsKey(text))
         .forEach(this::onUnsubscribed);
@@ -175,7 +180,7 @@ public final class Coverage {
     Set<String> names = narrowed.computeIfAbsent(text, _ -> new TreeSet<>());
     names.addAll(streams);
     if (names.size() > MAX_NAMES) {
-      names.removeIf(name -> sources.cluster().metadata().topic(name) == null);
+      names.removeIf(name -> cluster.metadata().topic(name) == null);
     }
   }
 
@@ -184,7 +189,7 @@ public final class Coverage {
     var names = new TreeSet<String>();
     for (Interest each : interests) {
       Set<String> named = narrowed.get(each.text());
-      named = named == null ? sources.topics().streamsFor(each.filter()) : named;
+      named = named == null ? topics.streamsFor(each.filter()) : named;
       if (named == null) {
         return partitionsOf(streamsOf(each.filter()));
       }
@@ -206,14 +211,14 @@ public final class Coverage {
   }
 
   private Stream<Topic> streamsOf(TopicFilter filter) {
-    Set<String> names = sources.topics().streamsFor(filter);
+    Set<String> names = topics.streamsFor(filter);
     return names == null
-        ? served(sources.cluster().metadata().topicsInAnyOrder().stream())
+        ? served(cluster.metadata().topicsInAnyOrder().stream())
         : streamsNamed(names);
   }
 
   private Stream<Topic> streamsNamed(Set<String> names) {
-    Metadata metadata = sources.cluster().metadata();
+    Metadata metadata = cluster.metadata();
     return served(names.stream().map(metadata::topic).filter(Objects::nonNull));
   }
 
@@ -222,7 +227,7 @@ public final class Coverage {
   }
 
   /** Filters that begin with a wildcard follow the same streams, which are written once. */
-  void write(Encoder out) {
+  public void write(Encoder out) {
     var filtersByStreams = new LinkedHashMap<Set<String>, List<String>>();
     narrowed.forEach(
         (text, names) -> {
@@ -250,7 +255,7 @@ public final class Coverage {
     saved.forEach(this::follow);
   }
 
-  void resumeUnjudged(Collection<Interest> interests) {
+  public void resumeUnjudged(Collection<Interest> interests) {
     interests.forEach(each -> unjudged.add(each.text()));
   }
 }

@@ -108,7 +108,7 @@ public final class Subscriber {
       Sources sources, Recipient client, Rights rights, SessionName name, int window) {
     this.sources = sources;
     this.client = client;
-    coverage = new Coverage(sources, rights);
+    coverage = new Coverage(sources.cluster(), sources.topics(), rights);
     this.name = name;
     outflow = new Outflow(sources, client, rights, name, window);
     own = outflow.own;

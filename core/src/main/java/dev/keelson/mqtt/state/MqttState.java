@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -70,7 +69,7 @@ public final class MqttState {
   private final Predicate<String> hasNoStream;
   private final Predicate<String> isRevoked;
   private final Function<ByteBuffer, List<String>> sharesIn;
-  private final BiFunction<String, ByteBuffer, List<String>> narrowedIn;
+  private final NarrowedSessions.Reader narrowing;
   private final long run;
   private final SettledMetadata settled;
   private @Nullable WillPublisher wills;
@@ -83,7 +82,7 @@ public final class MqttState {
    * {@code nodeBytes} is the heap for all the partitions that this node may come to lead. {@code
    * hasNoStream} tells whether a user may neither read nor write any, and {@code isRevoked} whether
    * it is a device that has been revoked by name. {@code sharesIn} finds the shared subscriptions
-   * in a session's contents, and {@code narrowedIn} the narrowed ones in those of a user's session.
+   * in a session's contents.
    */
   public MqttState(
       Loop control,
@@ -95,8 +94,8 @@ public final class MqttState {
       Predicate<String> hasNoStream,
       Predicate<String> isRevoked,
       Function<ByteBuffer, List<String>> sharesIn,
-      BiFunction<String, ByteBuffer, List<String>> narrowedIn) {
-    this.narrowedIn = narrowedIn;
+      NarrowedSessions.Reader narrowing) {
+    this.narrowing = narrowing;
     this.sharesIn = sharesIn;
     this.isRevoked = isRevoked;
     this.hasNoStream = hasNoStream;
@@ -317,7 +316,7 @@ public final class MqttState {
               requireNonNull(wills),
               new ShareLeaver(loops.shardOf(partitionId), this, sharesIn),
               isRevoked,
-              narrowedIn,
+              narrowing,
               new StreamReads(loops.shardOf(partitionId), partitions, pages),
               settled,
               new DisplacedState(loops.shardOf(partitionId), cluster, partitions, leadership),

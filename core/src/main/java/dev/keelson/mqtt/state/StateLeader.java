@@ -17,10 +17,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -57,7 +55,7 @@ final class StateLeader {
       WillPublisher wills,
       ShareLeaver shareLeaver,
       Predicate<String> isRevoked,
-      BiFunction<String, ByteBuffer, List<String>> narrowedIn,
+      NarrowedSessions.Reader narrowing,
       StreamReads streams,
       SettledMetadata metadata,
       DisplacedState displaced,
@@ -80,7 +78,8 @@ final class StateLeader {
             done -> leadership.readIndex(leads -> loop.execute(() -> done.accept(leads))));
     retained = new RetainedKeeper(clock, log, room, streams, metadata);
     this.isRevoked = isRevoked;
-    narrowed = new NarrowedSessions(sessions.all(), narrowedIn);
+    narrowed =
+        new NarrowedSessions(sessions.all(), sessions::rewrite, narrowing, displaced.cluster());
     shares = new ShareKeeper(clock, log, room, metadata);
     log.load(
         this::replay,

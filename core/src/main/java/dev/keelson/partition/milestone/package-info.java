@@ -1,5 +1,5 @@
 /**
- * Where changes of the metadata, and the steps of an append, fall in a partition's log. These are
+ * Where additions of partitions, and the steps of an append, fall in a partition's log. These are
  * immutable values, for any thread.
  */
 @NullMarked

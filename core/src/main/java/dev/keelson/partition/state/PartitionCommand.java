@@ -87,8 +87,7 @@ public sealed interface PartitionCommand {
     return switch (this) {
       case Appended(long id, long offset) ->
           encode(28, new Encoder().number(id).number(offset).end());
-      case Passed(Milestone(long rulesVersion, int partitions)) ->
-          encode(35, new Encoder().number(rulesVersion).number(partitions).end());
+      case Passed(Milestone milestone) -> encode(35, milestone.write(new Encoder()));
       case RaiseFence(long fence) -> encode(30, new Encoder().number(fence).end());
       case Trim(long offset) -> encode(0, offset);
       case ForgetProducers(int kept) -> encode(1, kept);
@@ -145,7 +144,7 @@ public sealed interface PartitionCommand {
           case 28 -> in.end(new Appended(in.number(), in.number()));
           case 21 -> in.end(new Untrim(in.number()));
           case 30 -> in.end(new RaiseFence(in.number()));
-          case 35 -> in.end(new Passed(new Milestone(in.number(), in.integer())));
+          case 35 -> new Passed(Milestone.read(in));
           default -> throw new TooNewException("partition command " + kind);
         };
     Decoder.require(!in.rest().hasRemaining(), "a command is too long");

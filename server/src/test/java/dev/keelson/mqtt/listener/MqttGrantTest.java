@@ -298,10 +298,10 @@ class MqttGrantTest {
   void aSavedSubscriptionIsNarrowedToWhatItsUserMayReadAndSkipsNothingThere(String filter) {
     cluster.withStream("granted");
     produce("payroll", "old", 0);
-    saveAsOldRelease(filter);
     change(StoredAccounts.put(reading("granted")));
     change(StoredAccounts.put(reading("created")));
     change(StoredAccounts.put(reading("created-later")));
+    saveAsOldRelease(filter); // As if it had left before those grants.
     cluster.withStream("created");
     Stream.of("orders", "granted", "created").forEach(each -> produce(each, "m", -60_000));
     assertThat(notices())
@@ -336,6 +336,19 @@ class MqttGrantTest {
 
     assertThat(truck.takeAll()).containsExactly("PUBLISH payroll/7 new");
     assertThat(notices()).isEmpty();
+  }
+
+  @Test
+  void aSavedSubscriptionIsNarrowedWhileItsClientIsAwaySoThatALaterGrantReplaysNothing() {
+    produce("payroll", "old", 0);
+    saveAsOldRelease("+/7");
+    assertThat(notices()).hasSize(1);
+
+    change(StoredAccounts.put(reading("*")));
+    produce("orders", "m", 0);
+
+    assertThat(truck(2).takeAll()).containsExactly("PUBLISH orders/7 m");
+    assertThat(notices()).hasSize(1);
   }
 
   @Test

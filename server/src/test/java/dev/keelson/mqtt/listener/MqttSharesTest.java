@@ -83,7 +83,8 @@ class MqttSharesTest {
       var everyStream =
           new AclBinding(
               new ResourcePattern(ResourceType.TOPIC, "*", PatternType.LITERAL),
-              new AccessControlEntry("User:worker", "*", AclOperation.READ, AclPermissionType.ALLOW));
+              new AccessControlEntry(
+                  "User:worker", "*", AclOperation.READ, AclPermissionType.ALLOW));
       cluster.submit(StoredAccounts.put(everyStream));
       cluster.runFor(seconds(1));
       for (int i = 0; i < WORKERS; i++) {

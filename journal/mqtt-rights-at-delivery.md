@@ -1,0 +1,25 @@
+# MQTT's rights are those at delivery
+
+**The problem.** In 0.5.0 a subscription had cursors only in the streams that its user could read. When a rule opened another, the session had to find where the grant fell in that stream.
+No offset says so: a leader that is cut off from the controller goes on storing. The search used producers' timestamps and eight milestones for each partition, and every fix traded a replay for a loss
+([TI3](bugs/ti3-grant-goes-by-timestamps.md), [TO1](bugs/to1-old-date-hides-granted.md), [TO8](bugs/to8-unseen-range-never-ends.md), [TW3](bugs/tw3-recovery-replays-to-new-worker.md)).
+
+**The decision.** Remove the question. A lasting or shared subscription has a cursor in every partition that its filter can match, whatever rights do later, and each message is judged as it is sent.
+So that a device cannot make a node read every stream, such a subscription needs a rule for all that it can match. Every start now follows from the metadata, with no search and no clock. A change of rules no longer adds an entry to each busy partition,
+and nodes with subscribers no longer ask the controller once a second.
+
+| question | options | chosen |
+|---|---|---|
+| Do streams that do not exist count? | Only existing ones: a device could subscribe today, and be refused once somebody creates a stream. | They count. |
+| `fleet/7/scan/#` under the rule `fleet/{key}/scan/#=scans` | It used to read a stream `fleet` as well, so every user of rules would have been refused. | A filter that a rule maps wholly matches no other stream. |
+| A clean session with `+/7` | Cursors everywhere: exact, but any user could make a node read all streams. Begin at the end when a grant is noticed: a silent gap. | It reads what it may, and is closed when an old stream opens. |
+| A client repeats a saved `+/7` | Refuse it: most clients subscribe at each connect, and some exit on a refusal, so the upgrade would stop them. | Accept it, and begin at the ends of streams that have opened. |
+| When is a saved subscription narrowed? | When its client returns. That was built first. The obvious answer to the status, a grant of `*`, then replayed every stream to each device that was away. | Also by the session's keeper, within seconds of a new node leading its partition. |
+| A stream that was granted under 0.5.0 while the session was away | One search by time: right with honest clocks, but it skips what a slow clock dated. The end: skips everything. | From its start. It repeats, and never skips. |
+
+**What it costs.** The last row is a replay that 0.5.0 usually avoided. The same goes for an old stream that a change of `--mqtt-rules` brings under a saved filter, and for a share whose record a recovery has lost.
+A subscription that has lost its right to a stream goes on reading it, and passes over each message.
+
+**A hole that this opened.** A session could be saved with a share whose keeper had never heard of it, if the SUBSCRIBE was cut short. Its next connection would have made the share anew, from offset 0. Such a subscription is now left out of the saved session until the keeper has answered.
+
+**Tests.** `MqttGrantTest`, `MqttSharesTest`, and `RandomRightsTest`, which checks each delivery against a model while rules, streams and nodes change.
