@@ -275,6 +275,30 @@ tests:
         exp_samples:
           - {labels: 'group_stream:keelson_consumer_lag:sum{job="keelson", group="dispatch", stream="scans"}', value: 30}
 
+  - name: lag counts no offset that was skipped or has expired, and leaves no partition out
+    interval: 1m
+    input_series:
+      - {series: 'keelson_partition_end_offset{job="keelson", instance="n1", stream="scans", partition="0"}', values: 1000000050}
+      - {series: 'keelson_partition_messages{job="keelson", instance="n1", stream="scans", partition="0"}', values: 150}
+      - {series: 'keelson_partition_end_offset{job="keelson", instance="n2", stream="scans", partition="1"}', values: 900}
+      - {series: 'keelson_partition_messages{job="keelson", instance="n2", stream="scans", partition="1"}', values: 400}
+      - {series: 'keelson_group_committed_offset{job="keelson", instance="n3", group="whole", stream="scans", partition="0"}', values: 70}
+      - {series: 'keelson_group_skipped_offsets{job="keelson", instance="n3", group="whole", stream="scans", partition="0"}', values: 999999900}
+      - {series: 'keelson_group_committed_offset{job="keelson", instance="n3", group="whole", stream="scans", partition="1"}', values: 10}
+      - {series: 'keelson_group_committed_offset{job="keelson", instance="n3", group="half", stream="scans", partition="1"}', values: 890}
+      - {series: 'keelson_group_committed_offset{job="keelson", instance="n3", group="unled", stream="scans", partition="0"}', values: 1000000050}
+      - {series: 'keelson_group_committed_offset{job="keelson", instance="n3", group="unled", stream="scans", partition="1"}', values: 900}
+      - {series: 'keelson_group_committed_offset{job="keelson", instance="n3", group="unled", stream="scans", partition="2"}', values: 5}
+    promql_expr_test:
+      - expr: group_stream:keelson_consumer_lag:sum
+        eval_time: 0m
+        exp_samples:
+          - {labels: 'group_stream:keelson_consumer_lag:sum{job="keelson", group="whole", stream="scans"}', value: 480}
+      - expr: group_stream:keelson_consumer_lag:at_most{group="half"}
+        eval_time: 0m
+        exp_samples:
+          - {labels: 'group_stream:keelson_consumer_lag:at_most{job="keelson", group="half", stream="scans"}', value: 160}
+
   - name: a certificate is a ticket for its last 30 days and a page for its last 3, until it is renewed
     interval: 1m
     input_series:

@@ -6,15 +6,45 @@ groups:
       # By node, because one node's partitions are too few to move a whole cluster's p99.
       - record: instance:keelson_publish_duration_seconds:p99
         expr: histogram_quantile(0.99, rate(keelson_publish_duration_seconds_bucket[1m]))
-      # The two halves come from different nodes, up to a scrape apart.
-      - record: group_stream_partition:keelson_consumer_lag:messages
+      # A group's coordinator knows its offsets, and each partition's leader the rest. So the halves
+      # of a lag come from different nodes, up to a scrape apart.
+      - record: stream_partition:keelson_partition_messages:max
+        expr: max by (job, stream, partition) (keelson_partition_messages)
+      - record: group_stream_partition:keelson_group_committed_offset:max
+        expr: max by (job, group, stream, partition) (keelson_group_committed_offset)
+      - record: group_stream_partition:keelson_consumer_lag:offsets
         expr: |
           clamp_min(
             max by (job, stream, partition) (keelson_partition_end_offset)
-              - on (job, stream, partition) group_right
-            max by (job, group, stream, partition) (keelson_group_committed_offset), 0)
+              - on (job, stream, partition) group_right ()
+            (group_stream_partition:keelson_group_committed_offset:max
+                + max by (job, group, stream, partition) (keelson_group_skipped_offsets)
+              or group_stream_partition:keelson_group_committed_offset:max), 0)
+      # Messages that have expired are not waiting to be read.
+      - record: group_stream_partition:keelson_consumer_lag:messages
+        expr: |
+          (stream_partition:keelson_partition_messages:max
+            < on (job, stream, partition) group_right group_stream_partition:keelson_consumer_lag:offsets)
+          or group_stream_partition:keelson_consumer_lag:offsets
+      # The messages of a stream's partitions in which the group has committed nothing.
+      - record: group_stream:keelson_consumer_lag:uncommitted
+        expr: |
+          sum by (job, stream) (stream_partition:keelson_partition_messages:max)
+            - on (job, stream) group_right
+          sum by (job, group, stream) (
+            stream_partition:keelson_partition_messages:max
+              + on (job, stream, partition) group_right 0 * group_stream_partition:keelson_group_committed_offset:max)
+      - record: group_stream:keelson_consumer_lag:at_most
+        expr: |
+          sum by (job, group, stream) (
+            group_stream_partition:keelson_consumer_lag:messages or group_stream:keelson_consumer_lag:uncommitted)
+      # Absent while it is unknown: a partition has messages and no commit, or has no leader.
       - record: group_stream:keelson_consumer_lag:sum
-        expr: sum by (job, group, stream) (group_stream_partition:keelson_consumer_lag:messages)
+        expr: |
+          group_stream:keelson_consumer_lag:at_most
+          unless group_stream:keelson_consumer_lag:uncommitted > 0
+          unless count by (job, group, stream) (group_stream_partition:keelson_group_committed_offset:max)
+            > count by (job, group, stream) (group_stream_partition:keelson_consumer_lag:messages)
 
   - name: keelson-clients
     rules:
@@ -80,11 +110,11 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the room for {{ $labels.room }} is in use. From 80%, only administrators can add streams."
       - alert: KeelsonConsumerFallsBehind
-        expr: group_stream:keelson_consumer_lag:sum > 100000 and deriv(group_stream:keelson_consumer_lag:sum[10m]) > 0
+        expr: group_stream:keelson_consumer_lag:at_most > 100000 and deriv(group_stream:keelson_consumer_lag:at_most[10m]) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.group }} is {{ $value | humanize }} messages behind in {{ $labels.stream }}."
+          summary: "{{ $labels.group }} is up to {{ $value | humanize }} messages behind in {{ $labels.stream }}."
       - alert: KeelsonGroupKeepsRebalancing
         expr: max by (job, group) (keelson_group_rebalancing) == 1
         for: 15m

@@ -10,6 +10,7 @@ import java.util.List;
  * @param stuck whether it leads, and has for some seconds been unable to save anything
  * @param betweenLeaders whether it has been without a leader for no longer than a hand-off takes
  * @param followers empty unless it leads
+ * @param jumps those of its recoveries and restores
  */
 public record ReplicaStatus(
     long partitionId,
@@ -21,7 +22,8 @@ public record ReplicaStatus(
     long sizeBytes,
     boolean stuck,
     boolean betweenLeaders,
-    List<Follower> followers) {
+    List<Follower> followers,
+    List<OffsetJump> jumps) {
 
   /** A partition that has had no leader for longer than this is not just being handed off. */
   public static final long HAND_OFF_NANOS = Nanos.millis(500);
@@ -36,6 +38,21 @@ public record ReplicaStatus(
 
   public ReplicaStatus withOffsets(long start, long end) {
     return new ReplicaStatus(
-        partitionId, leader, epoch, voter, start, end, sizeBytes, stuck, betweenLeaders, followers);
+        partitionId,
+        leader,
+        epoch,
+        voter,
+        start,
+        end,
+        sizeBytes,
+        stuck,
+        betweenLeaders,
+        followers,
+        jumps);
+  }
+
+  /** The most that it can hold. Compaction and transactions leave offsets with no message too. */
+  public long messages() {
+    return OffsetJump.messagesBetween(jumps, startOffset, endOffset);
   }
 }

@@ -1,11 +1,16 @@
 package dev.keelson.metrics;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.Groups;
 import dev.keelson.group.state.CommittedOffset;
 import dev.keelson.group.state.GroupSurvey;
 import dev.keelson.group.state.GroupSurvey.GroupSize;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Slices;
+import dev.keelson.partition.OffsetJump;
+import dev.keelson.partition.RecoveryPoint.Cut;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.status.NodeMonitor;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -32,18 +37,27 @@ public final class GroupMetrics {
     }
   }
 
+  /** How many offsets a partition jumps over, beyond where a group is. */
+  private record Skipped(CommittedOffset at, long offsets) {}
+
+  private final Loop loop;
   private final Groups groups;
+  private final Cluster cluster;
   private final List<Runnable> awaitingSurvey = new ArrayList<>();
 
   /** Held only while the scrapes that waited for it take their samples. */
   private GroupSurvey.Result survey = GroupSurvey.Result.EMPTY;
 
-  private GroupMetrics(Groups groups) {
+  private List<Skipped> skipped = List.of();
+
+  private GroupMetrics(Loop loop, Groups groups, Cluster cluster) {
+    this.loop = loop;
+    this.cluster = cluster;
     this.groups = groups;
   }
 
   public static void register(
-      Metrics metrics, NodeMonitor monitor, Cluster cluster, Groups groups) {
+      Metrics metrics, Loop loop, NodeMonitor monitor, Cluster cluster, Groups groups) {
     metrics.<EndOffset>gauges(
         "partition_end_offset",
         "The offset after the last saved message, of each partition led here.",
@@ -51,7 +65,14 @@ public final class GroupMetrics {
         end ->
             new Metrics.Series(
                 labels(end.topic().name(), end.partition()), (double) end.led().endOffset()));
-    new GroupMetrics(groups).registerSurveyed(metrics);
+    metrics.<EndOffset>gauges(
+        "partition_messages",
+        "The offsets from the start to the end of each partition led here, less those that it has jumped over.",
+        () -> ends(monitor, cluster),
+        end ->
+            new Metrics.Series(
+                labels(end.topic().name(), end.partition()), (double) end.led().messages()));
+    new GroupMetrics(loop, groups, cluster).registerSurveyed(metrics);
   }
 
   private void registerSurveyed(Metrics metrics) {
@@ -60,11 +81,12 @@ public final class GroupMetrics {
         "group_committed_offset",
         "The offset that a group coordinated here will read next.",
         () -> survey.offsets(),
-        (out, at) ->
-            out.label("group", at.group())
-                .label("partition", Integer.toString(at.partition()))
-                .label("stream", at.topic())
-                .value(at.offset()));
+        (out, at) -> labelled(out, at).value(at.offset()));
+    metrics.<Skipped>manyGauges(
+        "group_skipped_offsets",
+        "The offsets ahead of a group that its partition has jumped over, if there are any.",
+        () -> skipped,
+        (out, each) -> labelled(out, each.at()).value(each.offsets()));
     metrics.<GroupSize>manyGauges(
         "group_members",
         "The members of each consumer group that is coordinated here.",
@@ -87,13 +109,48 @@ public final class GroupMetrics {
       groups.survey(
           MAX_SERIES,
           result -> {
-            List<Runnable> readers = List.copyOf(awaitingSurvey);
-            awaitingSurvey.clear();
-            survey = result;
-            readers.forEach(Runnable::run);
-            survey = GroupSurvey.Result.EMPTY;
+            var found = new ArrayList<Skipped>();
+            Slices.forEach(
+                loop,
+                result.offsets(),
+                at -> addSkipped(at, found),
+                () -> runReaders(result, found));
           });
     }
+  }
+
+  private void runReaders(GroupSurvey.Result result, List<Skipped> found) {
+    List<Runnable> readers = List.copyOf(awaitingSurvey);
+    awaitingSurvey.clear();
+    survey = result;
+    skipped = found;
+    readers.forEach(Runnable::run);
+    survey = GroupSurvey.Result.EMPTY;
+    skipped = List.of();
+  }
+
+  /**
+   * Only the leader knows exactly where a recovery's jump begins. The metadata has the end of what
+   * the survivor knew to be saved, so the last few messages before such a jump count as skipped.
+   */
+  private void addSkipped(CommittedOffset at, List<Skipped> found) {
+    Topic topic = cluster.metadata().topic(at.topic());
+    Placement placement =
+        topic == null ? null : cluster.metadata().placement(topic.partitionId(at.partition()));
+    if (placement == null || placement.recovery().resumeOffset() <= Math.max(0, at.offset())) {
+      return;
+    }
+    var jumps = new ArrayList<>(List.of(new OffsetJump(0, placement.recovery().firstOffset())));
+    for (Cut cut : placement.recovery().knownCuts()) {
+      jumps.add(new OffsetJump(cut.savedOffset(), cut.resumeOffset()));
+    }
+    found.add(new Skipped(at, OffsetJump.skipped(jumps, at.offset(), Long.MAX_VALUE)));
+  }
+
+  private static SeriesWriter labelled(SeriesWriter out, CommittedOffset at) {
+    return out.label("group", at.group())
+        .label("partition", Integer.toString(at.partition()))
+        .label("stream", at.topic());
   }
 
   private static List<EndOffset> ends(NodeMonitor monitor, Cluster cluster) {

@@ -104,10 +104,8 @@ public final class Metrics {
         () -> {
           List<T> now = rows.get();
           return out -> {
-            if (!now.isEmpty()) {
-              var writer = new SeriesWriter(out, "keelson_" + name, help);
-              now.forEach(row -> series.accept(writer, row));
-            }
+            var writer = new SeriesWriter(out, "keelson_" + name, help);
+            now.forEach(row -> series.accept(writer, row));
           };
         });
   }

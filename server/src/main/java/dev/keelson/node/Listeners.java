@@ -293,7 +293,7 @@ final class Listeners {
     NodeMetrics.registerStages(metrics, loop.loops());
     NodeMetrics.registerRelease(metrics, Version.current(), core.cluster());
     QuotaMetrics.register(metrics, door.quotas());
-    GroupMetrics.register(metrics, monitor, core.cluster(), groups);
+    GroupMetrics.register(metrics, loop, monitor, core.cluster(), groups);
     measure(loop, store, core, memory, division);
     http.warmUp();
   }

@@ -96,7 +96,7 @@ public final class SimHttp {
     NodeMetrics.register(metrics, monitor);
     var groups = SimGroups.on(node, heap);
     groupsByNode.put(node.id(), groups);
-    GroupMetrics.register(metrics, monitor, core.cluster(), groups);
+    GroupMetrics.register(metrics, node.loop(), monitor, core.cluster(), groups);
     var door =
         new FrontDoor(node.loop(), core.partitions(), core.cluster(), node.loop(), node.loop());
     door.onPublish(monitor::published);

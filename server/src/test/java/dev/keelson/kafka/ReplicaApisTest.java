@@ -107,7 +107,8 @@ class ReplicaApisTest {
   void logDirectoryHasOnlyTheReplicasOfThisNode() {
     node.lead("elsewhere");
     node.replicas.add(
-        new ReplicaStatus(scans.partitionId(), 1, 1, true, 0, 5, 77, false, false, List.of()));
+        new ReplicaStatus(
+            scans.partitionId(), 1, 1, true, 0, 5, 77, false, false, List.of(), List.of()));
 
     var folder =
         client

@@ -20,6 +20,7 @@ import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,7 +55,7 @@ final class GroupCommand {
             lower(group.type()),
             lower(group.state()),
             group.members(),
-            Objects.toString(group.lag(), "?"),
+            lagText(group.lag(), group.lagAtMost(), String::valueOf),
             someOf(group.streams()));
       }
       complete &= page.complete();
@@ -168,7 +169,10 @@ final class GroupCommand {
           "%s has %s. Stop its consumers first."
               .formatted(name, Words.count(group.members().size(), "member")));
     }
-    String offsets = Words.count(group.partitions().size(), "committed offset");
+    String offsets =
+        Words.count(
+            group.partitions().stream().filter(each -> each.committedOffset() != null).count(),
+            "committed offset");
     confirmation.require("the group " + name + " and its " + offsets);
     client.change("DELETE", path(name), now.path("etag"), null);
     api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
@@ -201,8 +205,16 @@ final class GroupCommand {
     if (!group.assignor().isEmpty()) {
       table.add("Assignor", printable(group.assignor()));
     }
-    table.add("Lag", group.lag() == null ? "?" : Words.count(group.lag(), "message"));
+    table.add("Lag", lagText(group.lag(), group.lagAtMost(), lag -> Words.count(lag, "message")));
     return table;
+  }
+
+  private static String lagText(
+      @Nullable Long lag, @Nullable Long atMost, LongFunction<String> words) {
+    if (lag != null) {
+      return words.apply(lag);
+    }
+    return atMost == null ? "?" : "up to " + words.apply(atMost);
   }
 
   private static TextTable members(GroupView group) {

@@ -6,6 +6,8 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.LogSummary;
+import dev.keelson.partition.OffsetJump;
+import dev.keelson.partition.RecoveryPoint.Cut;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.WaitingPartitions;
@@ -54,7 +56,19 @@ final class ReplicaReports {
         replica.log().sizeBytes(),
         replica.raft().isLeader() && isStuck(replica),
         replica.raft().hasLostLeaderWithin(ReplicaStatus.HAND_OFF_NANOS),
-        followersOf(replica));
+        followersOf(replica),
+        jumpsOf(replica));
+  }
+
+  private static List<OffsetJump> jumpsOf(Replica replica) {
+    Assignment assignment = replica.assignment();
+    List<Cut> cuts = assignment == null ? List.of() : assignment.recovery().knownCuts();
+    return cuts.isEmpty()
+        ? List.of()
+        : replica.state().epochs().history(replica.state().endOffset(), cuts).recoveries().stream()
+            .map(recovery -> new OffsetJump(recovery.keptOffset(), recovery.resumeOffset()))
+            .filter(jump -> jump.fromOffset() < jump.toOffset())
+            .toList();
   }
 
   private static boolean isStuck(Replica leader) {

@@ -17,7 +17,8 @@ public record GroupList(List<Entry> groups, int total, @Nullable String next, bo
       GroupView.State state,
       int members,
       List<String> streams,
-      @Nullable Long lag) {
+      @Nullable Long lag,
+      @Nullable Long lagAtMost) {
 
     static Entry of(GroupView group) {
       var streams = group.partitions().stream().map(GroupView.Partition::stream).distinct();
@@ -27,7 +28,8 @@ public record GroupList(List<Entry> groups, int total, @Nullable String next, bo
           group.state(),
           group.members().size(),
           streams.toList(),
-          group.lag());
+          group.lag(),
+          group.lagAtMost());
     }
   }
 }

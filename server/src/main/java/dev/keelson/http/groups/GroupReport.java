@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -85,50 +86,58 @@ final class GroupReport {
     return names;
   }
 
-  /** Shows only the partitions of {@code streams}. */
+  /** Shows only {@code streams}, but all partitions of those in which the group has a position. */
   GroupView view(Map<String, StreamView> streams) {
     List<Partition> partitions = new ArrayList<>();
     positions.forEach(
         (name, byNumber) -> {
           StreamView stream = streams.get(name);
           if (stream != null) {
-            byNumber.forEach((number, position) -> partitions.add(view(stream, number, position)));
+            for (StreamView.Partition each : stream.partitions()) {
+              Position position = byNumber.getOrDefault(each.partition(), new Position());
+              partitions.add(view(name, each, position));
+            }
           }
         });
     DescribedGroup group = answers.group();
+    Long most = lacksPartition ? null : mostLag(partitions, streams);
+    long known =
+        partitions.stream().map(Partition::lag).filter(Objects::nonNull).reduce(0L, Long::sum);
     return new GroupView(
         group.groupId(),
         answers.type(),
         GroupView.State.of(group.groupState()),
         group.protocolType(),
         group.protocolData(),
-        lacksPartition ? null : totalLag(partitions),
+        Objects.equals(most, known) ? most : null,
+        most,
         members(partitions),
         partitions);
   }
 
-  private static Partition view(StreamView stream, int number, Position position) {
-    StreamView.Log log = stream.partitions().get(number).log();
+  private static Partition view(String stream, StreamView.Partition partition, Position position) {
+    StreamView.Log log = partition.log();
+    int number = partition.partition();
     Long committed = position.committedOffset;
     if (log == null) {
-      return new Partition(stream.name(), number, committed, null, null, null, position.member);
+      return new Partition(stream, number, committed, null, null, null, position.member);
     }
-    // The leader's report can be a moment older than the commit.
-    Long lag = committed == null ? null : Math.max(0, log.endOffset() - Math.max(0, committed));
+    Long lag = committed == null ? null : log.messagesFrom(committed);
     return new Partition(
-        stream.name(), number, committed, log.startOffset(), log.endOffset(), lag, position.member);
+        stream, number, committed, log.startOffset(), log.endOffset(), lag, position.member);
   }
 
-  /** Where the group has committed nothing, only its members know how much they have read. */
-  private static @Nullable Long totalLag(List<Partition> partitions) {
+  /** Where the group has committed nothing, its consumers may start at either end. */
+  private static @Nullable Long mostLag(
+      List<Partition> partitions, Map<String, StreamView> streams) {
     long total = 0;
-    for (Partition partition : partitions) {
-      if (partition.lag() != null) {
-        total += partition.lag();
-      } else if (partition.endOffset() == null
-          || !partition.endOffset().equals(partition.startOffset())) {
+    for (Partition each : partitions) {
+      StreamView stream = Objects.requireNonNull(streams.get(each.stream()));
+      StreamView.Log log = stream.partitions().get(each.partition()).log();
+      if (log == null) {
         return null;
       }
+      total += log.messagesFrom(Objects.requireNonNullElse(each.committedOffset(), 0L));
     }
     return total;
   }

@@ -4,11 +4,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A consumer group, with its lag in each partition that it has committed in or been assigned.
+ * A consumer group, with its lag in each partition of the streams that it has committed in or been
+ * assigned.
  *
  * @param protocolType "consumer", or another name if the members are not consumers
  * @param lag the sum over the partitions; null if the leader of one of them did not answer, or if
  *     one has messages and no committed offset
+ * @param lagAtMost counts all the messages of such a partition
  */
 public record GroupView(
     String name,
@@ -17,6 +19,7 @@ public record GroupView(
     String protocolType,
     String assignor,
     @Nullable Long lag,
+    @Nullable Long lagAtMost,
     List<Member> members,
     List<Partition> partitions) {
 

@@ -1,5 +1,6 @@
 package dev.keelson.status.streams;
 
+import dev.keelson.partition.OffsetJump;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.ReplicaStatus.Follower;
 import dev.keelson.schema.Decoder;
@@ -33,6 +34,11 @@ public final class LedPartitions {
                 .flag(each.up())
                 .number(each.backlogEntries())
                 .end());
+    out.ignorable(
+        1,
+        replica.jumps(),
+        List.<OffsetJump>of(),
+        jumps -> out.list(jumps, jump -> out.number(jump.fromOffset()).number(jump.toOffset())));
     out.end();
   }
 
@@ -59,6 +65,8 @@ public final class LedPartitions {
             in.number(),
             in.flag(),
             false,
-            in.list(() -> in.end(new Follower(in.integer(), in.flag(), in.flag(), in.number())))));
+            in.list(() -> in.end(new Follower(in.integer(), in.flag(), in.flag(), in.number()))),
+            in.tagged(
+                1, () -> in.list(() -> new OffsetJump(in.number(), in.number())), List.of())));
   }
 }

@@ -1,11 +1,14 @@
 package dev.keelson.status.streams;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.partition.OffsetJump;
 import dev.keelson.partition.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -69,7 +72,22 @@ public record StreamView(
     }
   }
 
-  public record Log(int leader, int epoch, long startOffset, long endOffset, long sizeBytes) {}
+  public record Log(
+      int leader,
+      int epoch,
+      long startOffset,
+      long endOffset,
+      long sizeBytes,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<OffsetJump> jumps) {
+    public Log {
+      jumps = Objects.requireNonNullElse(jumps, List.of());
+    }
+
+    /** The most messages that it can hold from {@code offset} on. */
+    public long messagesFrom(long offset) {
+      return OffsetJump.messagesBetween(jumps, Math.max(offset, startOffset), endOffset);
+    }
+  }
 
   public record Replica(int node, Role role, long backlogEntries) {}
 
@@ -134,7 +152,13 @@ public record StreamView(
     }
     replicas.put(led.leader(), new Replica(led.leader(), Role.LEADER, 0));
     var log =
-        new Log(led.leader(), led.epoch(), led.startOffset(), led.endOffset(), led.sizeBytes());
+        new Log(
+            led.leader(),
+            led.epoch(),
+            led.startOffset(),
+            led.endOffset(),
+            led.sizeBytes(),
+            led.jumps());
     return new Partition(
         number, pinned, Condition.ofLed(led, placement), log, List.copyOf(replicas.values()));
   }

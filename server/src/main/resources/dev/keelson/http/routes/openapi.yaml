@@ -311,7 +311,8 @@ paths:
                         state: &groupState {enum: [empty, rebalancing, stable]}
                         members: {type: integer}
                         streams: {type: array, items: {type: string}}
-                        lag: &groupLag {type: [integer, "null"], description: Over all its partitions. Null if a leader did not answer or if the group holds a partition that has messages and no committed offset.}
+                        lag: &groupLag {type: [integer, "null"], description: Over all partitions of its streams. Null if a leader did not answer or if one has messages and no committed offset.}
+                        lagAtMost: &lagAtMost {type: [integer, "null"], description: Counts all the messages of a partition with no committed offset.}
                   total: {type: integer}
                   next: {type: [string, "null"]}
                   complete: {type: boolean, description: "False if a coordinator did not answer, so that groups may be missing."}
@@ -340,6 +341,7 @@ paths:
                   assignor: {type: string}
                   etag: {type: string, description: "For If-Match, and the same as the ETag header."}
                   lag: *groupLag
+                  lagAtMost: *lagAtMost
                   members:
                     type: array
                     items:
@@ -352,7 +354,7 @@ paths:
                         partitions: {type: integer}
                   partitions:
                     type: array
-                    description: Those in which the group has committed, or that a member has been assigned.
+                    description: All those of the streams in which the group has committed, or a member has been assigned any.
                     items:
                       type: object
                       properties:
@@ -1389,6 +1391,10 @@ components:
             startOffset: {type: integer}
             endOffset: {type: integer}
             sizeBytes: {type: integer}
+            jumps:
+              type: array
+              description: The offsets that recoveries and restores have skipped, if any.
+              items: {type: object, properties: {fromOffset: {type: integer}, toOffset: {type: integer}}}
         replicas:
           type: array
           items:

@@ -155,6 +155,20 @@ class GroupRoutesTest {
   }
 
   @Test
+  void partitionWithNoCommitIsShownAndBoundsTheLag() {
+    client.call("POST /v1/streams/scans/messages?partition=1", "parcel");
+    reset("dispatch", "'offset':0,'stream':'scans','partitions':[1]");
+
+    ReceivedResponse group = client.get("/v1/groups/dispatch");
+
+    assertThat(group.json().get("lag").isNull()).isTrue();
+    assertThat(group.json().path("partitions").findValuesAsText("lag"))
+        .containsExactly("null", "1");
+    assertThat(group.text("/lagAtMost")).isEqualTo("6");
+    assertThat(client.get("/v1/groups").text("/groups/0/lagAtMost")).isEqualTo("6");
+  }
+
+  @Test
   void groupWithAMemberIsShownButNeitherResetNorDeleted() {
     reset("dispatch", "'offset':1,'stream':'scans','partitions':[0]");
     String member = join("dispatch", new TopicPartition("scans", 1), new TopicPartition("no", 7));
@@ -196,7 +210,7 @@ class GroupRoutesTest {
     assertThat(second.body())
         .isEqualTo(
             "{\"groups\":[{\"name\":\"ab\",\"type\":\"classic\",\"state\":\"empty\",\"members\":0,"
-                + "\"streams\":[\"scans\"],\"lag\":3}],\"total\":3,\"next\":null,\"complete\":true}");
+                + "\"streams\":[\"scans\"],\"lag\":3,\"lagAtMost\":3}],\"total\":3,\"next\":null,\"complete\":true}");
   }
 
   @Test

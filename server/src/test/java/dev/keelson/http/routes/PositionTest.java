@@ -181,6 +181,35 @@ class PositionTest {
     assertThat(page(rival).text("/recovered/safeOffset")).isEqualTo("0");
   }
 
+  @Test
+  void lagCountsMessagesAndNotTheOffsetsThatRecoveriesSkipped() {
+    save("a", "b", "c");
+    recover();
+    cluster.runFor(seconds(30));
+    recover();
+    via = survivor;
+
+    assertThat(lagFrom(1)).isEqualTo("4");
+    long end = Long.parseLong(page("end").text("/endOffset"));
+    String labels = "{group=\"night\",partition=\"0\",stream=\"scans\"}";
+    SimNode coordinator = cluster.leaderOf(http.groupsOn(via).partitionOf("night"));
+    assertThat(end - 1 - (long) http.metric(coordinator, "group_skipped_offsets" + labels))
+        .isEqualTo(4);
+    assertThat(
+            http.metric(
+                cluster.leaderOf("scans"), "partition_messages{partition=\"0\",stream=\"scans\"}"))
+        .isEqualTo(5);
+    assertThat(lagFrom(1_000)).isEqualTo("2");
+    assertThat(lagFrom(end - 1)).isEqualTo("1");
+  }
+
+  private String lagFrom(long offset) {
+    String reset = "{\"stream\":\"scans\",\"offset\":" + offset + "}";
+    assertThat(http.connect(via).call("POST /v1/groups/night/reset", reset).status())
+        .isEqualTo(200);
+    return http.connect(via).get("/v1/groups/night").text("/lag");
+  }
+
   /** The survivor has two messages of its own where the others save some. Returns their page. */
   private ReceivedResponse recoverAfterReading(int lost) {
     save("shared");

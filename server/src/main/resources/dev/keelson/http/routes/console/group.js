@@ -50,7 +50,7 @@ export function groupPage(name) {
     view: () => [
       pageTitle('groups', 'Consumer groups', name, group.value && [
         groupBadge(group.value),
-        figures([['Members', number(group.value.members.length)], ['Lag', lagText(group.value.lag)]]),
+        figures([['Members', number(group.value.members.length)], ['Lag', lagText(group.value)]]),
       ]),
       loaded(group, body),
     ],
@@ -75,7 +75,7 @@ function partitionColumns({ partitions, members }) {
     members.length > 0 && { title: 'Member', kind: 'wide', cell: row => quiet(clients.get(row.member) ?? 'none') },
     { title: 'Committed offset', kind: 'number wide', cell: row => offsetText(row.committedOffset) },
     { title: 'End offset', kind: 'number wide', cell: row => offsetText(row.endOffset) },
-    { title: 'Lag', kind: 'number', hint: LAG_HINT, cell: row => (row.endOffset === null ? badge('no leader', 'bad') : h('b', {}, lagText(row.lag))) },
+    { title: 'Lag', kind: 'number', hint: LAG_HINT, cell: row => (row.endOffset === null ? badge('no leader', 'bad') : h('b', {}, row.lag === null ? quiet('no commit') : lagText(row))) },
     { title: '', kind: 'wide bar', cell: row => h('meter', { max: most, value: row.lag ?? 0, 'aria-hidden': 'true' }) },
   ];
 }

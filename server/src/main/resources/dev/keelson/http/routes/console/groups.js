@@ -11,8 +11,8 @@ const STATES = { stable: ['stable', 'good'], rebalancing: ['rebalancing', 'warn'
 
 export const groupBadge = ({ state }) => badge(...(STATES[state] ?? [words(state), 'plain']));
 
-/** Null means that a partition's leader did not answer, or that the group has committed nothing. */
-export const lagText = lag => (lag === null ? '–' : number(lag));
+/** With no `lag`, a partition's leader did not answer, or the group has committed nothing in one that has messages. */
+export const lagText = ({ lag, lagAtMost }) => (lag !== null ? number(lag) : lagAtMost ? `up to ${number(lagAtMost)}` : '–');
 
 export const LAG_HINT = 'Saved messages beyond the offset that the group has committed';
 
@@ -25,7 +25,7 @@ const COLUMNS = [
     cell: ({ streams }) => quiet(streams.slice(0, NAMED_STREAMS).join(', '), streams.length > NAMED_STREAMS && ` and ${number(streams.length - NAMED_STREAMS)} more`),
   },
   { title: 'Members', kind: 'number wide', cell: ({ members }) => number(members) },
-  { title: 'Lag', kind: 'number', hint: LAG_HINT, cell: ({ lag }) => lagText(lag) },
+  { title: 'Lag', kind: 'number', hint: LAG_HINT, cell: lagText },
 ];
 
 export function groupsPage() {

@@ -20,6 +20,9 @@ const FIRST_SHOWN_CHARS = 200_000;
 const UTF8 = new TextDecoder();
 const STARTS = [['newest', 'Newest'], ['oldest', 'Oldest'], ['offset', 'An offset'], ['time', 'A time']];
 
+/** Changes when a message is saved, or a partition gains or loses its leader. */
+const endsOf = ({ partitions }) => partitions.map(({ log }) => log?.endOffset).join();
+
 export class MessageBrowser {
   #stream;
 
@@ -50,7 +53,7 @@ export class MessageBrowser {
     const before = this.#search;
     if (!before || idOf(stream) !== this.#streamId) {
       await this.#begin(stream, Boolean(before));
-    } else if ((this.#live && !this.#opened.size) || (before.isAtEnd && !before.searched)) {
+    } else if ((this.#live && !this.#opened.size) || (before.isAtEnd && !before.searched && endsOf(stream) !== before.ends)) {
       const fresh = this.#newSearch(stream);
       await fresh.step();
       if (this.#search === before && !this.#opened.size && !(fresh.interruption && before.searched)) {
@@ -75,12 +78,13 @@ export class MessageBrowser {
     this.#search?.stop();
   }
 
-  #newSearch({ partitions }) {
+  #newSearch(stream) {
+    const { partitions } = stream;
     const { partition, start, offset, time, text } = this.#asked;
     const all = partition === '' && partitions.length <= MAX_PARTITIONS_AT_ONCE;
     const chosen = all ? partitions : partitions.filter(each => each.partition === Number(partition));
     const from = { oldest: 'start', offset, time }[start];
-    return new Search(this.#stream, chosen, from, text);
+    return new Search(this.#stream, chosen, from, text, endsOf(stream));
   }
 
   view(stream) {
@@ -212,7 +216,8 @@ class Search {
   #reader;
   #leaderless;
 
-  constructor(stream, partitions, from, text) {
+  constructor(stream, partitions, from, text, ends) {
+    this.ends = ends;
     this.text = text.toLowerCase();
     // A read from a partition with no leader would hold up the others for seconds.
     const { led = [], leaderless = [] } = Object.groupBy(partitions, each => (each.log ? 'led' : 'leaderless'));
