@@ -10,7 +10,7 @@ x-node: &node
   # There is no published image, so one of this name in a registry would be somebody else's.
   pull_policy: never
   restart: unless-stopped
-  # On SIGTERM a node hands off its partitions. That takes 18 s at most.
+  # On SIGTERM a node hands off its partitions. That takes 23 s at most.
   stop_grace_period: 30s
   # The node sizes its heap and buffers to this.
   mem_limit: 1280m

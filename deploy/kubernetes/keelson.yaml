@@ -56,7 +56,7 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: keelson}
     spec:
-      # On SIGTERM a node hands off its partitions. That takes 18 s at most.
+      # On SIGTERM a node hands off its partitions. That takes 23 s at most.
       terminationGracePeriodSeconds: 30
       # They would be named KEELSON_*, as settings are.
       enableServiceLinks: false

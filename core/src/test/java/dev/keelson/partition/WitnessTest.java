@@ -42,6 +42,55 @@ class WitnessTest extends OnePartition {
     new Operator(cluster).awaitWhole();
   }
 
+  /** The link is down when the stop looks for a holder, or is cut once it has found one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stallOfTheOnlyOtherNodeDuringAStopStillLeavesAWitness(boolean isFoundFirst) {
+    stale.cutPower();
+    cluster.runFor(seconds(1));
+    if (isFoundFirst) {
+      suspect.leave();
+      cluster.await("the close", () -> !suspect.core().peers().isUp(leader.id()));
+      leader.host().isolate();
+      cluster.after(seconds(7), leader.host()::rejoin);
+    } else {
+      leader.pause();
+      cluster.runFor(seconds(1));
+      suspect.leave();
+      cluster.after(seconds(4), leader::resume);
+    }
+    cluster.await("the stop", () -> !suspect.isRunning());
+    suspect.cutPower();
+
+    suspect.start();
+
+    assertWritesWithin(seconds(8));
+  }
+
+  @Test
+  void slowLastSyncStillLeavesAWitness() {
+    stale.cutPower();
+    cluster.runFor(seconds(1));
+    suspect.disk().freeze();
+    cluster.after(seconds(9), suspect.disk()::thaw);
+    stopAndSwitchOff(suspect);
+
+    suspect.start();
+
+    assertWritesWithin(seconds(3));
+  }
+
+  @Test
+  void lastNodeToBeStoppedWaitsForNoWitness() {
+    stop(stale);
+    stop(leader);
+    long beganNanos = cluster.nanos();
+
+    stop(suspect);
+
+    assertThat(cluster.nanos() - beganNanos).isLessThan(seconds(4));
+  }
+
   @Test
   void holderOfAMarkStillHasItAfterAKill() {
     stale.cutPower();

@@ -57,6 +57,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,7 @@ final class Listeners {
   private final @Nullable SignIn signIn;
 
   private final NodeMonitor monitor;
+  private Supplier<List<String>> unresolvedPeers = List::of;
 
   /** {@code accounts} is null on a node that asks nobody to sign in. */
   Listeners(
@@ -232,6 +234,7 @@ final class Listeners {
                     Notice.ofUnloadedGroups(settings.id(), groups.waitsForMemory()),
                     Notice.of(settings.id(), archive),
                     Notice.of(settings.id(), broker.state().narrowed()),
+                    Notice.ofUnresolved(unresolvedPeers.get()),
                     Stream.ofNullable(signIn)
                         .flatMap(each -> each.faults().stream())
                         .map(text -> new Notice(true, text))
@@ -395,6 +398,10 @@ final class Listeners {
         "connections_evicted_total",
         "Connections that were closed because their budget of memory was full.",
         () -> budgets.values().stream().mapToLong(ConnectionBudget::evictions).sum());
+  }
+
+  void reportUnresolved(Supplier<List<String>> peerNames) {
+    unresolvedPeers = peerNames;
   }
 
   void reportOn(CertificateWatcher certificates) {

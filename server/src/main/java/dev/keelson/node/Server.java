@@ -127,6 +127,7 @@ public final class Server {
             loop, wire.trusting(listeners::deviceTrust), settings.memory(), division.heap());
     ports.onNoRoom(core.cluster()::noteRefusedClient);
     listeners.measureConnections(ports, callers);
+    listeners.reportUnresolved(network::unresolvedNames);
     listeners.open(ports, settings.listen());
     controlledShutdown = new ControlledShutdown(loop, core, ports, listeners, network, store);
     if (secrets != null) {

@@ -143,6 +143,17 @@ public record NodeStatus(
               .formatted(renamed.isEmpty() ? "" : ", and " + Words.list(renamed, "and")));
     }
 
+    /** It names no node, so that many nodes' notices are shown as one. */
+    public static List<Notice> ofUnresolved(List<String> peerNames) {
+      return peerNames.isEmpty()
+          ? List.of()
+          : List.of(
+              new Notice(
+                  false,
+                  "DNS gives no address for %s, so peers dial the last one that they had: check the name server, unless those nodes are down"
+                      .formatted(Words.list(peerNames, "and"))));
+    }
+
     public static List<Notice> ofUnloadedGroups(int node, boolean waitsForMemory) {
       return waitsForMemory
           ? List.of(

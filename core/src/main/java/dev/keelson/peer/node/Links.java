@@ -51,7 +51,7 @@ public final class Links implements Peers {
   /** The period of every timer that a node runs while idle, so that they share one wake-up. */
   public static final long TICK_NANOS = Nanos.millis(25);
 
-  public static final long STOP_WITHIN_NANOS = 2 * OrderlyStop.STEP_NANOS;
+  public static final long STOP_WITHIN_NANOS = OrderlyStop.MAX_NANOS;
 
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
   private static final long TICKS_PER_HEARTBEAT = LinkManager.HEARTBEAT_NANOS / TICK_NANOS;

@@ -2,7 +2,6 @@ package dev.keelson.peer.node;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.Address;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.identity.NodeIdentity;
@@ -10,6 +9,8 @@ import dev.keelson.peer.transport.BootstrapRpc;
 import dev.keelson.peer.transport.PeerTable;
 import dev.keelson.store.Store;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,17 +26,32 @@ import org.slf4j.LoggerFactory;
 final class OrderlyStop {
   private static final Logger LOG = LoggerFactory.getLogger(OrderlyStop.class);
 
-  /** For the last sync, and again for the call. */
-  static final long STEP_NANOS = Nanos.seconds(3);
+  /** For all steps together. A service manager usually allows 30 s for the whole stop. */
+  static final long MAX_NANOS = Nanos.seconds(14);
+
+  private static final long HOLDER_WAIT_NANOS = Nanos.seconds(5);
+
+  /** A peer that has been silent for longer is not expected back within the wait. */
+  private static final long STALL_NANOS = Nanos.seconds(10);
+
+  /** For one call. The last sync must leave this much time, or the mark stays here. */
+  private static final long CALL_NANOS = Nanos.seconds(3);
+
+  private static final long RETRY_NANOS = Nanos.millis(50);
 
   private final Loop loop;
   private final Store store;
   private final PeerTable table;
   private final BootstrapRpc calls;
   private final NodeIdentity identity;
+
+  /** When each peer was last up, unless it has said since that it is stopping. */
+  private final Map<Integer, Long> servedAtNanos = new HashMap<>();
+
   private Set<Integer> coReplicas = Set.of();
   private boolean wasAnyAway;
   private boolean isOverdue;
+  private long deadlineNanos;
 
   OrderlyStop(Loop loop, Store store, PeerTable table, BootstrapRpc calls, NodeIdentity identity) {
     this.loop = loop;
@@ -48,35 +64,65 @@ final class OrderlyStop {
   void setCoReplicas(Set<Integer> nodes) {
     coReplicas = new TreeSet<>(nodes);
     coReplicas.remove(table.self());
+    servedAtNanos.keySet().retainAll(coReplicas);
   }
 
-  /** Nodes that are stopped together are not away for each other. */
   void tick(Fitness own) {
-    wasAnyAway = own == Fitness.LEAVING ? wasAnyAway : isAnyAway();
-  }
-
-  private boolean isAnyAway() {
-    return !coReplicas.stream().allMatch(table::isUp);
+    boolean isAnyAway = false;
+    for (int node : coReplicas) {
+      if (!table.isUp(node)) {
+        // Nodes that are stopped together are not away for each other.
+        isAnyAway |= own != Fitness.LEAVING || wasAnyAway || servedAtNanos.containsKey(node);
+      } else if (fitnessOf(node) == Fitness.LEAVING) {
+        servedAtNanos.remove(node);
+      } else {
+        servedAtNanos.put(node, loop.nanos());
+      }
+    }
+    wasAnyAway = isAnyAway;
   }
 
   /** {@code closeLinks} must keep them closed, so that the mark is beyond every acknowledgment. */
   void leaveMark(Runnable closeLinks, Runnable done) {
+    deadlineNanos = loop.nanos() + MAX_NANOS;
+    findHolder(loop.nanos() + HOLDER_WAIT_NANOS, closeLinks, done);
+  }
+
+  private void findHolder(long untilNanos, Runnable closeLinks, Runnable done) {
+    tick(Fitness.LEAVING);
     Integer holder =
         coReplicas.stream()
             .filter(node -> fitnessOf(node) != Fitness.LEAVING)
             .min(Comparator.comparing(this::fitnessOf))
             .orElse(null);
-    if (holder == null || !wasAnyAway || !isAnyAway() || !identity.mayLeaveStopMark()) {
+    if (!wasAnyAway || !identity.mayLeaveStopMark()) {
       done.run();
-      return;
+    } else if (holder != null) {
+      closeLinks.run();
+      syncAndCall(holder, done);
+    } else if (loop.nanos() < untilNanos && mayAnyBeStalled()) {
+      loop.schedule(RETRY_NANOS, () -> findHolder(untilNanos, closeLinks, done));
+    } else {
+      keepMark("no other peer is up", done);
     }
-    closeLinks.run();
+  }
+
+  private boolean mayAnyBeStalled() {
+    return servedAtNanos.values().stream().anyMatch(nanos -> loop.nanos() - nanos < STALL_NANOS);
+  }
+
+  private Fitness fitnessOf(int node) {
+    DiskReport disk = table.paths().diskOf(node);
+    return disk == null ? Fitness.LEAVING : disk.fitness();
+  }
+
+  private void syncAndCall(int holder, Runnable done) {
     Loop.Timer timeout =
         loop.schedule(
-            STEP_NANOS,
+            deadlineNanos - CALL_NANOS - loop.nanos(),
             () -> {
               isOverdue = true;
-              done.run();
+              keepMark("the disk is too slow for the last sync", done);
             });
     Runnable whenDurable =
         () -> {
@@ -88,16 +134,33 @@ final class OrderlyStop {
     loop.loops().afterPresentTasks(() -> identity.saveAll(whenDurable));
   }
 
-  private Fitness fitnessOf(int node) {
-    DiskReport disk = table.paths().diskOf(node);
-    return disk == null ? Fitness.LEAVING : disk.fitness();
+  private static void keepMark(String reason, Runnable done) {
+    LOG.warn(
+        "A peer is away, and this node leaves no witness, since {}. Do not reboot this machine before the node has run again, or its partitions will wait for the peers that are away.",
+        reason);
+    done.run();
   }
 
+  /** Only one peer is ever called: two holders could vouch for a node and for its clone. */
   private void call(int holder, Runnable done) {
-    Address address = Objects.requireNonNull(table.addressOf(holder));
-    LOG.info(
-        "A peer is away, so node {} gets this node's mark. Keep it up until this one is back.",
-        holder);
-    calls.exchangeHellos(address, identity.helloWithStopMark(holder), STEP_NANOS, _ -> done.run());
+    calls.exchangeHellos(
+        Objects.requireNonNull(table.addressOf(holder)),
+        identity.helloWithStopMark(holder),
+        Math.clamp(deadlineNanos - loop.nanos(), RETRY_NANOS, CALL_NANOS),
+        answer -> {
+          if (answer != null && answer.node() == holder) {
+            LOG.info(
+                "A peer is away, so node {} gets this node's mark. Keep it up until this one is back.",
+                holder);
+            done.run();
+          } else if (loop.nanos() + 2 * RETRY_NANOS < deadlineNanos) {
+            loop.schedule(RETRY_NANOS, () -> call(holder, done));
+          } else {
+            LOG.warn(
+                "A peer is away, and node {} has not confirmed that it is this node's witness. If partitions wait after the next start, `keelson status` says what to do.",
+                holder);
+            done.run();
+          }
+        });
   }
 }

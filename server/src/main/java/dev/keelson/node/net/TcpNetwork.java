@@ -12,16 +12,12 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,15 +29,13 @@ public final class TcpNetwork implements Network {
 
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
-  private static final int RESOLVER_THREADS = 4;
-  private static final int MAX_WAITING_LOOKUPS = 1_024;
-
   private final EventLoop loop;
   private final Wire wire;
   private final UnauthenticatedConnections pending;
   private final ConnectionBudget callers;
   private final RareWarning tlsWarning;
-  private final Executor resolver = resolver();
+  private final PeerNames names;
+
   private final Set<Channel> channels = new HashSet<>();
   private @Nullable Function<Connection, Handler> acceptor;
   private boolean closed;
@@ -66,6 +60,8 @@ public final class TcpNetwork implements Network {
       AcceptThrottle.impose(loop, listener, () -> !encrypted.forPeers().getQueue().isEmpty(), null);
     }
     track(listener);
+
+    names = new PeerNames(loop);
   }
 
   @Override
@@ -115,7 +111,12 @@ public final class TcpNetwork implements Network {
     wire.dialPeer(channel);
     var socket = new PeerSocket(loop, channel, tlsWarning, null);
     socket.attach(handler);
-    connect(channel, address);
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
+    if (literal != null) {
+      loop.execute(() -> connect(channel, new InetSocketAddress(literal, address.port())));
+    } else {
+      names.find(address, found -> loop.execute(() -> connect(channel, socket, address, found)));
+    }
     return socket;
   }
 
@@ -137,28 +138,33 @@ public final class TcpNetwork implements Network {
         .forEach(Wire::abort);
   }
 
-  private void connect(Channel channel, Address address) {
-    Runnable lookUp =
-        () -> {
-          var resolved = new InetSocketAddress(address.host(), address.port());
-          loop.execute(() -> connect(channel, resolved));
-        };
-    if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
-      lookUp.run();
-      return;
-    }
-    try {
-      resolver.execute(lookUp);
-    } catch (RejectedExecutionException tooMany) {
+  /** The peers' names for which DNS has lately given no address. */
+  public List<String> unresolvedNames() {
+    return names.unresolved();
+  }
+
+  /** A seed's name may stand for many nodes, of which some are down or have yet to join. */
+  private void connect(
+      Channel channel, PeerSocket socket, Address named, @Nullable InetAddress found) {
+    if (found == null) {
       channel.close();
+    } else if (channel.isOpen()) {
+      channel
+          .closeFuture()
+          .addListener(
+              _ ->
+                  loop.execute(
+                      () -> {
+                        if (socket.arrivedBytes() == 0) {
+                          names.passOver(named, found);
+                        }
+                      }));
+      connect(channel, new InetSocketAddress(found, named.port()));
     }
   }
 
   private static void connect(Channel channel, InetSocketAddress address) {
-    if (address.isUnresolved()) {
-      LOG.debug("Cannot find the address of {}", address.getHostString());
-      channel.close();
-    } else if (channel.isOpen()) {
+    if (channel.isOpen()) {
       channel
           .connect(address)
           .addListener(
@@ -181,19 +187,6 @@ public final class TcpNetwork implements Network {
   private void track(Channel channel) {
     channels.add(channel);
     channel.closeFuture().addListener(_ -> channels.remove(channel));
-  }
-
-  private static Executor resolver() {
-    var pool =
-        new ThreadPoolExecutor(
-            RESOLVER_THREADS,
-            RESOLVER_THREADS,
-            1,
-            TimeUnit.MINUTES,
-            new ArrayBlockingQueue<>(MAX_WAITING_LOOKUPS),
-            Thread.ofPlatform().name("keelson-dns-", 0).daemon().factory());
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
   }
 
   /** A dial that got no socket, as when the process has too many files open. */
