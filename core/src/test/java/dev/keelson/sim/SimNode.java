@@ -224,9 +224,14 @@ public final class SimNode {
     trace(() -> "LEAVES");
     Running leaving = running();
     Runnable exit = () -> exitSoon(leaving.loop, null);
-Runnable stop = () -> leaving.core.stop(() -> leaving.disk.close(exit));
-// A real node gives its clients a second, in which its peers also hear that it is leaving.
-leaving.loop.execute(() -> leaving.core.replicaManager().leave(() -> leaving.loop.schedule(2 * Links.TICK_NANOS, stop)));
+    Runnable stop = () -> leaving.core.stop(() -> leaving.disk.close(exit));
+    // A real node gives its clients a second, in which its peers also hear that it is leaving.
+    leaving.loop.execute(
+        () ->
+            leaving
+                .core
+                .replicaManager()
+                .leave(() -> leaving.loop.schedule(2 * Links.TICK_NANOS, stop)));
   }
 
   /** Nothing gets through between the two, in either direction. */
