@@ -26,10 +26,7 @@ public record RecoveryPlan(
     List<Partition> partitions,
     List<Skipped> skipped) {
 
-  /** During an upgrade, a node of 0.3.0 answers with no addresses. */
-  public RecoveryPlan {
-    httpAddresses = Objects.requireNonNullElse(httpAddresses, Map.of());
-  }
+  
 
   /**
    * Whether the controller is recovered, and may lack changes: see {@link PausedCleanup}. A node

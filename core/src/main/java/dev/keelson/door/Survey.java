@@ -36,8 +36,7 @@ import org.jspecify.annotations.Nullable;
  * Where one request's messages belong, and how far their producer has counted there.
  *
  * <p>A producer has one counter for a stream, so each partition sees only some of its numbers. A
- * message has a {@link Home} for each spread that the stream has had. The first spread is always 1,
- * as it is below feature level 5. <i>A message's number is used if one of its homes has a higher or
+ * message has a {@link Home} for each spread that the stream has had. The first spread is always 1. <i>A message's number is used if one of its homes has a higher or
  * equal number of that producer.</i> So before a message is stored, its earlier homes are asked. To
  * be asked closes a home for good, or else a late attempt, or a node that has yet to hear of the
  * new partitions, could still store the message there.

@@ -10,7 +10,7 @@ import java.util.List;
  * @param recoveries oldest first
  */
 public record ReadHistory(int epoch, List<Recovery> recoveries) {
-  /** From a leader below feature level 5. */
+  /** Of a read that does not say. */
   public static final ReadHistory UNTOLD = new ReadHistory(0, List.of());
 
   /**

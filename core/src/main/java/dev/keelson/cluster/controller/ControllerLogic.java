@@ -117,7 +117,7 @@ final class ControllerLogic {
       case ControllerRequest.Prepared report -> featureLevels.prepared(report);
       case ControllerRequest.Settled(var moves) -> moves.forEach(this::settle);
       case ControllerRequest.Checkpointed report -> deletions.checkpointed(report);
-      case ControllerRequest.GrantCleanup(var partitionIds, _) ->
+      case ControllerRequest.GrantCleanup(var partitionIds) ->
           delta.add(new Change.CleanupGranted(delta.version(), partitionIds));
       case ControllerRequest.EndCleanup(var grants) -> grants.forEach(delta::add);
     }

@@ -110,13 +110,8 @@ public sealed interface ControllerRequest {
   /** Asks that slots whose replicas the node may have deleted get a new generation. */
   record RenewSlots(int node, List<ForgottenSlot> slots) implements ControllerRequest {}
 
-  /**
-   * Asks for a {@link Change.CleanupGranted}.
-   *
-   * @param knowsOfPause whether the sender knows cleanup to be paused. A controller of 0.3.0 grants
-   *     nothing that is paused to a sender that does not.
-   */
-  record GrantCleanup(List<Long> partitionIds, boolean knowsOfPause) implements ControllerRequest {}
+  /** Asks for a {@link Change.CleanupGranted}. */
+record GrantCleanup(List<Long> partitionIds) implements ControllerRequest {}
 
   record EndCleanup(List<Change.CleanupEnded> grants) implements ControllerRequest {}
 
@@ -199,10 +194,10 @@ public sealed interface ControllerRequest {
           out.constant(Kind.RENEW_SLOTS)
               .number(node)
               .list(slots, slot -> out.number(slot.partitionId).number(slot.generation).end());
-      case GrantCleanup(var partitionIds, boolean knowsOfPause) ->
+      case GrantCleanup(var partitionIds) ->
           out.constant(Kind.GRANT_CLEANUP)
               .list(partitionIds, out::number)
-              .ignorable(1, knowsOfPause, false, out::flag);
+              ;
       case EndCleanup(var grants) ->
           out.constant(Kind.END_CLEANUP)
               .list(
@@ -242,7 +237,7 @@ public sealed interface ControllerRequest {
               new RenewSlots(
                   in.integer(), in.list(() -> in.end(new ForgottenSlot(in.number(), in.number()))));
           case GRANT_CLEANUP ->
-              new GrantCleanup(in.list(in::number), in.tagged(1, in::flag, false));
+              new GrantCleanup(in.list(in::number));
           case END_CLEANUP ->
               new EndCleanup(
                   in.list(() -> in.end(new Change.CleanupEnded(in.number(), in.list(in::number)))));

@@ -84,12 +84,7 @@ public final class NodeHealth {
       return new Status(newSequence, isSuspected, fitness, keepsMovesWaiting, refusesClients);
     }
 
-    /** An earlier release leaves out the last field when it passes a status on. */
-    boolean isEchoOf(Status own) {
-      return equals(own)
-          || equals(
-              new Status(own.sequence, own.suspected, own.fitness, own.keepsMovesWaiting, false));
-    }
+    
 
     boolean supersedes(Status other) {
       return sequence != other.sequence ? sequence > other.sequence : suspected && !other.suspected;
@@ -279,7 +274,7 @@ public final class NodeHealth {
     Status known = statusOf(node);
     if (node == peers.self()) {
       // Refutes a suspicion of this node, or overrides a status that it sent before it restarted.
-      if (heard.sequence() >= known.sequence() && !heard.isEchoOf(known)) {
+      if (heard.sequence() >= known.sequence() && !heard.equals(known)) {
         put(node, known.with(heard.sequence() + 1, false));
       }
     } else if (heard.supersedes(known) && statuses.size() < MAX_NODES) {

@@ -31,7 +31,7 @@ import java.util.TreeMap;
 final class CleanupGrants {
   private static final long GAP_NANOS = Nanos.millis(250);
 
-  /** A migration or a recovery gives every partition a grant, and to settle wakes it. */
+  /** A migration from below level 4, or a recovery, gives every partition a grant, and to settle wakes it. */
   private static final int MAX_SETTLED_PER_REVIEW = 256;
 
   private record Waiter(long partitionId, Runnable done) {}
@@ -79,8 +79,7 @@ final class CleanupGrants {
     waiting.clear();
     client.send(
         new ControllerRequest.GrantCleanup(
-            served.stream().map(Waiter::partitionId).toList(),
-            PausedCleanup.isOn(cache.metadata())),
+            served.stream().map(Waiter::partitionId).toList()),
         result -> {
           isRequesting = false;
           if (result instanceof CommandResult.Decided) {

@@ -14,7 +14,7 @@ public enum Verdict {
   NOT_ENOUGH_NODES("Too few nodes are in service for that many replicas. Add a node first."),
   NOT_DRAINED("The node is not drained. Drain it, and wait until it holds no replicas."),
   TOO_LARGE(
-      "The request, or the cluster's metadata, would be too large. A request may name 20,000 streams, and add 20,000 partitions to each. From feature level 5 the metadata's room grows with the smallest --memory of any node. Ask for less, raise that, or delete streams. The last fifth of the metadata is kept for administrators."),
+      "The request, or the cluster's metadata, would be too large. A request may name 20,000 streams, and add 20,000 partitions to each. The metadata's room grows with the smallest --memory of any node. Ask for less, raise that, or delete streams. The last fifth of the metadata is kept for administrators."),
   BEING_DELETED(
       "The deletion of a stream of that name is pending: some nodes may still be serving it."
           + " Try again, or use another name. `keelson status` names any absent node that it waits for."),

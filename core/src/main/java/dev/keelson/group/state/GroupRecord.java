@@ -20,7 +20,7 @@ public sealed interface GroupRecord {
     SUMMARY,
     MEMBERSHIP,
     OFFSET,
-    /** An offset that counts only if its transaction commits. It needs feature level 5. */
+    /** An offset that counts only if its transaction commits. */
     PENDING
   }
 

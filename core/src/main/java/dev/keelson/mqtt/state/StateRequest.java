@@ -115,7 +115,7 @@ sealed interface StateRequest {
     }
   }
 
-  /** Asks for the holder's {@link StateReply.Standing}. It needs feature level 6. */
+  /** Asks for the holder's {@link StateReply.Standing}. */
   record Check(SessionName name, long connection, long refusedFence) implements StateRequest {
     @Override
     public Encoder write(Encoder out) {

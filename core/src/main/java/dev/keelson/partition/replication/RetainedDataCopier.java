@@ -52,7 +52,7 @@ final class RetainedDataCopier {
   private static final int ROUNDS_BEFORE_PASSING_OVER = 20;
 
   /**
-   * What a peer is asked to read. The ordinal is sent, and 0.3.0 takes the third for the second.
+   * What a peer is asked to read. The ordinal is sent.
    */
   private enum Source {
     REPLICA,

@@ -19,7 +19,7 @@ public final class SpreadNumbers {
 
   /**
    * The epoch of a question for how many messages of the producer have committed here, at most.
-   * Release 0.4.0 answers with the next number, which is such a bound too.
+   * 
    */
   public static final short HOW_MANY = 2;
 
@@ -31,7 +31,7 @@ public final class SpreadNumbers {
 
   /**
    * The epoch of a question for the producer's next number. The answer is a gap, or {@code Used} if
-   * the partition may have forgotten later numbers. Release 0.4.0 always gives a gap.
+   * the partition may have forgotten later numbers. 
    */
   public static final short WHERE = 4;
 

@@ -155,17 +155,4 @@ class RetryComparisonTest {
     publish.send(via, Stream.of(texts).map(text -> text.getBytes(UTF_8)).toList());
     return publish;
   }
-
-  /** The simulator's checks take FENCED only for a producer that has raised its epoch. */
-  private static Outcome sendUnchecked(SimNode via, String text) {
-    long partitionId = via.simulation.partitionOf("scans");
-    var batch = RecordBatches.buildIdempotent(9, 0, new SimpleRecord(text.getBytes(UTF_8)));
-    var outcomes = new ArrayList<Outcome>();
-    via.<Outcome>request(
-        (core, reply) -> core.partitions().publish(partitionId, 9, batch, reply),
-        new Outcome.Unknown(),
-        outcomes::add);
-    via.simulation.await("an answer", () -> !outcomes.isEmpty());
-    return outcomes.getFirst();
-  }
 }
