@@ -2,7 +2,6 @@ package dev.keelson.cluster;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +24,6 @@ public record RecoveryPlan(
     List<Integer> rivals,
     List<Partition> partitions,
     List<Skipped> skipped) {
-
-  
 
   /**
    * Whether the controller is recovered, and may lack changes: see {@link PausedCleanup}. A node

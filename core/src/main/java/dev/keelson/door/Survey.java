@@ -36,10 +36,11 @@ import org.jspecify.annotations.Nullable;
  * Where one request's messages belong, and how far their producer has counted there.
  *
  * <p>A producer has one counter for a stream, so each partition sees only some of its numbers. A
- * message has a {@link Home} for each spread that the stream has had. The first spread is always 1. <i>A message's number is used if one of its homes has a higher or
- * equal number of that producer.</i> So before a message is stored, its earlier homes are asked. To
- * be asked closes a home for good, or else a late attempt, or a node that has yet to hear of the
- * new partitions, could still store the message there.
+ * message has a {@link Home} for each spread that the stream has had. The first spread is always 1.
+ * <i>A message's number is used if one of its homes has a higher or equal number of that
+ * producer.</i> So before a message is stored, its earlier homes are asked. To be asked closes a
+ * home for good, or else a late attempt, or a node that has yet to hear of the new partitions,
+ * could still store the message there.
  *
  * <p>After a loss, a home can have passed a number whose message is in another home, or in none. So
  * each home that has passed it is searched, and a lost message goes to the latest that has not.

@@ -111,7 +111,7 @@ public sealed interface ControllerRequest {
   record RenewSlots(int node, List<ForgottenSlot> slots) implements ControllerRequest {}
 
   /** Asks for a {@link Change.CleanupGranted}. */
-record GrantCleanup(List<Long> partitionIds) implements ControllerRequest {}
+  record GrantCleanup(List<Long> partitionIds) implements ControllerRequest {}
 
   record EndCleanup(List<Change.CleanupEnded> grants) implements ControllerRequest {}
 
@@ -195,9 +195,7 @@ record GrantCleanup(List<Long> partitionIds) implements ControllerRequest {}
               .number(node)
               .list(slots, slot -> out.number(slot.partitionId).number(slot.generation).end());
       case GrantCleanup(var partitionIds) ->
-          out.constant(Kind.GRANT_CLEANUP)
-              .list(partitionIds, out::number)
-              ;
+          out.constant(Kind.GRANT_CLEANUP).list(partitionIds, out::number);
       case EndCleanup(var grants) ->
           out.constant(Kind.END_CLEANUP)
               .list(
@@ -236,8 +234,7 @@ record GrantCleanup(List<Long> partitionIds) implements ControllerRequest {}
           case RENEW_SLOTS ->
               new RenewSlots(
                   in.integer(), in.list(() -> in.end(new ForgottenSlot(in.number(), in.number()))));
-          case GRANT_CLEANUP ->
-              new GrantCleanup(in.list(in::number));
+          case GRANT_CLEANUP -> new GrantCleanup(in.list(in::number));
           case END_CLEANUP ->
               new EndCleanup(
                   in.list(() -> in.end(new Change.CleanupEnded(in.number(), in.list(in::number)))));

@@ -84,8 +84,6 @@ public final class NodeHealth {
       return new Status(newSequence, isSuspected, fitness, keepsMovesWaiting, refusesClients);
     }
 
-    
-
     boolean supersedes(Status other) {
       return sequence != other.sequence ? sequence > other.sequence : suspected && !other.suspected;
     }

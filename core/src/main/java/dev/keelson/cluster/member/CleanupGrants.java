@@ -1,7 +1,6 @@
 package dev.keelson.cluster.member;
 
 import dev.keelson.cluster.CommandResult;
-import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.metadata.Change;
@@ -31,7 +30,10 @@ import java.util.TreeMap;
 final class CleanupGrants {
   private static final long GAP_NANOS = Nanos.millis(250);
 
-  /** A migration from below level 4, or a recovery, gives every partition a grant, and to settle wakes it. */
+  /**
+   * A migration from below level 4, or a recovery, gives every partition a grant, and to settle
+   * wakes it.
+   */
   private static final int MAX_SETTLED_PER_REVIEW = 256;
 
   private record Waiter(long partitionId, Runnable done) {}
@@ -78,8 +80,7 @@ final class CleanupGrants {
     List<Waiter> served = List.copyOf(waiting);
     waiting.clear();
     client.send(
-        new ControllerRequest.GrantCleanup(
-            served.stream().map(Waiter::partitionId).toList()),
+        new ControllerRequest.GrantCleanup(served.stream().map(Waiter::partitionId).toList()),
         result -> {
           isRequesting = false;
           if (result instanceof CommandResult.Decided) {

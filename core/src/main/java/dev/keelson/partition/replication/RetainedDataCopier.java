@@ -51,9 +51,7 @@ final class RetainedDataCopier {
   /** Some seconds, in which a peer that has just returned can set its log aside. */
   private static final int ROUNDS_BEFORE_PASSING_OVER = 20;
 
-  /**
-   * What a peer is asked to read. The ordinal is sent.
-   */
+  /** What a peer is asked to read. The ordinal is sent. */
   private enum Source {
     REPLICA,
     SET_ASIDE,

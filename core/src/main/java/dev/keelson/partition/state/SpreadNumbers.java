@@ -17,10 +17,7 @@ public final class SpreadNumbers {
    */
   public static final short SIDE_BY_SIDE = 1;
 
-  /**
-   * The epoch of a question for how many messages of the producer have committed here, at most.
-   * 
-   */
+  /** The epoch of a question for how many messages of the producer have committed here, at most. */
   public static final short HOW_MANY = 2;
 
   /**
@@ -31,7 +28,7 @@ public final class SpreadNumbers {
 
   /**
    * The epoch of a question for the producer's next number. The answer is a gap, or {@code Used} if
-   * the partition may have forgotten later numbers. 
+   * the partition may have forgotten later numbers.
    */
   public static final short WHERE = 4;
 

@@ -15,15 +15,12 @@ import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
-import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.Publish.Sequence;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 /** A self-named producer's used numbers, after compaction, a recovery, and during an upgrade. */
