@@ -16,3 +16,5 @@
 The request does not name its transaction, and a proxy may deliver the late copies at the same pace. To ask for more repeats only raises the number of copies that it takes.
 
 **Test.** `TransactionApisTest.twoLateCommitsOnOneConnectionDoNotEndTheNextTransaction`, and `TransactionsTest.aLateRequestToJoinDoesNotLetTheLateCommitBehindItEndTheNextTransaction`.
+
+**In 0.6.0.** Fixed. A repeat no longer counts as a sign of life. A commit on another connection counts only behind a handshake, or a search for the coordinator, that was answered after the transaction began. Otherwise the connection is closed. A client with neither, such as kafka-python with an `api_version` below 2.0, cannot commit after its connection broke, and its transaction times out.

@@ -16,3 +16,7 @@ A tester, a model, then showed three new bugs on real processes:
 Another try must fill the ledger's gaps, and pass over a decision if the kept log has a later epoch below the recovery's cut.
 
 **Test.** `TransactionsTest.aCommitStaysWholeThoughARecoveryGaveUpItsDecision`, which is expected to fail.
+
+**In 0.6.0.** Fixed by not deciding. A recovered coordinator writes no marker for what it finds open, and says "may be lost" of a producer ID from before the recovery. A participant that then still has the transaction open, or whose own recovery may have lost the marker, has the coordinator store it as in doubt. That record is an ID with a reserved name and no timeout, so joining, markers and the status needed no new mechanism. `keelson transaction commit` or `abort` ends it, and later participants get the same marker.
+To make the record at the recovery itself was rejected: it would name transactions whose markers had all arrived.
+Two cases still abort. If a recovery lacks the whole topic, resuming cleanup is the operator's word. And a group whose own partition was recovered, but not the coordinator's, drops pending offsets, as a recovery drops committed ones.

@@ -38,3 +38,6 @@ With all nodes paused for 1.2 s that happened 6 times of 6, and never if the fir
 
 A narrower refusal, for admin clients that never retry, let a late deletion through after 8,000 other changes, since it took forgotten receipts for no change (TJ8, found by a tester).
 That refusal was undone, because it also turned down such a client's own calls. So TJ8 is part of what is left of L16.
+
+**In 0.6.0.** librdkafka's admin calls are dated like others', with one narrowing for a client that never retries: its deletion is in doubt only if the stream was deleted and made again. So it can still delete what another client has just made or altered. It is told that one stable node is the controller, so that its own calls share a connection. kafka-python's deletions, which it retries, follow the same rule.
+Its other calls stay dated by arrival. It picks a node for each, so "lower, raise, lower" from one program is the same bytes as a late request. To close the connection, as proposed, would fail that plain use. A proxy that connects late is still undecidable for a client with no handshake.

@@ -22,3 +22,5 @@ The protocol has no final error for "unknown". A retriable one would keep a prod
 
 **Test.** `TransactionsTest.aDecidedCommitIsAcknowledgedThoughASuccessorHasTakenTheId`, `aDecidedCommitIsAcknowledgedThoughSeveralSuccessorsHaveCommitted`, `aDecidedCommitIsAcknowledgedBehindALateRequestToJoin`, `aCommitThatARecoveryKeptIsAcknowledgedIfItNamesItsTransaction` and `aFencedProducersNextCommitDoesNotPassForARepeatOfItsLast`.
 `aDecidedCommitIsAcknowledgedAfterAnyNumberOfSuccessors` is expected to fail.
+
+**In 0.6.0.** Where the coordinator may have forgotten, it answers `CONCURRENT_TRANSACTIONS`, so the client times out, which is true. No format changed: a full list of parting commits says that older ones may be gone. A zombie from that far back never hears "fenced" for its commit, but does for any other request.

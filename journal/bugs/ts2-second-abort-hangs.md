@@ -21,3 +21,5 @@ A coordinator now saves where the last abort was, so a change of coordinator alo
 Release 1.9.2 hung in its fourth abort. With a flush before each, it did 300.
 
 **Test.** `TransactionApisTest.librdkafkaGetsANewEpochAtEachAbortSoOnlyItsLateWritesAreRefused` and `aNewCoordinatorDoubtsWritesOnlyIfTheirEpochHasHadAnAbort`. `anOlderLibrdkafkaGetsNoErrorAfterAnAbort` is expected to fail.
+
+**In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md). `LateWrites` and its exemptions are gone, and the tests above pass or were replaced as that entry says.

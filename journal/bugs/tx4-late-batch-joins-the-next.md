@@ -10,3 +10,5 @@
 Only a new epoch tells them apart. The answer that makes librdkafka 2 ask for one [fails the abort of 1.9.2](ts2-second-abort-hangs.md), and is fatal in kafka-python 2.3.0's code.
 
 **Tests.** `TransactionApisTest.aLateBatchOfAnAbortedTransactionCannotPassForTheNextOnesOwn` and `aLateBatchOfTheOlderProtocolStaysOutOfATransactionThatWritesNothingThere`. `twoLateCopiesOfABatchOnOneConnectionStayOutOfTheNextTransaction` is expected to fail.
+
+**In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md). `LateWrites` and its exemptions are gone, and the tests above pass or were replaced as that entry says.

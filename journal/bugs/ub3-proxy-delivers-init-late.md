@@ -7,3 +7,5 @@
 **Cause.** [TR5's fix](tr5-own-late-init-fences.md) needs the node to see that the client has gone. Behind a proxy, the request looks like a successor's. No fix was tried.
 
 **Test.** `TransactionApisTest.aProducerIsNotFencedByAnInitThatAProxyDeliversLate`, expected to fail.
+
+**In 0.6.0.** Fixed. The coordinator says for how long the present producer has had the ID. If the request may be older, by its connection's previous answer, it gets `CONCURRENT_TRANSACTIONS`. Every client retries that, and the refusal dates the retry. A proxy that connects late still defeats this for a client with no handshake (kafkajs, kafka-python), whose producer is then fenced and loses nothing.

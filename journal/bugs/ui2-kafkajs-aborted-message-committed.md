@@ -10,3 +10,5 @@ A retriable refusal had kept it out. The fix of [UC2](uc2-kafkajs-commit-torn-af
 **Not fixed.** A node could doubt only a batch that came after a silence (`Call.mayBeLate`). That was not tried. Such a batch can also be the next transaction's own, so a retriable refusal would bring UC2 back, and a final one would fail sound transactions.
 
 **Test.** `TransactionApisTest.kafkajsBatchInAPausedNodeStaysOutOfTheNextTransaction` is expected to fail.
+
+**In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md). `LateWrites` and its exemptions are gone, and the tests above pass or were replaced as that entry says.

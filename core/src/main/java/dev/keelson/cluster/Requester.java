@@ -20,6 +20,8 @@ import java.util.function.BooleanSupplier;
  *     opening
  * @param isConditional whether the client named {@code version}, and wants the change only if its
  *     target has had none since
+ * @param asksOnce whether the client would not repeat a change that is refused. Less is then in
+ *     doubt.
  * @param isWaiting whether the client is still connected, as the operating system knows just now
  * @param isAllowed whether this node's present metadata would authorize the request
  */
@@ -29,6 +31,7 @@ public record Requester(
     long arrivedNanos,
     long earliestNanos,
     boolean isConditional,
+    boolean asksOnce,
     BooleanSupplier isWaiting,
     BooleanSupplier isAllowed) {
   /** For what no client waits for. Such a request is carried out whatever has changed. */
@@ -43,17 +46,21 @@ public record Requester(
       long arrivedNanos,
       BooleanSupplier isWaiting,
       BooleanSupplier isAllowed) {
-    this(id, version, arrivedNanos, arrivedNanos, false, isWaiting, isAllowed);
+    this(id, version, arrivedNanos, arrivedNanos, false, false, isWaiting, isAllowed);
+  }
+
+  public Requester askingOnce() {
+    return new Requester(id, version, arrivedNanos, earliestNanos, isConditional, true, isWaiting, isAllowed);
   }
 
   public Requester sentSince(long nanos) {
     return new Requester(
-        id, version, arrivedNanos, Math.min(nanos, arrivedNanos), false, isWaiting, isAllowed);
+        id, version, arrivedNanos, Math.min(nanos, arrivedNanos), false, asksOnce, isWaiting, isAllowed);
   }
 
   /** The request must have been authorized at {@code seenVersion} or later. */
   public Requester onlyIfUnchangedSince(long seenVersion) {
-    return new Requester(id, seenVersion, arrivedNanos, earliestNanos, true, isWaiting, isAllowed);
+    return new Requester(id, seenVersion, arrivedNanos, earliestNanos, true, asksOnce, isWaiting, isAllowed);
   }
 
   /** Whether the request may have been on its way for long enough to be given up. */

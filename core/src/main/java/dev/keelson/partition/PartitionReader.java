@@ -46,6 +46,17 @@ public interface PartitionReader {
   /** Kafka's last stable offset: where the oldest open transaction begins, or else the end. */
   long stableOffset();
 
+  /**
+   * Whether {@link #stableOffset} may be given as the end. If not, the oldest open transaction may
+   * have been acknowledged as committed, with its marker held up. Ask this before the offset.
+   */
+  default boolean isStableOffsetKnown() {
+    return true;
+  }
+
+  /** The transaction's coordinator, which was asked at that time, has not decided it. */
+  default void onUndecided(Transaction.Open open, long askedNanos) {}
+
   /** How far such a read gets. */
   default long endOffset(Isolation isolation) {
     return isolation == Isolation.STORED ? endOffset() : stableOffset();

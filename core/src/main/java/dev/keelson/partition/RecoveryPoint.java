@@ -147,6 +147,11 @@ public record RecoveryPoint(
     return minVoters == 0 ? term : 0;
   }
 
+  /** Whether it is of a recovery, and not of a restore or of a new partition. */
+  public boolean isOfRecovery() {
+    return minVoters > 0;
+  }
+
   /** The fewest voters of which every majority is also a majority of so many replicas. */
   public static int minVotersOf(int replicas) {
     return Math.max(1, replicas - replicas % 2);

@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.HexFormat;
@@ -14,6 +15,12 @@ import java.util.HexFormat;
  */
 public record Transaction(long producerId, long serial) implements Comparable<Transaction> {
   public static final int NAME_CHARS = 32;
+
+  /**
+   * A commit that still lacks a marker after this long is acknowledged without it. That is less
+   * than clients wait: some take a timeout for an abort, and do the work again.
+   */
+  public static final long MARKER_WAIT_NANOS = Nanos.seconds(20);
 
   /** One that has batches in a partition, and no marker behind them. */
   public record Open(

@@ -22,14 +22,15 @@ import org.apache.kafka.common.protocol.Errors;
 /**
  * Aborts what no marker would ever end. A batch or an offset that its coordinator has admitted may
  * be saved only after its transaction has ended, and a recovery may lose a decision. So whatever
- * stays open for a while is put to its coordinator. It runs on the control loop.
+ * stays open for a while is put to its coordinator. What may have committed is left to an operator.
+ * The answers also renew the leases by which a partition knows its stable offset. It runs on the control loop.
  */
 final class OrphanSweeper {
 
   private static final long SWEEP_NANOS = Nanos.millis(500);
 
-  /** An inquiry is repeated after twice as many sweeps each time, up to this many. */
-  private static final int MAX_SWEEPS_BETWEEN_INQUIRIES = 32;
+  /** An inquiry is repeated after twice as many sweeps each time, up to this many: well within a lease. */
+  private static final int MAX_SWEEPS_BETWEEN_INQUIRIES = 16;
 
   /** Most partitions never have a transaction, so they take turns at being looked at. */
   private static final int UNWATCHED_PER_SWEEP = 1_000;
@@ -39,7 +40,6 @@ final class OrphanSweeper {
 
   private final Loop loop;
   private final Markers markers;
-  private final Consumer<String> onDoubt;
   private final BiConsumer<TransactionRequest.Inquire, Consumer<TransactionReply>> coordinators;
 
   private final Queue<LeaderHandle> unwatched = new ArrayDeque<>();
@@ -57,14 +57,20 @@ final class OrphanSweeper {
   OrphanSweeper(
       Loop loop,
       Markers markers,
-      BiConsumer<TransactionRequest.Inquire, Consumer<TransactionReply>> coordinators,
-      Consumer<String> onDoubt) {
-    this.onDoubt = onDoubt;
+      BiConsumer<TransactionRequest.Inquire, Consumer<TransactionReply>> coordinators) {
     this.loop = loop;
     this.markers = markers;
     this.coordinators = coordinators;
-    markers.partitions().onLeadership(unwatched::add);
+    markers.partitions().onLeadership(this::onLeadership);
     loop.schedule(SWEEP_NANOS, this::sweep);
+  }
+
+  /** A new leader cannot tell for how long its transactions have been open. */
+  private void onLeadership(LeaderHandle leadership) {
+    unwatched.add(leadership);
+    if (!leadership.reader().isStableOffsetKnown()) {
+      forEachOpen(leadership, open -> inquire(leadership, open, _ -> {}));
+    }
   }
 
   private void sweep() {
@@ -73,7 +79,7 @@ final class OrphanSweeper {
     markers
         .groups()
         .forEachOpenTransaction(
-            (group, transaction) -> see(transaction, Participants.ofGroup(group), 0));
+            (group, transaction) -> lookAtGroup(group, transaction));
     List.copyOf(heldAt.keySet()).forEach(this::look);
     for (int left = Math.min(unwatched.size(), UNWATCHED_PER_SWEEP); left > 0; left--) {
       LeaderHandle leadership = unwatched.remove();
@@ -94,86 +100,118 @@ final class OrphanSweeper {
         && (Objects.equals(heldAt.put(leadership, stableOffset), stableOffset)
             || stableOffset == leadership.startOffset())) {
       // At the start, retention may be moving the stable offset along.
-      Participants asker = Participants.ofPartitions(List.of(leadership.partitionId()));
-      leadership.openTransactions(
-          open ->
-              open.stream()
-                  .limit(INQUIRIES_PER_PARTITION)
-                  .forEach(each -> see(each.transaction(), asker, 1)));
-    }
-  }
-
-  private void see(Transaction transaction, Participants asker, int earlierSweeps) {
-    var inquiry = new TransactionRequest.Inquire(transaction, asker);
-    int sweeps = seenBefore.getOrDefault(inquiry, earlierSweeps);
-    seen.put(inquiry, sweeps + 1);
-    if (sweeps > 0
-        && (Integer.bitCount(sweeps) == 1 || sweeps % MAX_SWEEPS_BETWEEN_INQUIRIES == 0)) {
-      coordinators.accept(
-          inquiry,
-          reply -> {
-            if (reply.error() == Errors.INVALID_TXN_STATE) {
-              abort(transaction, asker);
+      forEachOpen(
+          leadership,
+          open -> {
+            if (isDue(inquiryOf(leadership, open), 1)) {
+              inquire(leadership, open, reply -> endIfOpen(leadership, open, reply));
             }
           });
     }
   }
 
-  /**
-   * If the transaction has committed meanwhile, its marker came first, and this one ends nothing.
-   */
-  private void abort(Transaction transaction, Participants asker) {
-    var decision = new Decision(transaction, false, loop.wallMillis(), asker);
-    asker.groups().forEach(group -> markers.tryGroup(decision, group, _ -> {}));
-    for (long partitionId : asker.partitions()) {
-      LeaderHandle leadership = markers.partitions().leadership(partitionId);
-      if (leadership != null) {
-        leadership.openTransactions(
-            open ->
-                open.stream()
-                    .filter(each -> each.transaction().equals(transaction))
-                    .forEach(each -> end(partitionId, each)));
-      }
+  private static void forEachOpen(LeaderHandle leadership, Consumer<Transaction.Open> action) {
+    leadership.openTransactions(all -> all.stream().limit(INQUIRIES_PER_PARTITION).forEach(action));
+  }
+
+  private static TransactionRequest.Inquire inquiryOf(LeaderHandle leadership, Transaction.Open open) {
+    return new TransactionRequest.Inquire(
+        open.transaction(), Participants.ofPartitions(List.of(leadership.partitionId())));
+  }
+
+  private boolean isDue(TransactionRequest.Inquire inquiry, int earlierSweeps) {
+    int sweeps = seenBefore.getOrDefault(inquiry, earlierSweeps);
+    seen.put(inquiry, sweeps + 1);
+    return sweeps > 0
+        && (Integer.bitCount(sweeps) == 1 || sweeps % MAX_SWEEPS_BETWEEN_INQUIRIES == 0);
+  }
+
+  private void inquire(
+      LeaderHandle leadership, Transaction.Open open, Consumer<TransactionReply> ifUnknown) {
+    long askedNanos = loop.nanos();
+    coordinators.accept(
+        inquiryOf(leadership, open),
+        reply -> {
+          if (reply.error() == Errors.INVALID_TXN_STATE) {
+            ifUnknown.accept(reply);
+          } else if (reply.error() == Errors.NONE && reply.current().equals(open.transaction())) {
+            leadership.reader().onUndecided(open, askedNanos);
+          }
+        });
+  }
+
+  /** If the transaction has committed meanwhile, its marker came first, and an abort ends nothing. */
+  private void lookAtGroup(String group, Transaction transaction) {
+    var inquiry = new TransactionRequest.Inquire(transaction, Participants.ofGroup(group));
+    if (!isDue(inquiry, 0)) {
+      return;
     }
+    coordinators.accept(
+        inquiry,
+        reply -> {
+          if (reply.error() == Errors.INVALID_TXN_STATE && reply.namesTransaction()) {
+            markers
+                .groups()
+                .forEachOpenTransaction(
+                    (name, open) -> {
+                      if (name.equals(group) && open.equals(transaction)) {
+                        leaveToOperator(inquiry);
+                      }
+                    });
+          } else if (reply.error() == Errors.INVALID_TXN_STATE) {
+            var abort = new Decision(transaction, false, loop.wallMillis(), inquiry.asker());
+            markers.tryGroup(abort, group, _ -> {});
+          }
+        });
+  }
+
+  /** The marker may have come since the question was put. */
+  private void endIfOpen(LeaderHandle leadership, Transaction.Open open, TransactionReply unknown) {
+    Runnable abort =
+        () -> {
+          if (unknown.namesTransaction() || mayHaveLostMarker(leadership.partitionId(), open)) {
+            leaveToOperator(inquiryOf(leadership, open));
+          } else {
+            mark(leadership.partitionId(), open, false);
+          }
+        };
+    leadership.readIndex(
+        leads ->
+            leadership.openTransactions(
+                all -> {
+                  if (leads && all.contains(open)) {
+                    end(leadership.partitionId(), open, abort);
+                  }
+                }));
+  }
+
+  private boolean mayHaveLostMarker(long partitionId, Transaction.Open open) {
+    Placement placement = markers.cluster().metadata().placement(partitionId);
+    return placement != null
+        && placement.recovery().isOfRecovery()
+        && open.firstOffset() < placement.recovery().resumeOffset();
+  }
+
+  private void leaveToOperator(TransactionRequest.Inquire inquiry) {
+    coordinators.accept(
+        new TransactionRequest.Inquire(inquiry.transaction(), inquiry.asker(), true), _ -> {});
+  }
+
+  private void mark(long partitionId, Transaction.Open open, boolean commits) {
+    Participants own = Participants.ofPartitions(List.of(partitionId));
+    markers.tryPartition(
+        new Decision(open.transaction(), commits, loop.wallMillis(), own), partitionId, _ -> {});
   }
 
   /** A transaction that was restored with its stream may have committed while that was deleted. */
-  private void end(long partitionId, Transaction.Open open) {
-    Consumer<Boolean> mark =
-        commits -> {
-          if (!commits) {
-            warnIfRecovered(partitionId, open);
-          }
-          Participants own = Participants.ofPartitions(List.of(partitionId));
-          markers.tryPartition(
-              new Decision(open.transaction(), commits, loop.wallMillis(), own),
-              partitionId,
-              _ -> {});
-        };
+  private void end(long partitionId, Transaction.Open open, Runnable abort) {
     Placement placement = markers.cluster().metadata().placement(partitionId);
     if (placement != null
         && placement.recovery().mayHaveHadSeed()
         && open.firstOffset() < placement.recovery().resumeOffset()) {
-      markers.cluster().backup().findCommit(partitionId, open.transaction().toHex(), mark);
+      markers.cluster().backup().findCommit(partitionId, open.transaction().toHex(), commits -> { if (commits) { mark(partitionId, open, true); } else { abort.run(); } });
     } else {
-      mark.accept(false);
-    }
-  }
-
-  private void warnIfRecovered(long partitionId, Transaction.Open open) {
-    Metadata metadata = markers.cluster().metadata();
-    Placement placement = metadata.placement(partitionId);
-    Topic topic = metadata.topicOf(partitionId);
-    if (placement != null
-        && topic != null
-        && open.firstOffset() < placement.recovery().resumeOffset()) {
-      onDoubt.accept(
-          "a transaction of producer %d was aborted from offset %d of %s-%d"
-              .formatted(
-                  open.transaction().producerId(),
-                  open.firstOffset(),
-                  topic.name(),
-                  topic.partitionIds().indexOf(partitionId)));
+      abort.run();
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.keelson.transaction;
 
+import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.schema.Feature;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.coordinator.StateClock;
@@ -44,11 +46,6 @@ final class TransactionCoordinator {
 
   private static final long MAX_WAIT_FOR_MARKERS_NANOS = Nanos.seconds(1);
 
-  /**
-   * Less than clients wait for a commit. Some take a timeout for an abort, and do the work again.
-   */
-  private static final long MAX_COMMIT_DELAY_NANOS = Nanos.seconds(20);
-
   /** Keeps the clock from going back far at a change of leader, which would put timeouts off. */
   private static final long SAVE_CLOCK_AFTER_MILLIS = 5_000;
 
@@ -84,8 +81,7 @@ final class TransactionCoordinator {
       long idBytes,
       Markers markers,
       LongSupplier producerIds,
-      int recoveryEpoch,
-      Consumer<String> onDoubt,
+      RecoveryPoint recovery,
       Consumer<TransactionCoordinator> onOver) {
     this.loop = loop;
     this.leadership = leadership;
@@ -101,9 +97,10 @@ final class TransactionCoordinator {
             ids,
             clock,
             producerIds,
-            recoveryEpoch,
+            () -> markers.cluster().metadata().isOn(Feature.LATE_WRITES),
+            recovery,
             (id, decision) -> log.whenSaved(() -> writeMarkers(id, decision)));
-    log.load(ids::replay, () -> onLoaded(onDoubt));
+    log.load(ids::replay, this::onLoaded);
     leadership.watch(this::sendAskersOnIfOver);
     loop.schedule(TICK_NANOS, () -> tick(onOver));
   }
@@ -132,10 +129,10 @@ final class TransactionCoordinator {
     return topic != null && !topic.name().equals(Topic.TRANSACTIONS);
   }
 
-  private void onLoaded(Consumer<String> onDoubt) {
+  private void onLoaded() {
     isLoaded = true;
     ids.active().forEach(id -> List.copyOf(id.decisions).forEach(each -> writeMarkers(id, each)));
-    ids.after("").toList().forEach(id -> rules.fenceIfRecovered(id, onDoubt));
+    ids.after("").toList().forEach(rules::fenceIfRecovered);
   }
 
   void serve(TransactionRequest request, Consumer<TransactionReply> asker) {
@@ -159,7 +156,7 @@ final class TransactionCoordinator {
   /**
    * Whoever hears of a commit must find all of it, and so must a new holder of the ID. While a
    * participant lacks its marker, they get an error that clients retry: the first for {@link
-   * #MAX_COMMIT_DELAY_NANOS} at most.
+   * Transaction#MARKER_WAIT_NANOS} at most.
    */
   private void answerInDueTime(
       TransactionRequest request, Consumer<TransactionReply> asker, TransactionReply reply) {
@@ -265,7 +262,7 @@ final class TransactionCoordinator {
 
   private void writeMarkers(TransactionalId id, Decision decision) {
     if (decision.commits()) {
-      commitDueNanos.put(decision.transaction(), loop.nanos() + MAX_COMMIT_DELAY_NANOS);
+      commitDueNanos.put(decision.transaction(), loop.nanos() + Transaction.MARKER_WAIT_NANOS);
     }
     gate.pass(() -> sendMarkers(id, decision));
   }
@@ -346,12 +343,12 @@ final class TransactionCoordinator {
         ids.save(id);
       }
     }
-    if (!active.isEmpty() && nowMillis - active.getLast().savedMillis > SAVE_CLOCK_AFTER_MILLIS) {
+    if (!active.isEmpty() && !isDisplaced() && nowMillis - active.getLast().savedMillis > SAVE_CLOCK_AFTER_MILLIS) {
       ids.save(active.getLast());
     }
     lasting =
         active.stream()
-            .filter(id -> nowMillis - id.beganMillis > Transactions.LASTING_MILLIS)
+            .filter(id -> nowMillis - id.beganMillis > Transactions.LASTING_MILLIS || (id.isOpen() && TransactionalId.isOfDoubt(id.name)))
             .filter(this::holdsReadersBack)
             .map(id -> id.describe(true))
             .toList();

@@ -13,14 +13,17 @@ import org.apache.kafka.common.protocol.Errors;
  * @param current the holder's present transaction, or its next
  * @param abortedBelow the serial that follows the last of its transactions that may have aborted
  *     within an epoch, or 0
+ * @param abortedMillisAgo the least time since that abort
  * @param openMillis if an EndTxn is refused since it may be late, the least time for which the
- *     transaction has been open. Otherwise -1.
+ *     transaction has been open. If an Init must name the holder that it replaces, the least time
+ *     for which that has had the ID. Otherwise -1.
  */
 public record TransactionReply(
     Errors error,
     Transaction current,
     List<Description> descriptions,
     long abortedBelow,
+    long abortedMillisAgo,
     long openMillis) {
   /** No leader has answered. The request may have been carried out all the same. */
   public static final TransactionReply NOT_HERE = of(Errors.NOT_COORDINATOR);
@@ -44,6 +47,11 @@ public record TransactionReply(
       return state.equals(OPEN);
     }
 
+    /** Whether it stands for no ID, but for a transaction that awaits an operator. */
+    public boolean isInDoubt() {
+      return isOpen() && TransactionalId.isOfDoubt(id);
+    }
+
     void write(Encoder out) {
       participants
           .write(
@@ -63,27 +71,30 @@ public record TransactionReply(
     }
   }
 
+  public TransactionReply(Errors error, Transaction current, List<Description> descriptions) {
+    this(error, current, descriptions, 0, 0, -1);
+  }
+
   public static TransactionReply of(Errors error) {
-    return new TransactionReply(error, Transaction.firstOf(-1, -1), List.of(), 0, -1);
+    return new TransactionReply(error, Transaction.firstOf(-1, -1), List.of());
   }
 
   static TransactionReply of(List<Description> descriptions) {
-    return new TransactionReply(Errors.NONE, NOT_HERE.current, descriptions, 0, -1);
-  }
-
-  /** It has a {@code current} transaction only if that began under another coordinator. */
-  static TransactionReply describing(Description id, boolean isInherited) {
-    return new TransactionReply(
-        Errors.NONE, isInherited ? id.transaction : NOT_HERE.current, List.of(id), 0, -1);
+    return new TransactionReply(Errors.NONE, NOT_HERE.current, descriptions);
   }
 
   /** See {@link TransactionRequest.Init}. */
-  static TransactionReply heldSince(Transaction first) {
-    return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, first, List.of(), 0, -1);
+  static TransactionReply heldSince(Transaction first, long heldMillis) {
+    return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, first, List.of(), 0, 0, heldMillis);
+  }
+
+  /** The coordinator knows nothing of the transaction, but has been through a recovery. */
+  static TransactionReply mayHaveLost(Transaction unknown) {
+    return new TransactionReply(Errors.INVALID_TXN_STATE, unknown, List.of());
   }
 
   static TransactionReply doubting(Transaction open, long openMillis) {
-    return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, open, List.of(), 0, openMillis);
+    return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, open, List.of(), 0, 0, openMillis);
   }
 
   /** The described ID's transaction, if that is open. */
@@ -105,6 +116,7 @@ public record TransactionReply(
         .list(descriptions, each -> each.write(out))
         .ignorable(1, abortedBelow, 0L, out::number)
         .ignorable(2, openMillis, -1L, out::number)
+        .ignorable(3, abortedMillisAgo, 0L, out::number)
         .end();
   }
 
@@ -112,12 +124,11 @@ public record TransactionReply(
     Errors error = Errors.forCode((short) in.integer());
     Transaction current = Transaction.read(in);
     in.flag();
+    List<Description> descriptions = in.list(() -> Description.read(in));
+    long abortedBelow = in.tagged(1, in::number, 0L);
+    long openMillis = in.tagged(2, in::number, -1L);
     return in.end(
         new TransactionReply(
-            error,
-            current,
-            in.list(() -> Description.read(in)),
-            in.tagged(1, in::number, 0L),
-            in.tagged(2, in::number, -1L)));
+            error, current, descriptions, abortedBelow, in.tagged(3, in::number, 0L), openMillis));
   }
 }

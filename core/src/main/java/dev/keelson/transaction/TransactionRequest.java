@@ -53,8 +53,13 @@ public sealed interface TransactionRequest {
   record Join(Holder holder, Participants participants, Origin origin)
       implements TransactionRequest {}
 
-  /** Asks whether they have joined it. */
-  record Verify(Holder holder, Participants participants) implements TransactionRequest {}
+  /**
+   * Asks whether they have joined it, before a write to them is stored. See {@link Writers}.
+   *
+   * @param connection the write's, or 0 from a node of 0.5.0
+   */
+  record Verify(Holder holder, Participants participants, long connection, boolean isSuspect)
+      implements TransactionRequest {}
 
   /** EndTxn. In KIP-890's protocol it {@code raisesEpoch}. */
   record End(Holder holder, boolean commits, boolean raisesEpoch, Origin origin)
@@ -62,26 +67,37 @@ public sealed interface TransactionRequest {
 
   /**
    * A participant asks whether it will get a marker. If the reply is INVALID_TXN_STATE, it must
-   * abort what it has.
+   * abort what it has, unless a recovery may have lost the commit.
+   *
+   * @param isInDoubt it has had that reply, and suspects such a loss. The transaction then stays
+   *     open until an operator {@linkplain Resolve resolves} it.
    */
-  record Inquire(Transaction transaction, Participants asker) implements TransactionRequest {}
+  record Inquire(Transaction transaction, Participants asker, boolean isInDoubt)
+      implements TransactionRequest {
+    Inquire(Transaction transaction, Participants asker) {
+      this(transaction, asker, false);
+    }
+  }
+
+  /** An operator ends a transaction that is in doubt. It needs feature level 7. */
+  record Resolve(Transaction transaction, boolean commits) implements TransactionRequest {}
 
   /** An operator aborts the open transaction of this producer. */
   record Abort(long producerId, short epoch) implements TransactionRequest {}
 
-  /** Describes one ID in full. */
-  record Describe(String id) implements TransactionRequest {}
+  /**
+   * Describes one ID in full.
+   *
+   * @param leavesWritesBehind the ID's producer asks, and is one that aborts with writes unanswered
+   */
+  record Describe(String id, boolean leavesWritesBehind) implements TransactionRequest {
+    public Describe(String id) {
+      this(id, false);
+    }
+  }
 
   /** Describes some of the IDs that follow this one, without their participants. */
   record ListAfter(int partition, String id) implements TransactionRequest {}
-
-  /**
-   * What the coordinator must grant before a batch or an offset is stored. Without {@code joins},
-   * as in the older protocol, the producer must have added the participants itself.
-   */
-  static TransactionRequest admission(Holder holder, Participants participants, boolean joins) {
-    return joins ? new Join(holder, participants, Origin.NONE) : new Verify(holder, participants);
-  }
 
   default Encoder write(Encoder out) {
     return switch (this) {
@@ -93,13 +109,17 @@ public sealed interface TransactionRequest {
               .ignorable(1, init.replaces, null, known -> known.write(out));
       case Join join ->
           join.origin.write(join.participants.write(join.holder.write(out.number(1))));
-      case Verify verify -> verify.participants.write(verify.holder.write(out.number(2)));
+      case Verify verify ->
+          verify.participants.write(verify.holder.write(out.number(2)))
+              .ignorable(1, verify.connection, 0L, out::bits)
+              .ignorable(2, verify.isSuspect, false, out::flag);
       case End end ->
           end.origin.write(end.holder.write(out.number(3)).flag(end.commits).flag(end.raisesEpoch));
-      case Inquire inquiry -> inquiry.asker.write(inquiry.transaction.write(out.number(4)));
+      case Inquire inquiry -> inquiry.asker.write(inquiry.transaction.write(out.number(4))).ignorable(1, inquiry.isInDoubt, false, out::flag);
       case Abort abort -> out.number(5).bits(abort.producerId).number(abort.epoch);
-      case Describe(String id) -> out.number(6).text(id);
+      case Describe describe -> out.number(6).text(describe.id).ignorable(1, describe.leavesWritesBehind, false, out::flag);
       case ListAfter(int partition, String id) -> out.number(7).number(partition).text(id);
+      case Resolve resolve -> resolve.transaction.write(out.number(8)).flag(resolve.commits);
     };
   }
 
@@ -114,12 +134,13 @@ public sealed interface TransactionRequest {
                   in.integer(),
                   in.tagged(1, () -> Transaction.read(in)));
           case 1 -> new Join(Holder.read(in), Participants.read(in), Origin.read(in));
-          case 2 -> new Verify(Holder.read(in), Participants.read(in));
+          case 2 -> new Verify(Holder.read(in), Participants.read(in), in.tagged(1, in::bits, 0L), in.tagged(2, in::flag, false));
           case 3 -> new End(Holder.read(in), in.flag(), in.flag(), Origin.read(in));
-          case 4 -> new Inquire(Transaction.read(in), Participants.read(in));
+          case 4 -> new Inquire(Transaction.read(in), Participants.read(in), in.tagged(1, in::flag, false));
           case 5 -> new Abort(in.bits(), (short) in.integer());
-          case 6 -> new Describe(in.text());
+          case 6 -> new Describe(in.text(), in.tagged(1, in::flag, false));
           case 7 -> new ListAfter(in.integer(), in.text());
+          case 8 -> new Resolve(Transaction.read(in), in.flag());
           default -> throw new TooNewException("transaction request " + kind);
         });
   }

@@ -1,5 +1,10 @@
 package dev.keelson.transaction;
 
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.RecoveryPoint;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.function.BooleanSupplier;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Transaction;
@@ -26,6 +31,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * and the {@link TransactionCoordinator} holds each answer back until that is true.
  */
 final class TransactionRules {
+  private static final Logger LOG = LoggerFactory.getLogger(TransactionRules.class);
 
   /** Kafka's clients keep the last epoch for their brokers. */
   private static final short LAST_EPOCH = Short.MAX_VALUE - 1;
@@ -46,7 +52,13 @@ final class TransactionRules {
   private final StateClock clock;
 
   private final LongSupplier producerIds;
+
+  /** Whether every node reports the producers that leave writes behind, and steers them. */
+  private final BooleanSupplier knowsHabits;
+
   private final int recoveryEpoch;
+  private final boolean isRecovered;
+  private final long startedNanos;
   private final BiConsumer<TransactionalId, Decision> onDecided;
 
   /** For each decision that lacks markers, the participants that have theirs. */
@@ -57,14 +69,18 @@ final class TransactionRules {
       TransactionalIds ids,
       StateClock clock,
       LongSupplier producerIds,
-      int recoveryEpoch,
+      BooleanSupplier knowsHabits,
+      RecoveryPoint recovery,
       BiConsumer<TransactionalId, Decision> onDecided) {
     this.loop = loop;
     this.ids = ids;
     this.clock = clock;
 
     this.producerIds = producerIds;
-    this.recoveryEpoch = recoveryEpoch;
+    this.knowsHabits = knowsHabits;
+    recoveryEpoch = recovery.epoch();
+    startedNanos = loop.nanos();
+    isRecovered = recovery.isOfRecovery();
     this.onDecided = onDecided;
   }
 
@@ -75,31 +91,60 @@ final class TransactionRules {
         noteIfParted(join);
         yield ifHeld(join.holder(), id -> join(id, join.participants(), join.origin()));
       }
-      case TransactionRequest.Verify(Holder holder, Participants some) ->
-          ifHeld(
-              holder,
-              id ->
-                  id.participants.include(some)
-                      ? id.granted()
-                      : TransactionReply.of(Errors.INVALID_TXN_STATE));
+      case TransactionRequest.Verify verify -> ifHeld(verify.holder(), id -> verify(id, verify));
       case TransactionRequest.End end -> end(end);
-      case TransactionRequest.Inquire inquiry -> inquire(inquiry.transaction(), inquiry.asker());
+      case TransactionRequest.Inquire inquiry -> inquire(inquiry);
+      case TransactionRequest.Resolve resolve -> resolve(resolve);
       case TransactionRequest.Abort abort -> abort(abort.producerId(), abort.epoch());
-      case TransactionRequest.Describe(String name) -> describe(name);
+      case TransactionRequest.Describe describe -> describe(describe);
       case TransactionRequest.ListAfter(_, String name) ->
           TransactionReply.of(
               ids.after(name)
+                  .filter(id -> !TransactionalId.isOfDoubt(id.name))
                   .limit(Transactions.IDS_PER_PAGE)
                   .map(id -> id.describe(false))
                   .toList());
     };
   }
 
-  private TransactionReply describe(String name) {
-    TransactionalId id = ids.named(name);
-    return id == null
-        ? TransactionReply.of(List.of())
-        : TransactionReply.describing(id.describe(true), id.isInherited);
+  private TransactionReply describe(TransactionRequest.Describe request) {
+    TransactionalId id = ids.named(request.id());
+    if (id == null) {
+      return TransactionReply.of(List.of());
+    }
+    id.leavesWritesBehind |= request.leavesWritesBehind();
+    return TransactionReply.of(List.of(id.describe(true)));
+  }
+
+  private TransactionReply verify(TransactionalId id, TransactionRequest.Verify write) {
+    if (!id.participants.include(write.participants())) {
+      return TransactionReply.of(Errors.INVALID_TXN_STATE);
+    }
+    if (id.writers != null) {
+      id.writers.note(write.participants(), write.connection(), write.isSuspect());
+    }
+    if (write.isSuspect() && !id.hasSuspect && id.abortedBelow > 0) {
+      id.hasSuspect = true;
+      ids.save(id);
+    }
+    return id.admitting(clock.millis());
+  }
+
+  /**
+   * Only the coordinator under which a transaction began knows all its writers. If two connections
+   * have added to it, a late request may have added a participant that only late writes reach.
+   */
+  private boolean mayHaveLateWrite(TransactionalId id) {
+    if (!id.hasSuspect) {
+      return false;
+    } else if (id.writers == null) {
+      return true;
+    } else if (!knowsHabits.getAsBoolean()) {
+      return id.writers.mayIncludeLate(false);
+    }
+    // kafkajs adds by any connection.
+    return id.writers.mayIncludeLate(id.leavesWritesBehind)
+        || (!id.leavesWritesBehind && id.origin.equals(Origin.NONE));
   }
 
   private TransactionReply ifHeld(Holder holder, Function<TransactionalId, TransactionReply> then) {
@@ -132,7 +177,8 @@ final class TransactionRules {
     } else if (!isNewHolder && !holds(holder, id.current)) {
       return isOneBehind(holder, id) ? id.granted() : TransactionReply.of(Errors.PRODUCER_FENCED);
     } else if (isNewHolder && init.replaces() != null && !init.replaces().equals(id.heldSince)) {
-      return TransactionReply.heldSince(id.heldSince);
+      long heldNanos = loop.nanos() - Math.max(startedNanos, id.heldSinceNanos);
+      return TransactionReply.heldSince(id.heldSince, Nanos.toMillis(heldNanos));
     }
     id.timeoutMillis = init.timeoutMillis();
     if (isNewHolder) {
@@ -159,6 +205,7 @@ final class TransactionRules {
     var id = new TransactionalId(name, init.user(), ofNewProducer());
     id.timeoutMillis = init.timeoutMillis();
     id.recoveryEpoch = recoveryEpoch;
+    id.heldSinceNanos = loop.nanos();
     ids.save(id);
     return id.granted();
   }
@@ -185,6 +232,7 @@ final class TransactionRules {
     if (!id.isOpen()) {
       id.beganMillis = clock.millis();
       id.beganWallMillis = loop.wallMillis();
+      id.writers = id.abortedBelow == 0 ? null : new Writers(origin.connection());
     }
     id.participants = all;
     ids.save(id);
@@ -217,7 +265,10 @@ final class TransactionRules {
         return parting.granted();
       }
     }
-    if (id == null || !isOneBehind(end.holder(), id)) {
+    if (id != null && end.commits() && !followsFencedJoin(end, id) && mayHaveForgotten(end.holder(), id)) {
+      // The protocol has no final error for "unknown". The client retries, and then times out.
+      return TransactionReply.of(Errors.CONCURRENT_TRANSACTIONS);
+    } else if (id == null || !isOneBehind(end.holder(), id)) {
       return ifHeld(
           end.holder(),
           held ->
@@ -232,6 +283,18 @@ final class TransactionRules {
     return TransactionReply.of(wasItsChoice ? Errors.INVALID_TXN_STATE : Errors.PRODUCER_FENCED);
   }
 
+  /** Whether a replaced producer's last commit may have taken effect, with no trace left here. */
+  private boolean mayHaveForgotten(Holder holder, TransactionalId id) {
+    boolean hasDroppedCommits = id.partingCommits.size() == MAX_PARTING_COMMITS;
+    if (holder.producerId() != id.current.producerId()) {
+      return (isRecovered || hasDroppedCommits) && !isOneBehind(holder, id);
+    } else if (!hasDroppedCommits) {
+      return false;
+    }
+    Transaction oldest = id.partingCommits.getFirst().transaction();
+    return holder.producerId() == oldest.producerId() && holder.epoch() < oldest.epoch();
+  }
+
   private static boolean followsFencedJoin(TransactionRequest.End end, TransactionalId id) {
     return !end.raisesEpoch() && end.origin().connection() == id.fencedJoin.connection();
   }
@@ -243,8 +306,8 @@ final class TransactionRules {
 
   /**
    * The older protocol does not say which of an epoch's transactions is meant. So a request counts
-   * only if it follows the transaction's last on the same connection. Any other gets an error,
-   * which only a client that still waits will retry.
+   * only if it follows the transaction's last on the same connection. Any other is doubted, and its
+   * node asks again if it {@linkplain ProducerConnection#vouchesForEnd vouches} for the request.
    */
   private TransactionReply endWithinEpoch(TransactionalId id, Ending wanted, Origin origin) {
     boolean isFirstOfEpoch = !id.current.sharesEpoch();
@@ -261,8 +324,13 @@ final class TransactionRules {
       id.doubted = origin;
       return TransactionReply.doubting(id.current, clock.millis() - id.beganMillis);
     }
+    if (wanted == Ending.COMMITTED && mayHaveLateWrite(id)) {
+      // This error makes a client abort, and ask for a new epoch.
+      return TransactionReply.of(Errors.UNKNOWN_PRODUCER_ID);
+    }
     id.origin = origin;
     if (wanted == Ending.ABORTED) {
+      id.abortedMillis = clock.millis();
       id.abortedBelow = id.current.serial() + 1;
     }
     conclude(id, wanted, new Transaction(id.current.producerId(), id.current.serial() + 1));
@@ -274,7 +342,13 @@ final class TransactionRules {
    * that part too. One that has had its marker gets no other, however long the rest wait for
    * theirs.
    */
-  private TransactionReply inquire(Transaction transaction, Participants asker) {
+  private TransactionReply inquire(TransactionRequest.Inquire inquiry) {
+    Transaction transaction = inquiry.transaction();
+    Participants asker = inquiry.asker();
+    TransactionalId doubt = ids.named(TransactionalId.nameOfDoubt(transaction));
+    if (doubt != null || inquiry.isInDoubt()) {
+      return inquireInDoubt(doubt == null ? newDoubt(transaction) : doubt, asker);
+    }
     TransactionalId id = ids.ofProducer(transaction.producerId());
     if (id != null && id.current.equals(transaction)) {
       TransactionReply joined = join(id, asker, Origin.NONE);
@@ -291,7 +365,58 @@ final class TransactionRules {
                     each ->
                         each.transaction().equals(transaction)
                             && each.participants().include(asker));
-    return TransactionReply.of(isOwed ? Errors.NONE : Errors.INVALID_TXN_STATE);
+    if (isOwed) {
+      return TransactionReply.of(Errors.NONE);
+    }
+    // A recovery gives every ID a new producer ID.
+    boolean mayBeLost = isRecovered && !isMarked(transaction, asker)
+        && (id == null || id.current.producerId() != transaction.producerId());
+    return mayBeLost
+        ? TransactionReply.mayHaveLost(transaction)
+        : TransactionReply.of(Errors.INVALID_TXN_STATE);
+  }
+
+  private TransactionalId newDoubt(Transaction transaction) {
+    var doubt = new TransactionalId(TransactionalId.nameOfDoubt(transaction), "", transaction);
+    doubt.timeoutMillis = Integer.MAX_VALUE;
+    doubt.recoveryEpoch = recoveryEpoch;
+    doubt.beganMillis = clock.millis();
+    doubt.beganWallMillis = loop.wallMillis();
+    LOG.warn(
+        "Transaction {} of producer {} is in doubt, since a recovery may have lost its commit. It"
+            + " stays open until 'keelson transaction commit' or 'abort' ends it.",
+        transaction.name(),
+        transaction.producerId());
+    return doubt;
+  }
+
+  /** A participant that asks only after the operator's decision gets the same marker. */
+  private TransactionReply inquireInDoubt(TransactionalId doubt, Participants asker) {
+    if (doubt.ending == Ending.FENCED) {
+      if (!doubt.participants.include(asker)) {
+        doubt.participants = doubt.participants.plus(asker);
+        ids.save(doubt);
+      }
+      return doubt.granted();
+    } else if (doubt.decisions.isEmpty()) {
+      var decision =
+          new Decision(doubt.previous, doubt.ending == Ending.COMMITTED, loop.wallMillis(), Participants.NONE.plus(asker));
+      doubt.decisions.add(decision);
+      ids.save(doubt);
+      onDecided.accept(doubt, decision);
+    }
+    return TransactionReply.of(Errors.NONE);
+  }
+
+  private TransactionReply resolve(TransactionRequest.Resolve request) {
+    Ending wanted = request.commits() ? Ending.COMMITTED : Ending.ABORTED;
+    TransactionalId doubt = ids.named(TransactionalId.nameOfDoubt(request.transaction()));
+    if (doubt == null) {
+      return TransactionReply.of(Errors.TRANSACTIONAL_ID_NOT_FOUND);
+    } else if (doubt.ending == Ending.FENCED) {
+      conclude(doubt, wanted, doubt.current);
+    }
+    return TransactionReply.of(doubt.ending == wanted ? Errors.NONE : Errors.INVALID_TXN_STATE);
   }
 
   boolean isMarked(Transaction transaction, Participants one) {
@@ -320,27 +445,28 @@ final class TransactionRules {
 
   /** No client can reach a displaced topic, so its transactions are due at once. */
   void expireIfDue(TransactionalId id, boolean isDisplaced) {
-    if (id.isOpen() && (isDisplaced || clock.millis() - id.beganMillis > id.timeoutMillis)) {
+    if (id.isOpen() && TransactionalId.isOfDoubt(id.name)) {
+      if (isDisplaced) {
+        ids.remove(id); // No operator can reach it here. Its participants raise the doubt again.
+      }
+    } else if (id.isOpen() && (isDisplaced || clock.millis() - id.beganMillis > id.timeoutMillis)) {
       conclude(id, Ending.EXPIRED, inNextEpoch(id));
     }
   }
 
   /**
    * A recovery or a restore may have taken the ID back to an epoch that partitions have seen the
-   * end of. So it gets a new producer ID, which fences its holder.
+   * end of. So it gets a new producer ID, which fences its holder. After a recovery its open
+   * transaction may have committed, so that gets no marker: its participants will inquire.
    */
-  void fenceIfRecovered(TransactionalId id, Consumer<String> onDoubt) {
-    if (id.recoveryEpoch != recoveryEpoch) {
-      if (id.isOpen()) {
-        onDoubt.accept(
-            "the open transaction of producer %d was aborted by its coordinator"
-                .formatted(id.current.producerId()));
-      }
+  void fenceIfRecovered(TransactionalId id) {
+    if (id.recoveryEpoch != recoveryEpoch && !TransactionalId.isOfDoubt(id.name)) {
       id.recoveryEpoch = recoveryEpoch;
       // Within an epoch, a later commit that the recovery lost would look the same.
       if (!id.current.sharesEpoch()) {
         keepPartingCommit(id);
       }
+      id.participants = isRecovered ? Participants.NONE : id.participants;
       conclude(id, Ending.FENCED, ofNewProducer());
     }
   }
@@ -354,13 +480,16 @@ final class TransactionRules {
     }
     id.participants = Participants.NONE;
     id.doubted = Origin.NONE;
-    id.isInherited = false;
+    id.hasSuspect = false;
+    id.writers = null;
+    id.leavesWritesBehind = false;
     id.previous = id.current;
     id.ending = ending;
     id.current = next;
     id.abortedBelow = next.sharesEpoch() ? id.abortedBelow : 0;
     if (ending == Ending.FENCED) {
       id.heldSince = next;
+      id.heldSinceNanos = loop.nanos();
     }
     ids.save(id);
     if (needsMarkers) {

@@ -1,5 +1,6 @@
 package dev.keelson.transaction;
 
+import org.jspecify.annotations.Nullable;
 import dev.keelson.partition.Transaction;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -11,10 +12,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 
-/** All that is stored of one transactional ID. */
+/**
+ * All that is stored of one transactional ID. A transaction in doubt is stored in the same way,
+ * under a name that no client can use, and has no timeout.
+ */
 final class TransactionalId {
   private static final int FORMAT = 1;
   private static final int OVERHEAD_BYTES = 480;
+  private static final String DOUBT_PREFIX = "\0in doubt ";
 
   /** Why the transaction before the current one is over. The ordinal is stored. */
   enum Ending {
@@ -44,7 +49,7 @@ final class TransactionalId {
   /** A commit, and the transaction that its answer tells the producer to go on with. */
   record Commit(Transaction transaction, Transaction next) {
     TransactionReply granted() {
-      return new TransactionReply(Errors.NONE, next, List.of(), 0, -1);
+      return new TransactionReply(Errors.NONE, next, List.of());
     }
 
     void write(Encoder out) {
@@ -86,11 +91,20 @@ final class TransactionalId {
    */
   long abortedBelow;
 
-  /** Whether the open transaction began under another coordinator. It is not stored. */
-  boolean isInherited;
+  /** Whether the open transaction has a write that may be late: see {@link Writers}. */
+  boolean hasSuspect;
+
+  /** Only while a transaction is open that began under this coordinator, and follows an abort. */
+  @Nullable Writers writers;
+
+  /** Whether the holder has said so since its last transaction ended. It is not stored. */
+  boolean leavesWritesBehind;
 
   /** The holder's first transaction that this coordinator knows of. It is not stored. */
   Transaction heldSince;
+
+  /** When this coordinator gave the holder the ID. It is not stored. */
+  long heldSinceNanos = Long.MIN_VALUE;
 
   /** The last request to join that a replaced producer made. It is not stored. */
   Origin fencedJoin = Origin.NONE;
@@ -101,6 +115,7 @@ final class TransactionalId {
   // By the coordinator's clock.
   long savedMillis;
   long beganMillis;
+  long abortedMillis;
 
   long beganWallMillis;
 
@@ -110,6 +125,14 @@ final class TransactionalId {
     current = first;
     previous = first;
     heldSince = first;
+  }
+
+  static String nameOfDoubt(Transaction transaction) {
+    return DOUBT_PREFIX + transaction.name();
+  }
+
+  static boolean isOfDoubt(String name) {
+    return name.startsWith(DOUBT_PREFIX);
   }
 
   boolean isOpen() {
@@ -123,6 +146,7 @@ final class TransactionalId {
   /** The producer IDs that a participant may ask about. */
   List<Long> producerIds() {
     return Stream.concat(Stream.of(current), decisions.stream().map(Decision::transaction))
+        .filter(_ -> !isOfDoubt(name))
         .map(Transaction::producerId)
         .distinct()
         .toList();
@@ -140,7 +164,13 @@ final class TransactionalId {
   }
 
   TransactionReply granted() {
-    return new TransactionReply(Errors.NONE, current, List.of(), abortedBelow, -1);
+    return new TransactionReply(Errors.NONE, current, List.of());
+  }
+
+  /** For a write, whose node must judge whether it was sent after the last abort. */
+  TransactionReply admitting(long nowMillis) {
+    long agoMillis = abortedBelow == 0 ? 0 : nowMillis - abortedMillis;
+    return new TransactionReply(Errors.NONE, current, List.of(), abortedBelow, agoMillis, -1);
   }
 
   Description describe(boolean withParticipants) {
@@ -177,6 +207,8 @@ final class TransactionalId {
     return out.ignorable(
             1, partingCommits, List.<Commit>of(), all -> out.list(all, each -> each.write(out)))
         .ignorable(2, abortedBelow, worstAbortedBelow(), out::number)
+        .ignorable(3, abortedBelow == 0 ? savedMillis : abortedMillis, savedMillis, out::number)
+        .ignorable(4, hasSuspect, false, out::flag)
         .end()
         .toArray();
   }
@@ -189,7 +221,6 @@ final class TransactionalId {
     var in = new Decoder(value).format(FORMAT);
     var id = new TransactionalId(name, in.text(), Transaction.read(in));
     id.participants = Participants.read(in);
-    id.isInherited = id.isOpen();
     id.previous = Transaction.read(in);
     id.origin = Origin.read(in);
     id.ending = in.constant(Ending.values());
@@ -201,6 +232,8 @@ final class TransactionalId {
     id.decisions.addAll(in.list(() -> Decision.read(in)));
     id.partingCommits = in.tagged(1, () -> in.list(() -> Commit.read(in)), List.of());
     id.abortedBelow = in.tagged(2, in::number, id.worstAbortedBelow());
+    id.abortedMillis = in.tagged(3, in::number, id.savedMillis);
+    id.hasSuspect = in.tagged(4, in::flag, false);
     return in.end(id);
   }
 }

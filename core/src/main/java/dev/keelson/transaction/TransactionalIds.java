@@ -104,6 +104,11 @@ final class TransactionalIds {
     log.add(id.name.getBytes(UTF_8), id.encode());
   }
 
+  void remove(TransactionalId id) {
+    put(id.name, null);
+    log.add(id.name.getBytes(UTF_8), null);
+  }
+
   void expireSome() {
     for (int i = 0; i < MAX_EXPIRED_PER_TICK && !byAge.isEmpty(); i++) {
       TransactionalId oldest = byAge.firstEntry().getValue().id;
@@ -111,8 +116,7 @@ final class TransactionalIds {
           <= (fullness() > NEARLY_FULL ? KEPT_WHEN_FULL_MILLIS : KEPT_MILLIS)) {
         return;
       } else if (oldest.isIdle()) {
-        put(oldest.name, null);
-        log.add(oldest.name.getBytes(UTF_8), null);
+        remove(oldest);
       } else {
         save(oldest);
       }

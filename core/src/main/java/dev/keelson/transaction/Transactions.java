@@ -1,5 +1,6 @@
 package dev.keelson.transaction;
 
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
@@ -65,16 +66,11 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   static final long LASTING_MILLIS = 15_000;
 
-  private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
-
   private static final long LISTED_AFTER_LEADING_NANOS = Nanos.seconds(10);
-  private static final long DOUBTS_SHOWN_NANOS = Nanos.seconds(86_400);
   private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(2);
   private static final long PATIENCE_NANOS = Nanos.seconds(5);
   private static final int MAX_AWAITING_TOPIC = 10_000;
   private static final int MAX_ID_CHARS = 1_000;
-
-  private record Doubts(String first, int count, long untilNanos) {}
 
   private record Addressed(long partitionId, TransactionRequest request) {
     static Addressed read(ByteBuffer bytes) {
@@ -93,7 +89,6 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   private final List<Runnable> awaitingTopic = new ArrayList<>();
   private final Map<Long, Long> listedUntilNanos = new HashMap<>();
-  private final AtomicReference<Doubts> doubts = new AtomicReference<>(new Doubts("", 0, 0));
 
   // Each entry belongs to its partition's shard.
   private final Map<Long, LeaderCalls<TransactionReply>> calls = new ConcurrentHashMap<>();
@@ -118,7 +113,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
     clock = new ServiceClock(control, 0);
     markers = new Markers(loops, partitions, cluster, groups);
 
-    new OrphanSweeper(control, markers, this::inquire, this::noteDoubt);
+    new OrphanSweeper(control, markers, this::inquire);
     cluster.onLeaderChange(this::onLeaderChange);
     partitions.onLeadership(leadership -> startCoordinator(leadership.partitionId()));
     // A node may come to lead a partition before its metadata names the topic.
@@ -134,7 +129,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   public static boolean isValidId(String id) {
-    return !id.isEmpty() && id.length() <= MAX_ID_CHARS;
+    return !id.isEmpty() && id.length() <= MAX_ID_CHARS && !TransactionalId.isOfDoubt(id);
   }
 
   public boolean areOn() {
@@ -187,19 +182,10 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   /**
-   * Where a client that repeats no request should go on with the described ID, or null if it should
-   * ask again. That is this node if a transaction is open, but a stopping node never names itself.
+   * Null if this node is stopping, since it would close the connection that a commit is drawn to.
    */
-  public @Nullable Node nodeFor(String id, TransactionReply described) {
-    Node node =
-        described.openTransaction().isPresent()
-            ? cluster.metadata().node(cluster.self())
-            : nodeFor(id);
-    boolean closesSoon =
-        node != null
-            && node.id() == cluster.self()
-            && cluster.fitnessOf(node.id()) == Fitness.LEAVING;
-    return described.error() != Errors.NONE || closesSoon ? null : node;
+  public @Nullable Node selfUnlessLeaving() {
+    return cluster.fitnessOf(cluster.self()) == Fitness.LEAVING ? null : cluster.metadata().node(cluster.self());
   }
 
   /**
@@ -233,34 +219,6 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
     }
   }
 
-  /**
-   * For a day, says which transactions this node has aborted although a recovery may have lost
-   * their commit.
-   */
-  public @Nullable String doubts() {
-    Doubts known = doubts.get();
-    return loops.nanos() >= known.untilNanos
-        ? null
-        : mayBeTorn(known.first)
-            + (known.count == 1
-                ? ""
-                : " (node %d logs %d more)".formatted(cluster.self(), known.count - 1));
-  }
-
-  private void noteDoubt(String what) {
-    LOG.warn("In doubt: {}", mayBeTorn(what));
-    long nowNanos = loops.nanos();
-    doubts.updateAndGet(
-        known ->
-            nowNanos < known.untilNanos
-                ? new Doubts(known.first, known.count + 1, nowNanos + DOUBTS_SHOWN_NANOS)
-                : new Doubts(what, 1, nowNanos + DOUBTS_SHOWN_NANOS));
-  }
-
-  private static String mayBeTorn(String what) {
-    return "after a recovery, " + what + ", and other partitions may have it as committed";
-  }
-
   /** Asks the coordinator that the request concerns. */
   public void ask(TransactionRequest request, Consumer<TransactionReply> done) {
     send(request, () -> true, done);
@@ -268,31 +226,36 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   /**
    * The same for a client, which may give its request up and go on by another connection. The
-   * request is repeated only while the client {@code isWaiting}, which runs on the caller's loop.
+   * request is repeated only while the client is waiting, which is asked on the caller's loop.
    */
-  public void ask(
-      TransactionRequest request, BooleanSupplier isWaiting, Consumer<TransactionReply> done) {
+  public void ask(TransactionRequest request, Requester client, Consumer<TransactionReply> done) {
     if (request instanceof TransactionRequest.Init init) {
-      takeOver(init.replacing(TransactionReply.NOT_HERE.current()), isWaiting, done);
+      takeOver(init.replacing(TransactionReply.NOT_HERE.current()), client, done);
     } else {
-      send(request, isWaiting, done);
+      send(request, client.isWaiting(), done);
     }
   }
 
   /**
-   * The node first learns who holds the ID, and then sees that its client still waits. So that
-   * holder is not the client itself, by a later request.
+   * The node first learns who holds the ID, and then sees that its client still waits, and sent the
+   * request after that holder began. So the holder is not the client itself, by a later request.
+   * Otherwise the client is told to ask again, which one that has given up never does.
    */
   private void takeOver(
-      TransactionRequest.Init init, BooleanSupplier isWaiting, Consumer<TransactionReply> done) {
+      TransactionRequest.Init init, Requester client, Consumer<TransactionReply> done) {
     send(
         init,
-        isWaiting,
+        client.isWaiting(),
         reply -> {
+          // A coordinator of 0.5.0 does not say for how long the ID has been held.
+          boolean mayPrecedeHolder =
+              reply.openMillis() >= 0
+                  && Nanos.toMillis(client.ageNanos(loops.nanos())) > reply.openMillis() + 1;
           if (reply.error() == Errors.CONCURRENT_TRANSACTIONS
               && reply.namesTransaction()
-              && isWaiting.getAsBoolean()) {
-            takeOver(init.replacing(reply.current()), isWaiting, done);
+              && !mayPrecedeHolder
+              && client.isWaiting().getAsBoolean()) {
+            takeOver(init.replacing(reply.current()), client, done);
           } else {
             done.accept(reply);
           }
@@ -307,8 +270,9 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
           case TransactionRequest.Join join -> Hash.of(join.holder().id());
           case TransactionRequest.Verify verify -> Hash.of(verify.holder().id());
           case TransactionRequest.End end -> Hash.of(end.holder().id());
-          case TransactionRequest.Describe(String id) -> Hash.of(id);
+          case TransactionRequest.Describe describe -> Hash.of(describe.id());
           case TransactionRequest.Inquire inquiry -> inquiry.transaction().producerId();
+          case TransactionRequest.Resolve resolve -> resolve.transaction().producerId();
           case TransactionRequest.Abort abort -> abort.producerId();
           case TransactionRequest.ListAfter page -> page.partition();
         };
@@ -360,7 +324,13 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
         displaced.get(index).partitionId(partition),
         inquiry,
         () -> true,
-        reply -> inquireOfDisplaced(index + 1, inquiry, reply, done));
+        reply ->
+            // A displaced coordinator's ignorance does not undo another's doubt.
+            inquireOfDisplaced(
+                index + 1,
+                inquiry,
+                reply.error() == Errors.INVALID_TXN_STATE && soFar.namesTransaction() ? soFar : reply,
+                done));
   }
 
   private void sendTo(
@@ -399,7 +369,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   /**
-   * The transactions that are coordinated here, and have held their readers back for long. The
+   * The transactions that are coordinated here, and have held their readers back for long or are in doubt. The
    * oldest come first.
    */
   public List<Description> lasting() {
@@ -487,8 +457,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
             nodeBytes / PARTITIONS,
             markers,
             () -> newProducerId(shard, partition),
-            placement.recovery().epoch(),
-            this::noteDoubt,
+            placement.recovery(),
             over -> coordinators.remove(partitionId, over));
     coordinators.put(partitionId, started);
     return started;

@@ -1,5 +1,6 @@
 package dev.keelson.cluster;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.keelson.cluster.Stories.DONE;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -229,6 +230,34 @@ class LateCommandTest {
     Pair commands = pair(kind);
 
     assertThat(deliverAfter(commands.later(), commands.late())).isEqualTo(OVERTAKEN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"altered, false, true", "altered, true, false", "made, true, false", "replaced, true, true"})
+  void clientThatAsksOnceIsRefusedOnlyWhatWouldUndoALaterChange(
+      String meanwhile, boolean deletes, boolean isRefused) {
+    if (meanwhile.equals("made")) {
+      answer(ask(1, new Command.DeleteTopics(List.of(scans().id())), YES, YES));
+      cluster.runFor(seconds(2));
+    }
+    long sentNanos = cluster.node(4).loop().nanos();
+    if (meanwhile.equals("replaced")) {
+      answer(ask(1, new Command.DeleteTopics(List.of(scans().id())), YES, YES));
+    }
+    if (!meanwhile.equals("altered")) {
+      answer(ask(1, Stories.createTopic("scans"), YES, YES));
+    }
+    answer(ask(1, retention(-1), YES, YES));
+    cluster.runFor(seconds(2));
+
+    Command late = deletes ? new Command.DeleteTopics(List.of(scans().id())) : retention(1_000);
+    Function<SimNode, Requester> client =
+        node ->
+            new Requester(99, node.metadata().version(), node.loop().nanos(), YES, YES)
+                .sentSince(sentNanos)
+                .askingOnce();
+
+    assertThat(answer(ask(4, late, client))).isEqualTo(isRefused ? OVERTAKEN : DONE);
   }
 
   /** To the node this is the same as a new request from a client that is waiting. */

@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import static java.util.Objects.requireNonNull;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -243,7 +244,22 @@ class PartitionTransactionsTest {
     return readAll(Isolation.MESSAGES);
   }
 
+  /** No coordinator runs here, so this gives the leader a coordinator's word. */
+  private void confirmOpenTransactions() {
+    this.<Boolean>ask(
+        (core, reply) -> {
+          var leadership = requireNonNull(core.partitions().leadership(cluster.partitionOf(stream)));
+          leadership.openTransactions(
+              open -> {
+                open.forEach(each -> leadership.reader().onUndecided(each, cluster.leaderOf(stream).loop().nanos()));
+                reply.accept(true);
+              });
+        },
+        false);
+  }
+
   private List<String> readAll(Isolation isolation) {
+    confirmOpenTransactions();
     var texts = new ArrayList<String>();
     for (var page = read(isolation, 0).batches();
         !page.isEmpty();

@@ -180,11 +180,12 @@ class TransactionsTest {
   }
 
   @Test
-  @KnownBug(id = "J15", failsWith = "after a long outage")
   void aParticipantThatIsCutOffForLongShowsNoReaderLessThanWasAcknowledged() {
     placeOrdersOn(List.of(1));
     via = nodes.connect(cluster.node(2));
     Holder holder = init("a", TIMEOUT_MILLIS);
+    cluster.publish("placed", "plain");
+    cluster.runFor(millis(100));
     write(holder, 0, "credit");
     cluster.node(1).host().isolate();
     cluster.runFor(seconds(3));
@@ -193,7 +194,28 @@ class TransactionsTest {
 
     after(end(holder, true));
 
-    assertThat(readFrom(0)).as("a read after a long outage").containsExactly("credit");
+    assertThat(readPage(0)).isInstanceOfSatisfying(ReadResult.Batches.class, page -> assertThat(page.endOffset()).isEqualTo(2));
+    assertThat(List.of(readPage(1), readPage(Long.MAX_VALUE)))
+        .as("a read after a long outage")
+        .hasOnlyElementsOfType(ReadResult.Unavailable.class);
+    cluster.network().heal();
+    cluster.runFor(seconds(5));
+    assertThat(readFrom(0)).containsExactly("plain", "credit");
+  }
+
+  @Test
+  void aPartitionAlwaysKnowsItsEndWhileItsLongTransactionIsUndecided() {
+    write(init("a", 10 * TIMEOUT_MILLIS), 0, "open");
+    for (int i = 0; i < 300; i++) {
+      assertThat(readFrom(0)).isEmpty();
+      cluster.runFor(millis(400));
+    }
+    SimNode former = cluster.leaderOf("orders");
+    former.loop().execute(() -> former.core().replicaManager().leave(() -> {}));
+    cluster.runFor(millis(300));
+
+    assertThat(cluster.leaderOf("orders")).isNotEqualTo(former);
+    assertThat(readFrom(0)).as("at a new leader").isEmpty();
   }
 
   @ParameterizedTest
@@ -258,16 +280,18 @@ class TransactionsTest {
   }
 
   @Test
-  @KnownBug(id = "TI1", failsWith = "nine successors")
-  void aDecidedCommitIsAcknowledgedAfterAnyNumberOfSuccessors() {
+  void aDecidedCommitIsNotCalledFencedAfterAnyNumberOfSuccessors() {
     Holder old = init("a", TIMEOUT_MILLIS);
     write(old, 0, "payment");
-    TransactionReply lostAnswer = end(old, true);
+    after(end(old, true));
     for (int i = 0; i < 9; i++) {
       after(end(init("a", TIMEOUT_MILLIS), true));
     }
+    Holder zombie = init("a", TIMEOUT_MILLIS);
+    init("a", TIMEOUT_MILLIS);
 
-    assertThat(end(old, true)).as("after nine successors").isEqualTo(lostAnswer);
+    assertThat(end(old, true).error()).as("after nine successors").isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+    assertThat(end(zombie, true).error()).isEqualTo(Errors.PRODUCER_FENCED);
   }
 
   @ParameterizedTest
@@ -284,7 +308,7 @@ class TransactionsTest {
     cluster.nodes().forEach(SimNode::start);
     cluster.runFor(seconds(20));
 
-    assertThat(ask(commit).error()).isEqualTo(raisesEpoch ? Errors.NONE : Errors.PRODUCER_FENCED);
+    assertThat(ask(commit).error()).isEqualTo(raisesEpoch ? Errors.NONE : Errors.CONCURRENT_TRANSACTIONS);
     assertThat(read()).containsExactly("payment");
   }
 
@@ -539,7 +563,7 @@ class TransactionsTest {
   }
 
   @Test
-  void aRecoveryThatLostACommitAbortsTheTransactionSaysSoAndFencesItsProducer() {
+  void aRecoveryThatLostACommitLeavesTheTransactionToTheOperatorAndFencesItsProducer() {
     Holder holder = init("a", TIMEOUT_MILLIS);
     write(holder, 0, "in doubt");
     cluster.runFor(seconds(1));
@@ -560,9 +584,52 @@ class TransactionsTest {
     Holder successor = init("a", TIMEOUT_MILLIS);
     write(successor, 0, "afterwards");
     end(successor, true);
+    assertThat(read()).isEmpty();
+    assertThat(resolve(holder, false)).isEqualTo(Errors.NONE);
+    assertThat(resolve(holder, true)).isEqualTo(Errors.INVALID_TXN_STATE);
+    assertThat(resolve(successor, true)).isEqualTo(Errors.TRANSACTIONAL_ID_NOT_FOUND);
     assertThat(read()).containsExactly("afterwards");
-    assertThat(cluster.nodes().stream().map(node -> nodes.on(node).doubts()))
-        .anyMatch(text -> text != null && text.contains("producer " + holder.producerId()));
+    assertThat(inDoubt()).isEmpty();
+  }
+
+  @Test
+  void aParticipantThatReturnsAfterTheOperatorsDecisionGetsTheSame() {
+    placeOrdersOn(List.of(3));
+    long credits = orders;
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    write(holder, 0, "credit");
+    orders = cluster.partitionOf("orders");
+    write(holder, 0, "debit");
+    after(await(done -> via.commitOffset(holder, true, "orders", 7, done)));
+    cluster.runFor(seconds(1));
+    List.of(2, 3).forEach(node -> cluster.node(node).crash());
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(cluster.node(1));
+    cluster.node(2).start();
+    cluster.runFor(seconds(120));
+    assertThat(this.<Optional<Long>>await(done -> via.fetchOffset("a", "orders", done))).isEmpty();
+
+    assertThat(resolve(holder, true)).isEqualTo(Errors.NONE);
+    cluster.node(3).start();
+    cluster.runFor(seconds(20));
+
+    assertThat(read()).containsExactly("debit");
+    assertThat(this.<Optional<Long>>await(done -> via.fetchOffset("a", "orders", done))).contains(7L);
+    orders = credits;
+    assertThat(read()).containsExactly("credit");
+  }
+
+  private Errors resolve(Holder holder, boolean commits) {
+    var transaction = Transaction.firstOf(holder.producerId(), holder.epoch());
+    return ask(new TransactionRequest.Resolve(transaction, commits)).error();
+  }
+
+  private List<Long> inDoubt() {
+    return cluster.nodes().stream()
+        .flatMap(node -> nodes.on(node).lasting().stream())
+        .filter(TransactionReply.Description::isInDoubt)
+        .map(each -> each.transaction().producerId())
+        .toList();
   }
 
   @Test
@@ -622,7 +689,7 @@ class TransactionsTest {
     cluster.runFor(seconds(5));
     via = nodes.connect(cluster.node(4));
     Holder holder = init("a", TIMEOUT_MILLIS);
-    ask(TransactionRequest.admission(holder, Participants.ofPartitions(List.of(orders)), true));
+    ask(new TransactionRequest.Join(holder, Participants.ofPartitions(List.of(orders)), Origin.NONE));
     end(holder, true);
     cluster.runFor(seconds(30));
 
@@ -657,7 +724,6 @@ class TransactionsTest {
 
   /** The decision is only in set-aside files of the coordinators' topic, which nothing reads. */
   @Test
-  @KnownBug(id = "J4", failsWith = "the committed message")
   void aCommitStaysWholeThoughARecoveryGaveUpItsDecision() {
     placeOrdersOn(List.of(3));
     Holder holder = init("a", TIMEOUT_MILLIS);
@@ -680,9 +746,11 @@ class TransactionsTest {
     cluster.runFor(seconds(90));
 
     orders = credits;
-    assertThat(cluster.metadata().topic("placed.returned") != null || read().contains("credit"))
-        .as("the committed message is in its stream, or has returned")
-        .isTrue();
+    assertThat(isHeldBackOn(3)).as("the committed message is not aborted").isTrue();
+    assertThat(inDoubt()).containsExactly(holder.producerId());
+    via = nodes.connect(cluster.node(1));
+    assertThat(resolve(holder, true)).isEqualTo(Errors.NONE);
+    assertThat(read()).containsExactly("credit");
   }
 
   @Test
@@ -791,8 +859,7 @@ class TransactionsTest {
   void aProducerFromBeforeARestoreIsRefusedThoughNobodyHasLookedForACoordinator() {
     use(Simulation.setup(3).archive(true).start());
     var join =
-        TransactionRequest.admission(
-            init("a", TIMEOUT_MILLIS), Participants.ofPartitions(List.of(orders)), true);
+        new TransactionRequest.Join(init("a", TIMEOUT_MILLIS), Participants.ofPartitions(List.of(orders)), Origin.NONE);
     restore();
 
     SimNode node = cluster.node(1);
@@ -901,23 +968,19 @@ class TransactionsTest {
     return readFrom(0);
   }
 
-  private List<String> readFrom(long offset) {
+  private ReadResult readPage(long offset) {
     SimNode reader = cluster.node(1).isRunning() ? cluster.node(1) : cluster.leaderOf("orders");
-    ReadResult result =
-        await(
+    return await(
             done ->
                 reader.<ReadResult>request(
                     (core, reply) ->
-                        core.partitions()
-                            .read(
-                                orders,
-                                offset,
-                                1 << 20,
-                                0,
-                                found -> reply.accept(SimBatches.copyOf(found))),
+                        core.partitions().read(orders, offset, 1 << 20, 0, found -> reply.accept(SimBatches.copyOf(found))),
                     new ReadResult.Unavailable(),
                     done));
-    List<ByteBuffer> page = ((ReadResult.Batches) result).batches();
+  }
+
+  private List<String> readFrom(long offset) {
+    List<ByteBuffer> page = ((ReadResult.Batches) readPage(offset)).batches();
     return page.isEmpty()
         ? List.of()
         : Stream.concat(

@@ -1,5 +1,7 @@
 package dev.keelson.http;
 
+import dev.keelson.transaction.Coordinator;
+import dev.keelson.http.routes.TransactionRoutes;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.keelson.access.Accounts;
@@ -77,6 +79,7 @@ public final class HttpListener {
       Cluster cluster,
       Restores restores,
       Groups groups,
+      Coordinator transactions,
       FrontDoor door,
       @Nullable Accounts accounts,
       NodeMonitor monitor,
@@ -154,6 +157,7 @@ public final class HttpListener {
     routes.addAll(new FleetRoutes(cluster, node.accounts()).routes());
     routes.addAll(new QuotaRoutes(cluster).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());
+    routes.addAll(new TransactionRoutes(cluster, node.transactions()).routes());
     routes.addAll(new MergeRoutes(cluster).routes());
     routes.addAll(new RestoreRoutes(cluster, node.restores()).routes());
     routes.addAll(new StatusRoutes(monitor, metrics, collector).routes());

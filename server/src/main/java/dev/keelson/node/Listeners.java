@@ -242,9 +242,6 @@ final class Listeners {
                     limits.warnings(settings.id()).stream()
                         .map(text -> new Notice(false, text))
                         .toList(),
-                    Stream.ofNullable(transactions.doubts())
-                        .map(text -> new Notice(false, text))
-                        .toList(),
                     Notice.of(transactions.lasting(), core.cluster().metadata(), loop.wallMillis()),
                     ReturnedNotices.of(
                         settings.id(), core.cluster().metadata(), returned.waiting()))
@@ -274,6 +271,7 @@ final class Listeners {
             core.cluster(),
             core.restores(),
             groups,
+            transactions::ask,
             door,
             accounts,
             monitor,

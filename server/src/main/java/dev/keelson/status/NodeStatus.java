@@ -1,5 +1,8 @@
 package dev.keelson.status;
 
+import dev.keelson.partition.Transaction;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import dev.keelson.archive.Origin;
 import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.archive.ArchiveHealth;
@@ -99,30 +102,62 @@ public record NodeStatus(
                       narrowed.count() > listed.size() ? " and more" : "")));
     }
 
-    /** Names the oldest of the transactions that have held their readers back for long. */
+    /** Names the oldest transaction in doubt, and the oldest other that holds readers back. */
     public static List<Notice> of(
+        List<TransactionReply.Description> lasting, Metadata metadata, long wallMillis) {
+      var byDoubt = lasting.stream().collect(Collectors.partitioningBy(TransactionReply.Description::isInDoubt));
+      return Stream.concat(
+              ofDoubts(byDoubt.get(true), metadata).stream(),
+              ofLasting(byDoubt.get(false), metadata, wallMillis).stream())
+          .toList();
+    }
+
+    /** Only an operator can end one, so it degrades. */
+    private static List<Notice> ofDoubts(List<TransactionReply.Description> all, Metadata metadata) {
+      if (all.isEmpty()) {
+        return List.of();
+      }
+      Transaction oldest = all.getFirst().transaction();
+      return List.of(
+          new Notice(
+              true,
+              ("a recovery may have lost the commit of a transaction of producer %d%s, which holds back the readers of %s"
+                      + " (run 'keelson transaction commit %s', or 'keelson transaction abort %4$s')")
+                  .formatted(
+                      oldest.producerId(),
+                      amongOthers(all),
+                      heldBy(all.getFirst(), metadata),
+                      oldest.name())));
+    }
+
+    private static String amongOthers(List<TransactionReply.Description> all) {
+      return all.size() == 1 ? "" : " (the oldest of " + all.size() + ")";
+    }
+
+    private static String heldBy(TransactionReply.Description one, Metadata metadata) {
+      List<String> streams = one.participants().byTopic(metadata).keySet().stream().limit(3).toList();
+      return streams.isEmpty() ? "a group's offsets" : Words.list(streams, "and");
+    }
+
+    private static List<Notice> ofLasting(
         List<TransactionReply.Description> lasting, Metadata metadata, long wallMillis) {
       if (lasting.isEmpty()) {
         return List.of();
       }
       TransactionReply.Description oldest = lasting.getFirst();
       String id = "'" + oldest.id().replaceAll("\\p{C}", "?").replace("'", "'\\''") + "'";
-      List<String> streams =
-          oldest.participants().byTopic(metadata).keySet().stream().limit(3).toList();
       String remedy =
           oldest.isOpen()
               ? "to abort it, run kafka-transactions --bootstrap-server HOST:PORT forceTerminateTransaction --transactionalId "
                   + id
               : "it has ended, and waits for a partition that is saving nothing";
-      String others = lasting.size() == 1 ? "" : ", the oldest of " + lasting.size() + ",";
       return List.of(
           new Notice(
               false,
               "transaction %s%s has held back the readers of %s for %d s (%s)"
                   .formatted(
                       id,
-                      others,
-                      streams.isEmpty() ? "a group's offsets" : Words.list(streams, "and"),
+amongOthers(lasting), heldBy(oldest, metadata),
                       Math.max(0, wallMillis - oldest.beganMillis()) / 1000,
                       remedy)));
     }

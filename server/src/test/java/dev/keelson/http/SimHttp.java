@@ -1,5 +1,7 @@
 package dev.keelson.http;
 
+import dev.keelson.transaction.TransactionReply;
+import dev.keelson.transaction.Coordinator;
 import dev.keelson.core.Core;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.fault.FaultLayer;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The real HTTP listener, on every node of a simulation. The loop stands in for the workers. */
 public final class SimHttp {
+  /** These nodes run no coordinators, so a test says what those answer. */
+  public Coordinator coordinator = (_, done) -> done.accept(TransactionReply.NOT_HERE);
+
   static final int BUFFER_BYTES = 256 << 10;
 
   /** One heap account for the listeners of all nodes. */
@@ -109,6 +114,7 @@ public final class SimHttp {
             core.cluster(),
             core.restores(),
             groups,
+            (request, done) -> coordinator.ask(request, done),
             door,
             SimSignIn.accountsOn(node),
             monitor,

@@ -1,5 +1,7 @@
 package dev.keelson.kafka;
 
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.record.CraftedBatches.resealed;
@@ -90,6 +92,7 @@ class TransactionApisTest {
   @ValueSource(booleans = {false, true})
   void aCommittedFetchHasBothEndsAndOnlyCommittedMessages(boolean atFollower) {
     Client reader = atFollower ? new Client(cluster.followersOf(ORDERS).getFirst()) : client;
+    reader.fetch(IsolationLevel.READ_COMMITTED);
     produce(12, "aborted");
     end(5, false);
     produce(12, "committed");
@@ -141,6 +144,23 @@ class TransactionApisTest {
     assertThat(listOffset(-1, IsolationLevel.READ_UNCOMMITTED)).isOne();
     assertThat(listOffset(0, IsolationLevel.READ_COMMITTED)).isEqualTo(-1);
     assertThat(listOffset(0, IsolationLevel.READ_UNCOMMITTED)).isZero();
+  }
+
+  @Test
+  void aPartitionThatCannotReachTheCoordinatorOfALongTransactionGivesNoStableOffset() {
+    SimNode alone = client.node;
+    var placed = new Command.NewTopic("side", 1, 1, TopicSettings.DEFAULT, List.of(List.of(alone.id())));
+    cluster.withTopics(List.of(placed));
+    var batch = SimBatches.transactional(producer.producerId(), producer.producerEpoch(), 0, 5, "open");
+    client.ask(12, KafkaRequests.produce("side", batch).setTransactionalId("a"));
+    cluster.nodes().stream().filter(node -> !node.equals(alone)).forEach(SimNode::crash);
+    cluster.runFor(seconds(20));
+
+    assertThat(client.errorsOf(7, KafkaRequests.listOffsets("side", -1).setIsolationLevel((byte) 1)))
+        .containsOnly(Errors.LEADER_NOT_AVAILABLE);
+    assertThat(client.errorsOf(7, KafkaRequests.listOffsets("side", -1))).containsOnly(Errors.NONE);
+    var fetched = (FetchResponseData) client.ask(12, KafkaRequests.fetch("side", 0).setIsolationLevel((byte) 1)).data();
+    assertThat(fetched.responses().getFirst().partitions().getFirst().lastStableOffset()).isEqualTo(-1);
   }
 
   @Test
@@ -221,7 +241,6 @@ class TransactionApisTest {
     addPartition(3);
 
     sequence = 0;
-    assertThat(produce(11, "new")).as("perhaps late").containsOnly(Errors.NOT_ENOUGH_REPLICAS);
     assertThat(produce(11, "new")).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
     sequence = 1;
     assertThat(produce(11, "next")).containsOnly(Errors.NONE);
@@ -264,18 +283,16 @@ class TransactionApisTest {
     end(3, false);
     addPartition(3);
     client.ask(3, addingGroup());
-    assertThat(produce(11, "good-1")).containsOnly(Errors.NOT_ENOUGH_REPLICAS);
-    assertThat(produce(11, "good-1")).as("a retry").containsOnly(Errors.NONE);
+    assertThat(produce(11, "good-1")).containsOnly(Errors.NONE);
 
     for (sequence = 0; sequence < 3; sequence++) {
       cut.ask(11, request("aborted").setTransactionalId("a"));
     }
     cut.ask(3, offsetCommit(7));
-    end(3, true);
 
-    assertThat(KafkaRequests.values(client.fetch(IsolationLevel.READ_COMMITTED).records()))
-        .contains("good-1")
-        .doesNotContain("aborted");
+    assertThat(end(3, true)).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
+    assertThat(end(3, false)).containsOnly(Errors.NONE);
+    assertThat(committedValues()).doesNotContain("good-1", "aborted");
     assertThat(fetchOffset(true).committedOffset()).isEqualTo(-1);
   }
 
@@ -308,23 +325,73 @@ class TransactionApisTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aNewCoordinatorDoubtsWritesOnlyIfTheirEpochHasHadAnAbort(boolean aborts) {
+  void aNewCoordinatorRefusesACommitOnlyIfAWriteMayBeLate(boolean aborts) {
     addPartition(3);
     end(3, !aborts);
+    addPartition(3);
+    produce(11, "next");
     cluster.nodes().forEach(SimNode::crash);
     cluster.nodes().forEach(SimNode::start);
     cluster.runFor(seconds(20));
-    var renewed = new Client(cluster.node(1));
+    client = new Client(cluster.node(1));
+    client.introduce("apache-kafka-java", "3.9.1");
 
-    renewed.ask(3, addingGroup());
-
-    assertThat(renewed.errorsOf(3, offsetCommit(7)))
-        .containsOnly(aborts ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.NONE);
+    assertThat(end(3, true)).containsOnly(aborts ? Errors.UNKNOWN_PRODUCER_ID : Errors.NONE);
   }
 
-  /** The batch looks just like one of the aborted transaction that a proxy has held up. */
+  @ParameterizedTest
+  @ValueSource(strings = {"apache-kafka-java", "librdkafka", "kafka-python"})
+  void transactionsAfterAbortsCommitThoughEachWriteHasAConnectionOfItsOwn(String software) {
+    var batches = new Client(cluster.node(2));
+    var offsets = new Client(cluster.node(3));
+    List.of(client, batches, offsets).forEach(each -> each.introduce(software, "1.9.2"));
+    for (; sequence < 6; sequence++) {
+      addPartition(3);
+      client.ask(3, addingGroup());
+      assertThat(batches.errorsOf(7, request("m" + sequence).setTransactionalId("a")))
+          .containsOnly(Errors.NONE);
+      assertThat(offsets.errorsOf(2, offsetCommit(sequence))).containsOnly(Errors.NONE);
+      assertThat(end(1, sequence % 3 == 2)).containsOnly(Errors.NONE);
+    }
+
+    assertThat(committedValues()).contains("m2", "m5").doesNotContain("m0", "m1", "m3", "m4");
+    assertThat(fetchOffset(true).committedOffset()).isEqualTo(5);
+  }
+
+  /** One connection has had a commit since the abort, and the other its handshake. */
   @Test
-  @KnownBug(id = "TS2", failsWith = "NOT_ENOUGH_REPLICAS")
+  void aProducerThatHasAbortedMovesToAnotherNodeInTheMiddleOfATransaction() {
+    addPartition(3);
+    end(3, false);
+    commitOneAndWriteTwo();
+    var moved = new Client(cluster.followersOf(ORDERS).getFirst());
+    moved.introduce("apache-kafka-java", "3.9.1");
+
+    moved.ask(7, request("three").setTransactionalId("a"));
+
+    assertThat(end(3, true)).containsOnly(Errors.NONE);
+    assertThat(committedValues()).contains("one", "two", "three");
+  }
+
+  @Test
+  void aLateBatchBehindALateRequestToAddItsPartitionIsNotCommitted() {
+    var late = new Client(cluster.node(2));
+    addPartition(3);
+    end(3, false);
+    client.ask(3, addingGroup());
+    client.ask(3, offsetCommit(7));
+
+    Client own = client;
+    client = late;
+    addPartition(3);
+    produce(11, "aborted");
+    client = new Client(own.node);
+    client.introduce("apache-kafka-java", "3.9.1");
+
+    assertThat(end(3, true)).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  @Test
   void anOlderLibrdkafkaGetsNoErrorAfterAnAbort() {
     client.introduce("librdkafka", "1.9.2");
     addPartition(3);
@@ -347,7 +414,6 @@ class TransactionApisTest {
   }
 
   @Test
-  @KnownBug(id = "TX4", failsWith = "one late batch")
   void aLateBatchOfKafkajsStaysOutOfTheNextTransaction() {
     var late = new Client(client.node);
     addPartition(1);
@@ -355,6 +421,7 @@ class TransactionApisTest {
     addPartition(1);
 
     late.ask(7, request("aborted").setTransactionalId("a"));
+    client.findCoordinator();
     end(1, true);
 
     assertThat(committedValues()).as("one late batch").doesNotContain("aborted");
@@ -362,7 +429,6 @@ class TransactionApisTest {
 
   /** Its send fails at another node's error, and it keeps the connection to this one open. */
   @Test
-  @KnownBug(id = "UI2", failsWith = "what readers see.*but found")
   void kafkajsBatchInAPausedNodeStaysOutOfTheNextTransaction() {
     var late = new Client(cluster.followersOf(ORDERS).getFirst());
     addPartition(1);
@@ -392,6 +458,23 @@ class TransactionApisTest {
     assertThat(isRefused || committedValues().contains("next"))
         .as("the next send is refused or stored")
         .isTrue();
+  }
+
+  /** The node was paused, and kafkajs has kept the connection. */
+  @Test
+  void kafkajsBatchIsNotCommittedThoughTheNextOneFollowsOnItsConnection() {
+    var kept = new Client(cluster.followersOf(ORDERS).getFirst());
+    addPartition(1);
+    end(1, false);
+    client.findCoordinator();
+    addPartition(1);
+
+    for (String text : List.of("aborted", "next")) {
+      kept.ask(7, request(text).setTransactionalId("a"));
+      sequence++;
+    }
+
+    assertThat(end(1, true)).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
   }
 
   @Test
@@ -424,7 +507,6 @@ class TransactionApisTest {
 
   /** Its request then has the version of kafkajs's, which asks for no versions either. */
   @Test
-  @KnownBug(id = "TT2", failsWith = "its first offsets.*UNKNOWN_TOPIC_OR_PARTITION")
   void kafkaPythonsOffsetsGetNoErrorAfterAnAbortThoughItIsSetToAnOldVersion() {
     addPartition(1);
     end(1, false);
@@ -445,9 +527,11 @@ class TransactionApisTest {
     end(1, false);
     client.ask(1, addingGroup());
 
+    client.ask(2, offsetCommit(3));
     late.ask(2, offsetCommit(7));
-    end(1, true);
 
+    assertThat(end(1, true)).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
+    end(1, false);
     assertThat(fetchOffset(true).committedOffset()).isEqualTo(-1);
   }
 
@@ -459,24 +543,12 @@ class TransactionApisTest {
       addPartition(3);
       end(3, false);
       addPartition(3);
-
-      assertThat(cut.errorsOf(11, request("aborted").setTransactionalId("a")))
-          .containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+      cut.ask(11, request("aborted").setTransactionalId("a"));
+      sequence++;
     }
-  }
+    produce(11, "own");
 
-  @Test
-  void aRetryIsAdmittedHoweverManyWritesWereRefusedBehindIt() {
-    addPartition(3);
-    end(3, false);
-    cluster.runFor(seconds(1));
-    addPartition(3);
-    for (sequence = 0; sequence < 300; sequence++) {
-      assertThat(produce(11, "wide")).containsOnly(Errors.NOT_ENOUGH_REPLICAS);
-    }
-
-    sequence = 0;
-    assertThat(produce(11, "wide")).containsOnly(Errors.NONE);
+    assertThat(end(3, true)).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
   }
 
   @Test
@@ -484,50 +556,44 @@ class TransactionApisTest {
     var late = new Client(cluster.node(1));
     commitOneAndWriteTwo();
 
-    for (int i = 0; i < 2 && late.channel.isOpen(); i++) {
-      SimKafka.send(late.node, late.channel, (short) 3, ending(true));
-      cluster.runFor(millis(300));
-    }
+    late.sendCommits(2);
 
     assertThat(committedValues()).contains("one").doesNotContain("two");
   }
 
   @Test
-  @KnownBug(id = "J12", failsWith = "a late connection")
   void twoLateCommitsOnALateConnectionDoNotEndTheNextTransaction() {
     commitOneAndWriteTwo();
     cluster.runFor(seconds(1));
 
     var late = new Client(cluster.node(1));
-    late.ask(3, ending(true));
-    late.ask(3, ending(true));
+    late.sendCommits(2);
 
     assertThat(committedValues()).as("a late connection").doesNotContain("two");
   }
 
   @Test
-  @KnownBug(id = "UB3", failsWith = "after a late init.*PRODUCER_FENCED")
   void aProducerIsNotFencedByAnInitThatAProxyDeliversLate() {
     var late = new Client(cluster.node(1));
-    var current = new Client(cluster.node(client.findCoordinator()));
+    var current = new Client(cluster.node(coordinator()));
     var init =
         new InitProducerIdRequestData().setTransactionalId("a").setTransactionTimeoutMs(60_000);
+    cluster.runFor(millis(100));
     producer.setProducerEpoch(
         ((InitProducerIdResponseData) current.ask(5, init).data()).producerEpoch());
 
     late.ask(5, init);
 
     assertThat(current.errorsOf(5, ending(true))).as("after a late init").containsOnly(Errors.NONE);
+    assertThat(late.errorsOf(5, init)).as("a living client's retry").containsOnly(Errors.NONE);
   }
 
   @Test
   void oneLateCommitOnALateConnectionDoesNotEndTheNextTransaction() {
     commitOneAndWriteTwo();
     cluster.runFor(millis(300));
-    var late = new EmbeddedChannel();
-    client.listener.serve(late);
 
-    SimKafka.ask(client.node, late, (short) 1, ending(true));
+    new Client(client.node).sendCommits(1);
 
     assertThat(committedValues()).contains("one").doesNotContain("two");
   }
@@ -535,8 +601,8 @@ class TransactionApisTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aProducerIsNotFencedByAnInitThatItGaveUp(boolean isOnItsWay) {
-    var first = new Client(cluster.node(client.findCoordinator() % 3 + 1));
-    var second = new Client(cluster.node(client.findCoordinator()));
+    var first = new Client(cluster.node(coordinator() % 3 + 1));
+    var second = new Client(cluster.node(coordinator()));
     var init =
         new InitProducerIdRequestData().setTransactionalId("a").setTransactionTimeoutMs(60_000);
     sendAndGiveUp(first, 5, init, isOnItsWay);
@@ -551,7 +617,7 @@ class TransactionApisTest {
 
   @Test
   void aRequestToJoinThatWasGivenUpBeginsNoTransactionThatWouldTimeOut() {
-    var first = new Client(cluster.node(client.findCoordinator() % 3 + 1));
+    var first = new Client(cluster.node(coordinator() % 3 + 1));
     var join = addingGroup();
     sendAndGiveUp(first, 3, join, false);
 
@@ -605,7 +671,7 @@ class TransactionApisTest {
 
   @Test
   void aClientThatAsksItsCoordinatorCommitsAtOnceOnANewerConnection() {
-    SimNode coordinator = cluster.node(client.findCoordinator());
+    SimNode coordinator = cluster.node(coordinator());
     commitOneAndWriteTwo();
     cluster.runFor(millis(300));
     var renewed = new Client(coordinator);
@@ -629,7 +695,7 @@ class TransactionApisTest {
   @Test
   void aStoppingNodeDoesNotDrawACommitToAConnectionThatItCloses() {
     List<Client> all = cluster.nodes().stream().map(Client::new).toList();
-    client = all.get(client.findCoordinator() - 1);
+    client = all.get(coordinator() - 1);
     Client stopping = all.get(client.node.id() % 3);
     commitOneAndWriteTwo();
     var core = stopping.node.core();
@@ -651,7 +717,7 @@ class TransactionApisTest {
   void aClientThatLooksUpItsMovedCoordinatorCommitsAtOnceOnAnOldConnection() {
     List<Client> idle = cluster.nodes().stream().map(Client::new).toList();
     commitOneAndWriteTwo();
-    int former = client.findCoordinator();
+    int former = coordinator();
     cluster.node(former).crash();
     cluster.runFor(seconds(5));
 
@@ -693,6 +759,28 @@ class TransactionApisTest {
     assertThat(cluster.nanos() - askedNanos).isLessThan(seconds(30));
   }
 
+  private int coordinator() {
+    var request = new FindCoordinatorRequestData().setKeyType((byte) 1).setKey("a");
+    return ((FindCoordinatorResponseData) client.ask(3, request).data()).nodeId();
+  }
+
+  @Test
+  void everyNodeSendsKafkajsToOneNodeToBeginATransactionAndToCommitOffsets() {
+    var named = new HashSet<Integer>();
+    for (SimNode node : cluster.nodes()) {
+      var asker = new Client(node);
+      for (String group : List.of("a", "b", "c", "d")) {
+        var request = new FindCoordinatorRequestData().setKey(group);
+        named.add(((FindCoordinatorResponseData) asker.ask(2, request).data()).nodeId());
+      }
+      named.add(asker.findCoordinator());
+      var metadata = asker.ask(6, new MetadataRequestData().setTopics(null)).data();
+      named.add(((MetadataResponseData) metadata).topics().find(ORDERS).partitions().getFirst().leaderId());
+    }
+
+    assertThat(named).hasSize(1);
+  }
+
   private void commitOneAndWriteTwo() {
     addPartition(3);
     produce(11, "one");
@@ -705,9 +793,7 @@ class TransactionApisTest {
     return KafkaRequests.values(client.fetch(IsolationLevel.READ_COMMITTED).records());
   }
 
-  /** The second copy looks like a living client's answer to the refusal of the first. */
   @Test
-  @KnownBug(id = "TX4", failsWith = "two late copies")
   void twoLateCopiesOfABatchOnOneConnectionStayOutOfTheNextTransaction() {
     var late = new Client(cluster.leaderOf(ORDERS));
     addPartition(3);
@@ -715,23 +801,28 @@ class TransactionApisTest {
     addPartition(3);
     late.ask(11, request("aborted").setTransactionalId("a"));
     late.ask(11, request("aborted").setTransactionalId("a"));
+    sequence++;
+    produce(11, "own");
     end(3, true);
 
     assertThat(committedValues()).as("two late copies").doesNotContain("aborted");
   }
 
-  @Test
-  void aLateBatchOfTheOlderProtocolStaysOutOfATransactionThatWritesNothingThere() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateBatchOfTheOlderProtocolIsNotCommittedBeforeOrBehindTheNextOnesOwn(boolean isFirst) {
     addPartition(3);
-    ProduceRequestData late = request("aborted").setTransactionalId("a");
     end(3, false);
     addPartition(3);
-    new Client(cluster.followersOf(ORDERS).getFirst()).ask(11, late);
-    end(3, true);
+    var late = new Client(cluster.followersOf(ORDERS).getFirst());
+    for (Client each : isFirst ? List.of(late, client) : List.of(client, late)) {
+      each.ask(11, request(each.equals(late) ? "aborted" : "own").setTransactionalId("a"));
+      sequence++;
+    }
 
-    assertThat(KafkaRequests.values(client.fetch(IsolationLevel.READ_COMMITTED).records()))
-        .as("a late batch")
-        .doesNotContain("aborted");
+    assertThat(end(3, true)).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
+    end(3, false);
+    assertThat(committedValues()).as("a late batch").doesNotContain("aborted");
   }
 
   @Test
@@ -1007,6 +1098,14 @@ class TransactionApisTest {
           new ApiVersionsRequestData()
               .setClientSoftwareName(software)
               .setClientSoftwareVersion(version));
+    }
+
+    /** Each follows the answer to the one before, unless the node closes the connection. */
+    void sendCommits(int copies) {
+      for (int i = 0; i < copies && channel.isOpen(); i++) {
+        SimKafka.send(node, channel, (short) 3, ending(true));
+        cluster.runFor(millis(300));
+      }
     }
 
     int findCoordinator() {

@@ -41,6 +41,7 @@ import picocli.CommandLine.Command;
       FeatureCommand.class,
       RecoverCommand.class,
       MergeCommand.class,
+      TransactionCommand.class,
       FaultCommand.class,
       SecureCommand.class,
       UserCommand.class,

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
@@ -64,15 +65,37 @@ record CommandOrder(MetadataDelta delta) {
   /**
    * Whether a command could undo what another connection has done since {@code version}. Clients
    * often make a stream or a user on one connection and set it up on another, and some do not
-   * retry. So what only added counts only against a deletion.
+   * retry. So what only added counts only against a deletion. If the client asks only once,
+   * its deletion is refused only for a stream that has been made again.
    */
-  boolean mayUndoOthers(Command command, long requester, long version) {
+  boolean mayUndoOthers(Command command, Requester requester, long version) {
     if (isHarmless(command)) {
       return false;
     }
+    var basis = new Basis(requester.id(), version);
     boolean deletes = command instanceof Command.DeleteTopics;
+    if (deletes && requester.asksOnce()) {
+      return replacedSince(basis).affect(namesIn(command));
+    }
     Predicate<Footprint> counts = each -> deletes || !each.targets().contains(ONLY_ADDED);
-    return changesSince(new Basis(requester, version), counts).affect(namesIn(command));
+    return changesSince(basis, counts).affect(namesIn(command));
+  }
+
+  /** What other connections have changed and then made. In between, it must have been deleted. */
+  private Changes replacedSince(Basis basis) {
+    Set<Integer> changed = new HashSet<>();
+    Set<Integer> replaced = new HashSet<>();
+    for (Receipt receipt : delta.receiptsAfter(basis.version()).reversed()) {
+      Footprint footprint = receipt.footprint();
+      if (footprint == null || footprint.requester() == basis.requester()) {
+        continue;
+      } else if (footprint.targets().contains(ONLY_ADDED)) {
+        footprint.targets().stream().filter(changed::contains).forEach(replaced::add);
+      } else {
+        changed.addAll(footprint.targets());
+      }
+    }
+    return new Changes(replaced, changesSince(basis, _ -> false).isUnknown());
   }
 
   /** To refuse a longer retention could lose messages, and to carry it out late cannot. */

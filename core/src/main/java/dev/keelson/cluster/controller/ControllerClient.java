@@ -168,7 +168,7 @@ public final class ControllerClient {
         && requester.mayBeOld(loop.nanos())
         && new CommandOrder(new MetadataDelta(cache.metadata(), cache.version()))
             .mayUndoOthers(
-                command, requester.id(), versionAt(requester.earliestNanos(), requester));
+                command, requester, versionAt(requester.earliestNanos(), requester));
   }
 
   private void release() {

@@ -1,5 +1,6 @@
 package dev.keelson.partition.fetch;
 
+import dev.keelson.schema.Feature;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
@@ -392,6 +393,10 @@ public final class FetchRouter {
 
   private void read(
       PartitionReader reader, long ticket, Request request, Consumer<ReadResult> done) {
+    if (request.isolation != Isolation.STORED && !reader.isStableOffsetKnown()) {
+      readWithoutEnd(reader, ticket, request, done);
+      return;
+    }
     // Whoever asks only for the end wants all that follows the question, so it is taken beforehand.
     long endOffset = reader.endOffset(request.isolation);
     Consumer<ReadResult> answer =
@@ -401,6 +406,29 @@ public final class FetchRouter {
                         && result instanceof ReadResult.OutOfRange(long start, _, var history)
                     ? new ReadResult.OutOfRange(start, Math.max(start, endOffset), history)
                     : result);
+    confirm(
+        reader,
+        ticket,
+        () -> reader.read(request.offset, request.maxBytes, request.isolation, answer),
+        () -> done.accept(new Unavailable()));
+  }
+
+  /**
+   * Serves the messages before a transaction that may have committed. Nobody is told that the
+   * partition ends there: a page gives the end of all that is saved.
+   */
+  private void readWithoutEnd(
+      PartitionReader reader, long ticket, Request request, Consumer<ReadResult> done) {
+    Consumer<ReadResult> answer =
+        result ->
+            done.accept(
+                switch (result) {
+                  case Batches(var batches, long start, _, boolean mayKeep, var history)
+                      when !batches.isEmpty() ->
+                      new Batches(batches, start, reader.endOffset(), mayKeep, history);
+                  case ReadResult.OutOfRange _ when request.offset != Long.MAX_VALUE -> result;
+                  default -> new Unavailable();
+                });
     confirm(
         reader,
         ticket,

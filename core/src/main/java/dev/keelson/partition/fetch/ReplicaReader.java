@@ -55,6 +55,7 @@ final class ReplicaReader implements PartitionReader {
   private final long firstOffset;
 
   private final StoredLog.Recent recent;
+  private final OpenLeases openLeases;
   private final Queue<Runnable> watchers = new ConcurrentLinkedQueue<>();
   private long watchedOffset;
   private volatile boolean over;
@@ -91,6 +92,8 @@ final class ReplicaReader implements PartitionReader {
     this.cuts = assignment == null ? List.of() : assignment.recovery().knownCuts();
     this.firstOffset = replica.firstOffset();
     this.epoch = replica.state().logEpoch().number();
+    this.openLeases = new OpenLeases(loop);
+    endOffset = replica.state().endOffset(); // What is open already may have been so for long.
     onCommit();
     this.history = epochs.history(replica.state().endOffset(), cuts);
     watchedOffset = endOffset;
@@ -114,6 +117,7 @@ final class ReplicaReader implements PartitionReader {
     if (firstOpenOffset != state.firstOpenOffset()) {
       firstOpenOffset = state.firstOpenOffset();
     }
+    openLeases.onCommit(firstOpenOffset, endOffset);
     readableIndex = replica.log().commitIndex(); // First, so that it covers any end that is read.
     endOffset = Math.max(state.endOffset(), firstOffset);
     commitIndex = readableIndex; // Last, so that any end that is read covers it.
@@ -162,6 +166,16 @@ final class ReplicaReader implements PartitionReader {
   public long stableOffset() {
     long end = endOffset; // First, so that no transaction below it can be missed.
     return Math.min(end, Math.max(firstOpenOffset, startOffset));
+  }
+
+  @Override
+  public boolean isStableOffsetKnown() {
+    return openLeases.holds();
+  }
+
+  @Override
+  public void onUndecided(Transaction.Open open, long askedNanos) {
+    loop.execute(() -> openLeases.renew(open.firstOffset(), askedNanos));
   }
 
   @Override

@@ -75,7 +75,7 @@ final class SimTransactor {
   }
 
   private static TransactionReply carrying(long offset) {
-    return new TransactionReply(Errors.NONE, new Transaction(0, offset), List.of(), 0, -1);
+    return new TransactionReply(Errors.NONE, new Transaction(0, offset), List.of());
   }
 
   private void adopt(Transaction next) {
@@ -97,7 +97,33 @@ final class SimTransactor {
     }
     parts.add(then -> write(workload.table, SimBatches.keyed(id) + attempt.step, then));
     parts.add(then -> commitOffset(attempt.step, then));
-    run(parts, () -> end(attempt));
+    if (dice.chance(0.02)) {
+      parts.add(then -> giveUpWrite(dice.pick(workload.ledger), attempt.newMessage(), then));
+      run(parts, () -> end(attempt, false));
+    } else {
+      run(parts, () -> end(attempt, dice.chance(0.7)));
+    }
+  }
+
+  /** A proxy delivers the batch after the abort, and its number is used again. */
+  private void giveUpWrite(long partitionId, String text, Runnable done) {
+    int sequence = sequences.getOrDefault(partitionId, 0);
+    Holder writer = holder;
+    addIfOld(
+        Participants.ofPartitions(List.of(partitionId)),
+        () -> {
+          TransactionNodes.Connection given = connection;
+          reconnect();
+          simulation.after(
+              dice.scaled(millis(1), millis(100)),
+              () -> given.publish(writer, hasKip890, partitionId, sequence, text, _ -> {}));
+          done.run();
+        });
+  }
+
+  private void reconnect() {
+    connection.close();
+    connection = workload.nodes.connect(dice.pick(simulation.nodes()));
   }
 
   private void run(Queue<Consumer<Runnable>> parts, Runnable done) {
@@ -157,8 +183,8 @@ final class SimTransactor {
     }
   }
 
-  private void end(TransactionChecker.Attempt attempt) {
-    attempt.asksToCommit = dice.chance(0.7);
+  private void end(TransactionChecker.Attempt attempt, boolean commits) {
+    attempt.asksToCommit = commits;
     Holder ender = holder;
     insist(
         (via, reply) ->
@@ -204,14 +230,16 @@ final class SimTransactor {
   private void onReply(TransactionReply reply, Runnable again, Consumer<TransactionReply> done) {
     switch (reply.error()) {
       case NONE -> done.accept(reply);
-      case CONCURRENT_TRANSACTIONS, COORDINATOR_LOAD_IN_PROGRESS ->
-          simulation.after(millis(10), again);
+      case CONCURRENT_TRANSACTIONS, COORDINATOR_LOAD_IN_PROGRESS -> {
+        // A replaced producer whose commit is forgotten is never told its outcome, and times out.
+        boolean givesUp = workload.checker.isFenced(holder) && dice.chance(0.01);
+        simulation.after(millis(10), givesUp ? () -> workload.onEnded(id) : again);
+      }
       case NOT_COORDINATOR -> {
-        connection.close();
-        connection = workload.nodes.connect(dice.pick(simulation.nodes()));
+        reconnect();
         simulation.after(millis(10), again);
       }
-      case PRODUCER_FENCED, INVALID_PRODUCER_EPOCH -> workload.onEnded(id);
+      case PRODUCER_FENCED, INVALID_PRODUCER_EPOCH, UNKNOWN_PRODUCER_ID -> workload.onEnded(id);
       default ->
           throw new AssertionError(holder + " keeps to the protocol, but got " + reply.error());
     }

@@ -1,5 +1,6 @@
 package dev.keelson.sim.transactions;
 
+import dev.keelson.transaction.ProducerConnection;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Requester;
@@ -93,11 +94,15 @@ public final class TransactionNodes {
     private final long id = ++connections;
     private final @Nullable Services process;
 
-    private long requests;
+    private final ProducerConnection producer;
+
     private boolean isClosed;
 
     private Connection(SimNode node) {
       this.node = node;
+      long openedNanos = simulation.nanos();
+      // Some clients begin a connection with no handshake.
+      producer = new ProducerConnection(id, () -> id % 3 == 0 ? Long.MAX_VALUE : simulation.nanos() - openedNanos);
       process = node.isRunning() ? processes.get(node.processId()) : null;
     }
 
@@ -107,7 +112,7 @@ public final class TransactionNodes {
     }
 
     public Origin nextOrigin() {
-      return new Origin(id, ++requests);
+      return producer.nextOrigin();
     }
 
     public void ask(TransactionRequest request, Consumer<TransactionReply> done) {
@@ -124,9 +129,7 @@ public final class TransactionNodes {
         int sequence,
         String text,
         Consumer<TransactionReply> done) {
-      ask(
-          TransactionRequest.admission(
-              holder, Participants.ofPartitions(List.of(partitionId)), joins),
+      producer.admit(holder, Participants.ofPartitions(List.of(partitionId)), joins, this::ask,
           reply -> {
             if (reply.error() == Errors.NONE) {
               store(reply.current(), partitionId, sequence, text, done);
@@ -158,7 +161,8 @@ public final class TransactionNodes {
               done.accept(
                   outcome instanceof Outcome.Saved || outcome instanceof Outcome.Duplicate
                       ? TransactionReply.of(Errors.NONE)
-                      : TransactionReply.NOT_HERE));
+                      : outcome instanceof Outcome.Used || outcome instanceof Outcome.Reused
+                          ? TransactionReply.of(Errors.UNKNOWN_PRODUCER_ID) : TransactionReply.NOT_HERE));
     }
 
     /**
@@ -167,7 +171,6 @@ public final class TransactionNodes {
     public void commitOffset(
         Holder holder, boolean joins, String topic, long offset, Consumer<TransactionReply> done) {
       Participants group = Participants.ofGroup(holder.id());
-      TransactionRequest asked = TransactionRequest.admission(holder, group, joins);
       var offsets =
           new TxnOffsetCommitRequestTopic()
               .setName(topic)
@@ -175,8 +178,7 @@ public final class TransactionNodes {
                   List.of(new TxnOffsetCommitRequestPartition().setCommittedOffset(offset)));
       var commit =
           new TxnOffsetCommitRequestData().setGroupId(holder.id()).setTopics(List.of(offsets));
-      ask(
-          asked,
+      producer.admit(holder, group, joins, this::ask,
           cleared -> {
             if (cleared.error() != Errors.NONE) {
               done.accept(cleared);

@@ -141,11 +141,12 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   }
 
   /** All that a response depends on, beside the cluster's state. */
-  private static Object keyOf(Call call, MetadataRequestData request, List<Object> question) {
+  private Object keyOf(Call call, MetadataRequestData request, List<Object> question) {
     Object viewer = call.rights() instanceof Identity identity ? identity.claim() : call.rights();
     return List.of(
         call.version(),
         viewer,
+        controllerFor(call),
         call.isMetadataConfirmed(),
         request.includeClusterAuthorizedOperations(),
         request.includeTopicAuthorizedOperations(),
@@ -217,7 +218,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
       Collection<T> topics,
       Function<T, @Nullable Listed> describer,
       BiConsumer<Long, MetadataResponsePartition> amend) {
-    MetadataResponseData response = describeNodes();
+    MetadataResponseData response = describeNodes(call);
     if (request.includeClusterAuthorizedOperations()) {
       response.setClusterAuthorizedOperations(DescribeClusterApi.authorizedOperations(call));
     }
@@ -257,12 +258,20 @@ public final class MetadataApi implements Api<MetadataRequestData> {
     return topic != null && mayDescribe(call, topic.name()) ? describe(topic) : null;
   }
 
-  /** Any node can pass a command to the controller, so each node names itself as the controller. */
-  private MetadataResponseData describeNodes() {
+  /**
+   * Any node can pass a command to the controller, so each node names itself as the controller. But
+   * a client that repeats no change is kept at one node, or its own earlier changes, on other
+   * connections, would put the next in doubt.
+   */
+  private int controllerFor(Call call) {
+    return call.client().has(Quirk.CHANGES_METADATA_ONCE) ? routing.gatewayFor(call) : cluster.self();
+  }
+
+  private MetadataResponseData describeNodes(Call call) {
     var response =
         new MetadataResponseData()
             .setClusterId(routing.clusterId())
-            .setControllerId(cluster.self());
+            .setControllerId(controllerFor(call));
     routing.liveNodes().forEach(node -> response.brokers().add(describe(node)));
     return response;
   }

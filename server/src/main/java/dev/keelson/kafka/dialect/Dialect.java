@@ -1,10 +1,11 @@
 package dev.keelson.kafka.dialect;
 
+import static dev.keelson.kafka.dialect.Quirk.SPREADS_ADMIN_CALLS;
 import static dev.keelson.kafka.dialect.Quirk.ASKS_UNTIL_LEADER_ANSWERS;
 import static dev.keelson.kafka.dialect.Quirk.CHANGES_METADATA_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FETCHES_OFFSETS_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FOLLOWS_HINT_AT_ONCE;
-import static dev.keelson.kafka.dialect.Quirk.HANGS_AT_OFFSET_ERROR;
+import static dev.keelson.kafka.dialect.Quirk.SKIPS_HANDSHAKE;
 import static dev.keelson.kafka.dialect.Quirk.INSISTS_ON_OLDEST_BATCH;
 import static dev.keelson.kafka.dialect.Quirk.KNOWS_UNKNOWN_OFFSET;
 import static dev.keelson.kafka.dialect.Quirk.LEAVES_BOOTSTRAP_CONNECTION;
@@ -80,7 +81,8 @@ public final class Dialect {
               FETCHES_OFFSETS_ONCE),
           new Dialect(
               "kafka-python.*",
-              HANGS_AT_OFFSET_ERROR,
+              SKIPS_HANDSHAKE,
+              SPREADS_ADMIN_CALLS,
               INSISTS_ON_OLDEST_BATCH,
               RETRIES_END_OF_TRANSACTION,
               NAMES_MEMBER_WITHOUT_JOINING,
@@ -136,6 +138,7 @@ public final class Dialect {
           case LIST_OFFSETS -> 3;
           case METADATA -> 6;
           case DELETE_RECORDS -> 1;
+          case FIND_COORDINATOR -> 2;
           default -> -1;
         };
     return version == versionOfKafkajs ? KAFKAJS : this;

@@ -53,14 +53,17 @@ public enum Quirk {
   /** If its abort gets UNKNOWN_PRODUCER_ID, it asks for a new epoch, and then reports success. */
   RENEWS_EPOCH_AT_ABORT,
 
-  /** Any error for TxnOffsetCommit hangs it. */
-  HANGS_AT_OFFSET_ERROR,
+  /** It sends ApiVersions only on its first connection. */
+  SKIPS_HANDSHAKE,
 
   /** Its admin call that commits a group's offsets is never repeated, whatever the error. */
   RESETS_OFFSETS_ONCE,
 
   /** Its admin calls do not repeat a change of the metadata that gets NOT_CONTROLLER. */
   CHANGES_METADATA_ONCE,
+
+  /** It picks any node for an admin call, but the controller for a deletion of topics. */
+  SPREADS_ADMIN_CALLS,
 
   /** It takes an answer that has only an empty batch for a message that is too large. */
   MISREADS_EMPTY_BATCH,

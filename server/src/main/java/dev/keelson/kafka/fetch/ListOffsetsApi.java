@@ -136,14 +136,16 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
               AclOperation.DESCRIBE, topic, asked.partitionIndex(), asked.currentLeaderEpoch()),
           reader -> {
             long time = asked.timestamp();
-            if (time == ListOffsetsRequest.LATEST_TIMESTAMP) {
+            if (time == ListOffsetsRequest.EARLIEST_TIMESTAMP
+                || time == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
+              found(answer, reader.startOffset(), reader.epoch());
+            } else if (readsCommitted && !reader.isStableOffsetKnown()) {
+              answer.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
+            } else if (time == ListOffsetsRequest.LATEST_TIMESTAMP) {
               found(
                   answer,
                   readsCommitted ? reader.stableOffset() : reader.endOffset(),
                   reader.epoch());
-            } else if (time == ListOffsetsRequest.EARLIEST_TIMESTAMP
-                || time == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
-              found(answer, reader.startOffset(), reader.epoch());
             } else if (time == ListOffsetsRequest.MAX_TIMESTAMP) {
               searches.add(new Search(reader, 0, answer, new GreatestTimeSearch(), -1));
             } else if (time >= 0) {

@@ -1,5 +1,7 @@
 package dev.keelson.kafka.groups;
 
+import dev.keelson.transaction.TransactionRequest;
+import dev.keelson.kafka.routing.Routing;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.dialect.Quirk;
@@ -20,11 +22,8 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Names the node to which the requests of a group, or of a transactional ID, should go. */
-record FindCoordinatorApi(Groups groups, Transactions transactions, AbsentReplicas absent)
+record FindCoordinatorApi(Groups groups, Transactions transactions, Routing routing, AbsentReplicas absent)
     implements Api<FindCoordinatorRequestData> {
-  /** kafkajs gives no name, and is known only by that and by this version. */
-  private static final short VERSION_OF_KAFKAJS = 2;
-
   @Override
   public Signature<FindCoordinatorRequestData> signature() {
     return new Signature<>(ApiKeys.FIND_COORDINATOR, 0, 6, FindCoordinatorRequestData::new);
@@ -48,10 +47,9 @@ record FindCoordinatorApi(Groups groups, Transactions transactions, AbsentReplic
       answer.run();
     } else if (isForTransactions(request.keyType())) {
       transactions.prepare(
-          call.version() != VERSION_OF_KAFKAJS
-                  || call.client().has(Quirk.RETRIES_END_OF_TRANSACTION)
-              ? answer
-              : () -> answerAfterAsking(call, request.key()));
+          !batched && (needsGateway(call) || call.clientHas(Quirk.SKIPS_HANDSHAKE))
+              ? () -> answerAfterAsking(call, request.key())
+              : answer);
     } else {
       groups.prepare(answer);
     }
@@ -67,6 +65,9 @@ record FindCoordinatorApi(Groups groups, Transactions transactions, AbsentReplic
       return result.setErrorCode(error.code());
     }
     boolean isOfGroup = !isForTransactions(keyType);
+    if (needsGateway(call)) {
+      return naming(routing.node(routing.gatewayFor(call)), key);
+    }
     Node guess =
         absent.guessCoordinator(
             call, isOfGroup ? groups.partitionOf(key) : transactions.partitionOf(key));
@@ -76,9 +77,31 @@ record FindCoordinatorApi(Groups groups, Transactions transactions, AbsentReplic
     return naming(isOfGroup ? groups.nodeFor(key) : transactions.nodeFor(key), key);
   }
 
-  /** See {@link TransactionRelay#lookUp}. */
+  /**
+   * kafkajs must send a transaction's first request, and its offsets, behind any write that it has
+   * given up. So it needs one connection for them all. kafka-python has the same version.
+   */
+  private static boolean needsGateway(Call call) {
+    return call.shows(Quirk.NEEDS_ONE_LEADER) && !call.clientHas(Quirk.SKIPS_HANDSHAKE);
+  }
+
+  /** While a transaction is open this node names itself: see {@link TransactionRelay#lookUp}. */
   private void answerAfterAsking(Call call, String id) {
-    TransactionRelay.lookUp(transactions, call, id, node -> call.reply(single(naming(node, id))));
+    TransactionRelay.lookUp(
+        transactions,
+        call,
+        new TransactionRequest.Describe(id, needsGateway(call)),
+        described -> {
+          Coordinator found;
+          if (described.error() != Errors.NONE) {
+            found = naming(null, id);
+          } else if (described.openTransaction().isPresent()) {
+            found = naming(transactions.selfUnlessLeaving(), id);
+          } else {
+            found = find(call, CoordinatorType.TRANSACTION.id(), id);
+          }
+          call.reply(single(found));
+        });
   }
 
   private static Coordinator naming(@Nullable Node node, String key) {

@@ -204,10 +204,6 @@ public final class Call extends Pipeline.Entry {
     return client().has(quirk, clientId);
   }
 
-  public long connectionOpenedAtNanos() {
-    return connection.openedAtNanos;
-  }
-
   public ClientSession session() {
     return connection.session;
   }
@@ -241,10 +237,11 @@ public final class Call extends Pipeline.Entry {
   public Requester requester() {
     Requester requester =
         requester(Objects.requireNonNull(audit, "this API is not audited").usedRights);
-    // A refusal tells a living client from one that has gone only if the living one retries.
-    return clientHas(Quirk.CHANGES_METADATA_ONCE)
-        ? requester.sentSince(requester.arrivedNanos())
-        : requester;
+    if (clientHas(Quirk.SPREADS_ADMIN_CALLS) && api != ApiKeys.DELETE_TOPICS) {
+      // Its own earlier call, on another connection, would put this one in doubt.
+      return requester.sentSince(requester.arrivedNanos());
+    }
+    return clientHas(Quirk.CHANGES_METADATA_ONCE) ? requester.askingOnce() : requester;
   }
 
   /** The client of a request on the control loop that needs these rights. */

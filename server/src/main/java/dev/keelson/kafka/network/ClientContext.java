@@ -1,5 +1,6 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.transaction.ProducerConnection;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Requester;
 import dev.keelson.kafka.dialect.Dialect;
@@ -19,12 +20,14 @@ public final class ClientContext {
   /** The user of a client that has not signed in. */
   public static final String ANONYMOUS = "";
 
+  private static final AttributeKey<ProducerConnection> PRODUCER = AttributeKey.valueOf("keelson.producerConnection");
+
   private final Channel channel;
 
   private final String host;
   private volatile String user = ANONYMOUS;
   private volatile Dialect dialect = Dialect.UNNAMED;
-  private volatile boolean hasAskedForVersions;
+  private volatile long handshakeNanos = Long.MIN_VALUE;
   private volatile Use use = Use.UNKNOWN;
   private @Nullable Runnable onClose;
 
@@ -178,13 +181,23 @@ public final class ClientContext {
     return dialect;
   }
 
-  /** Whether the client has sent ApiVersions on this connection. */
-  public boolean hasAskedForVersions() {
-    return hasAskedForVersions;
+  private boolean hasAskedForVersions() {
+    return handshakeNanos != Long.MIN_VALUE;
   }
 
-  void introduce(int version, String softwareName, String softwareVersion) {
-    hasAskedForVersions = true;
+  /** The part that transactions keep. It is made on first use. */
+  public ProducerConnection asProducer(Loop loop) {
+    return state(
+        PRODUCER,
+        _ ->
+            new ProducerConnection(
+                loop.random().nextLong(1, Long.MAX_VALUE),
+                () -> hasAskedForVersions() ? loop.loops().nanos() - handshakeNanos : Long.MAX_VALUE));
+  }
+
+  /** A client awaits the answer to its first ApiVersions before it sends anything else. */
+  void introduce(int version, String softwareName, String softwareVersion, long nowNanos) {
+    handshakeNanos = hasAskedForVersions() ? handshakeNanos : nowNanos;
     dialect = Dialect.ofHandshake(version, softwareName, softwareVersion);
   }
 }

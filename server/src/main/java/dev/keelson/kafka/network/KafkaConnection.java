@@ -92,7 +92,6 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   /** The administrative requests that have started. It belongs to the control loop. */
   int unansweredChanges;
 
-  final long openedAtNanos;
   private long heardAtNanos;
   private long answeredAtNanos;
 
@@ -117,7 +116,6 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     allocator = channel.alloc();
     isEncrypted = channel.pipeline().get(SslHandler.class) != null;
     client = new ClientContext(channel);
-    openedAtNanos = shared.control.nanos();
     probe = new ClientProbe(channel);
     session = shared.door.connect(true);
 

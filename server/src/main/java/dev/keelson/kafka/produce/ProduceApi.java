@@ -1,5 +1,6 @@
 package dev.keelson.kafka.produce;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
@@ -177,7 +178,6 @@ public final class ProduceApi implements Api<ProduceRequest> {
     private final class InTransaction {
       private final String id;
       private final Set<Long> partitionIds = new TreeSet<>();
-      private final List<Long> writes = new ArrayList<>(1);
       private @Nullable Transaction transaction;
 
       InTransaction(String id) {
@@ -196,7 +196,6 @@ public final class ProduceApi implements Api<ProduceRequest> {
               && !topic.settings().isReadOnly()
               && call.rights().allowSomeKey(AclOperation.WRITE, topic.name())) {
             partitionIds.add(topic.partitionId(part.index));
-            writes.add((topic.partitionId(part.index) << 32) + header.baseSequence());
             first = first == null ? header : first;
           }
         }
@@ -206,11 +205,14 @@ public final class ProduceApi implements Api<ProduceRequest> {
           var holder = new TransactionRequest.Holder(id, first.producerId(), first.producerEpoch());
           Participants participants = Participants.ofPartitions(List.copyOf(partitionIds));
           beginWait();
-          requireNonNull(transactions)
-              .ask(
-                  TransactionRequest.admission(holder, participants, joins()),
-                  verdict -> call.attempt(() -> onVerdict(verdict)));
+          call.client()
+              .asProducer(call.loop())
+              .admit(holder, participants, joins(), this::ask, this::onVerdict);
         }
+      }
+
+      private void ask(TransactionRequest request, Consumer<TransactionReply> done) {
+        requireNonNull(transactions).ask(request, reply -> call.attempt(() -> done.accept(reply)));
       }
 
       private boolean joins() {
@@ -223,9 +225,6 @@ public final class ProduceApi implements Api<ProduceRequest> {
         } else if (verdict.error() != Errors.NONE) {
           refuse(verdict.error());
           return;
-        } else if (!joins() && !call.shows(Quirk.NEEDS_ONE_LEADER) && mayBeLate(verdict)) {
-          refuse(Errors.CONCURRENT_TRANSACTIONS);
-          return;
         }
         transaction = verdict.current();
         if (joins()) {
@@ -233,12 +232,6 @@ public final class ProduceApi implements Api<ProduceRequest> {
         } else {
           startIfStillAwaited(); // A batch that was given up would join the next transaction.
         }
-      }
-
-      private boolean mayBeLate(TransactionReply verdict) {
-        return !producer
-            .lateWrites()
-            .admit(verdict.current().serial(), verdict.abortedBelow(), writes);
       }
 
       void refuse(Errors verdict) {

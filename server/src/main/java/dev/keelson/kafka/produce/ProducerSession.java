@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.ClientContext;
-import dev.keelson.kafka.network.LateWrites;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
@@ -42,8 +41,6 @@ public final class ProducerSession {
   /** The partitions whose last answer was an error, so that the client may be retrying there. */
   private @Nullable LongHashSet failing;
 
-  private @Nullable LateWrites lateWrites;
-
   public ProducerSession(ClientContext client) {
     this.client = client;
   }
@@ -73,13 +70,6 @@ public final class ProducerSession {
               : new BatchSender(BatchSender.userOf(user));
     }
     return key;
-  }
-
-  LateWrites lateWrites() {
-    if (lateWrites == null) {
-      lateWrites = new LateWrites();
-    }
-    return lateWrites;
   }
 
   /** The error for a batch that its transaction's coordinator has not accepted. */

@@ -26,7 +26,7 @@ record AddOffsetsToTxnApi(TransactionRelay relay) implements Api<AddOffsetsToTxn
         call,
         TransactionRelay.refusalOf(call, holder.id(), request.groupId()),
         new TransactionRequest.Join(
-            holder, Participants.ofGroup(request.groupId()), relay.originOf(call)),
+            holder, Participants.ofGroup(request.groupId()), TransactionRelay.originOf(call)),
         reply ->
             call.reply(
                 new AddOffsetsToTxnResponseData()

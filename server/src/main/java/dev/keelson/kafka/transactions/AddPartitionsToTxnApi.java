@@ -37,7 +37,7 @@ record AddPartitionsToTxnApi(TransactionRelay relay, Cluster cluster, MetadataWa
   public void handle(Call call, AddPartitionsToTxnRequestData request) {
 
     var topics = request.v3AndBelowTopics();
-    Origin origin = relay.originOf(call);
+    Origin origin = TransactionRelay.originOf(call);
     waiters.awaitTopics(
         call,
         () ->

@@ -27,7 +27,7 @@ record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
 
   @Override
   public void handle(Call call, EndTxnRequestData request) {
-    ask(call, request, relay.originOf(call));
+    ask(call, request, TransactionRelay.originOf(call));
   }
 
   private void ask(Call call, EndTxnRequestData request, Origin origin) {
@@ -40,26 +40,19 @@ record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
         new TransactionRequest.End(holder, request.committed(), raisesEpoch, origin),
         reply -> {
           boolean isDoubted = reply.openMillis() >= 0;
-          if (isDoubted && reply.current().equals(TransactionRelay.lookedUpBy(call).get())) {
-            ask(call, request, relay.originOf(call));
-          } else if (isDoubted && mayBeOlderThanTransaction(call, reply)) {
+          if (isDoubted && TransactionRelay.connectionOf(call).vouchesForEnd(reply)) {
+            ask(call, request, TransactionRelay.originOf(call));
+          } else if (isDoubted) {
+            // A living client repeats its request on a new connection, which can vouch for it.
             call.disconnect("its request may belong to an earlier transaction");
           } else if (!raisesEpoch && hasAborted(call, request, reply)) {
-            // In a new epoch no late write can pass for the next transaction's, so none is doubted.
+            // In a new epoch no late write can pass for the next transaction's.
             boolean renews = call.client().has(Quirk.RENEWS_EPOCH_AT_ABORT);
             answer(call, TransactionReply.of(renews ? Errors.UNKNOWN_PRODUCER_ID : Errors.NONE));
           } else {
             answer(call, reply);
           }
         });
-  }
-
-  /**
-   * The coordinator takes a repeat for a sign of life, but such a connection may have more late
-   * requests to come. A living client repeats its request on a new one.
-   */
-  private boolean mayBeOlderThanTransaction(Call call, TransactionReply reply) {
-    return relay.loop().nanos() - call.connectionOpenedAtNanos() > Nanos.millis(reply.openMillis());
   }
 
   /**

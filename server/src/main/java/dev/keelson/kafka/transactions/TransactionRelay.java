@@ -1,5 +1,7 @@
 package dev.keelson.kafka.transactions;
 
+import dev.keelson.cluster.Requester;
+import dev.keelson.transaction.ProducerConnection;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.kafka.dialect.Quirk;
@@ -32,44 +34,31 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
   private static final long PATIENCE_NANOS = Nanos.seconds(60);
   private static final long PAUSE_NANOS = Nanos.millis(20);
 
-  private static final AttributeKey<AtomicReference<Origin>> LAST_ORIGIN =
-      AttributeKey.valueOf("keelson.transactionOrigin");
-
-  private static final AttributeKey<AtomicReference<Transaction>> LOOKED_UP =
-      AttributeKey.valueOf("keelson.lookedUpTransaction");
-
   /**
-   * A client that never retries EndTxn looks up its coordinator before it sends one. After a move
-   * or a broken connection, the request would come on another connection than the transaction's,
-   * and be refused as perhaps late. So such a client is told to stay on this connection, whose next
-   * requests are known to have been sent after the transaction began.
-   *
-   * @param done gets the node to name, or null if the client should ask again
+   * After a move or a broken connection, EndTxn comes on another connection than the transaction's,
+   * and is doubted unless a handshake dates it. kafkajs and kafka-python have none, but look up
+   * their coordinator first. So they are told to stay on this connection, whose next requests are
+   * known to have been sent after the transaction began.
    */
   public static void lookUp(
-      Transactions transactions, Call call, String id, Consumer<@Nullable Node> done) {
+      Transactions transactions, Call call, TransactionRequest.Describe question, Consumer<TransactionReply> done) {
     call.holdLaterRequests();
     transactions.ask(
-        new TransactionRequest.Describe(id),
+        question,
         reply ->
             call.attempt(
                 () -> {
-                  reply.openTransaction().ifPresent(lookedUpBy(call)::set);
-                  done.accept(transactions.nodeFor(id, reply));
+                  reply.openTransaction().ifPresent(connectionOf(call)::noteLookUp);
+                  done.accept(reply);
                 }));
   }
 
-  static AtomicReference<Transaction> lookedUpBy(Call call) {
-    return call.client().state(LOOKED_UP, _ -> new AtomicReference<>());
+  static ProducerConnection connectionOf(Call call) {
+    return call.client().asProducer(call.loop());
   }
 
-  /** The next place among the requests of the call's connection. */
-  Origin originOf(Call call) {
-    return call.client()
-        .state(
-            LAST_ORIGIN,
-            _ -> new AtomicReference<>(new Origin(loop.random().nextLong(1, Long.MAX_VALUE), 0)))
-        .updateAndGet(last -> new Origin(last.connection(), last.number() + 1));
+  static Origin originOf(Call call) {
+    return connectionOf(call).nextOrigin();
   }
 
   static Errors refusalOf(Call call, String id) {
@@ -131,17 +120,17 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
   }
 
   private void sendOnce(Call call, TransactionRequest request, Consumer<TransactionReply> done) {
-    BooleanSupplier isWanted =
+    Requester client =
         request instanceof TransactionRequest.End end && end.raisesEpoch()
-            ? () -> true
-            : call.requester(List.of()).isWaiting();
-    if (!isWanted.getAsBoolean()) {
+            ? Requester.NONE
+            : call.requester(List.of());
+    if (!client.isWaiting().getAsBoolean()) {
       call.finishSilently(); // Its producer may have gone on by another connection.
     } else {
       call.holdLaterRequests();
       loop.runOrFail(
           () ->
-              transactions.ask(request, isWanted, reply -> call.attempt(() -> done.accept(reply))));
+              transactions.ask(request, client, reply -> call.attempt(() -> done.accept(reply))));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.transactions;
 
+import dev.keelson.transaction.Coordinator;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
@@ -8,7 +9,6 @@ import dev.keelson.group.state.Caller;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.kafka.network.LateWrites;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.partition.Transaction;
 import dev.keelson.transaction.Participants;
@@ -35,14 +35,6 @@ import org.apache.kafka.common.resource.ResourceType;
 record TxnOffsetCommitApi(
     TransactionRelay relay, Groups groups, Cluster cluster, MetadataWaiters waiters)
     implements Api<TxnOffsetCommitRequestData> {
-  /** The only error of this call that kafkajs retries too. */
-  private static final Errors TRY_AGAIN = Errors.UNKNOWN_TOPIC_OR_PARTITION;
-
-  private static final short VERSION_OF_KAFKA_PYTHON = 2;
-
-  private static final AttributeKey<LateWrites> LATE_WRITES =
-      AttributeKey.valueOf("keelson.lateOffsets");
-
   @Override
   public Signature<TxnOffsetCommitRequestData> signature() {
     return new Signature<>(ApiKeys.TXN_OFFSET_COMMIT, 0, 5, TxnOffsetCommitRequestData::new);
@@ -54,21 +46,16 @@ record TxnOffsetCommitApi(
     var holder =
         new Holder(request.transactionalId(), request.producerId(), request.producerEpoch());
     Participants group = Participants.ofGroup(request.groupId());
-    TransactionRequest asked =
-        TransactionRequest.admission(
-            holder,
-            group,
-            call.version() > TxnOffsetCommitRequest.LAST_STABLE_VERSION_BEFORE_TRANSACTION_V2);
+    boolean joins = call.version() > TxnOffsetCommitRequest.LAST_STABLE_VERSION_BEFORE_TRANSACTION_V2;
+    Coordinator coordinator =
+        (asked, done) ->
+            relay.send(call, TransactionRelay.refusalOf(call, holder.id(), request.groupId()), asked, done);
     Runnable send =
         () ->
-            relay.send(
-                call,
-                TransactionRelay.refusalOf(call, holder.id(), request.groupId()),
-                asked,
+            TransactionRelay.connectionOf(call).admit(
+                holder, group, joins, coordinator,
                 reply -> {
-                  if (reply.error() == Errors.NONE && mayBeLate(call, request, reply)) {
-                    call.reply(failed(request, TRY_AGAIN));
-                  } else if (reply.error() == Errors.NONE) {
+                  if (reply.error() == Errors.NONE) {
                     commit(call, request, reply.current());
                   } else {
                     call.reply(
@@ -85,23 +72,6 @@ record TxnOffsetCommitApi(
             request.topics().stream()
                 .allMatch(topic -> cluster.metadata().topic(topic.name()) != null),
         () -> call.attempt(send));
-  }
-
-  private static boolean mayBeLate(
-      Call call, TxnOffsetCommitRequestData request, TransactionReply reply) {
-    return !hangsAtError(call)
-        && !call.client()
-            .state(LATE_WRITES, _ -> new LateWrites())
-            .admit(
-                reply.current().serial(),
-                reply.abortedBelow(),
-                List.of((long) request.topics().hashCode()));
-  }
-
-  /** kafka-python sends ApiVersions, and so its name, only on its first connection. */
-  private static boolean hangsAtError(Call call) {
-    return call.clientHas(Quirk.HANGS_AT_OFFSET_ERROR)
-        || (call.version() == VERSION_OF_KAFKA_PYTHON && !call.client().hasAskedForVersions());
   }
 
   private void commit(Call call, TxnOffsetCommitRequestData request, Transaction transaction) {

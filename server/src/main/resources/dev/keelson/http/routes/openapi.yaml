@@ -593,6 +593,29 @@ paths:
         "202": *restoring
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/transactions/{transaction}/commit:
+    parameters: &transactionInDoubt
+      - name: transaction
+        in: path
+        required: true
+        description: The name that the status gives a transaction in doubt.
+        schema: {type: string, pattern: "^[0-9a-f]{32}$"}
+    post:
+      operationId: commitTransactionInDoubt
+      summary: Commit a transaction whose commit a recovery may have lost
+      x-needs: ALTER on the cluster
+      responses: &transactionEnded
+        "204": {description: "The decision is saved, and cannot be changed. Its markers follow."}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/transactions/{transaction}/abort:
+    parameters: *transactionInDoubt
+    post:
+      operationId: abortTransactionInDoubt
+      summary: Abort a transaction whose commit a recovery may have lost
+      x-needs: ALTER on the cluster
+      responses: *transactionEnded
+
   /v1/features:
     get:
       operationId: getFeatures
