@@ -50,17 +50,26 @@ public record Requester(
   }
 
   public Requester askingOnce() {
-    return new Requester(id, version, arrivedNanos, earliestNanos, isConditional, true, isWaiting, isAllowed);
+    return new Requester(
+        id, version, arrivedNanos, earliestNanos, isConditional, true, isWaiting, isAllowed);
   }
 
   public Requester sentSince(long nanos) {
     return new Requester(
-        id, version, arrivedNanos, Math.min(nanos, arrivedNanos), false, asksOnce, isWaiting, isAllowed);
+        id,
+        version,
+        arrivedNanos,
+        Math.min(nanos, arrivedNanos),
+        false,
+        asksOnce,
+        isWaiting,
+        isAllowed);
   }
 
   /** The request must have been authorized at {@code seenVersion} or later. */
   public Requester onlyIfUnchangedSince(long seenVersion) {
-    return new Requester(id, seenVersion, arrivedNanos, earliestNanos, true, asksOnce, isWaiting, isAllowed);
+    return new Requester(
+        id, seenVersion, arrivedNanos, earliestNanos, true, asksOnce, isWaiting, isAllowed);
   }
 
   /** Whether the request may have been on its way for long enough to be given up. */

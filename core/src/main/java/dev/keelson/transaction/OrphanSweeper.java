@@ -1,8 +1,6 @@
 package dev.keelson.transaction;
 
-import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
@@ -23,13 +21,17 @@ import org.apache.kafka.common.protocol.Errors;
  * Aborts what no marker would ever end. A batch or an offset that its coordinator has admitted may
  * be saved only after its transaction has ended, and a recovery may lose a decision. So whatever
  * stays open for a while is put to its coordinator. What may have committed is left to an operator.
- * The answers also renew the leases by which a partition knows its stable offset. It runs on the control loop.
+ * The answers also renew the leases by which a partition knows its stable offset. It runs on the
+ * control loop.
  */
 final class OrphanSweeper {
 
   private static final long SWEEP_NANOS = Nanos.millis(500);
 
-  /** An inquiry is repeated after twice as many sweeps each time, up to this many: well within a lease. */
+  /**
+   * An inquiry is repeated after twice as many sweeps each time, up to this many: well within a
+   * lease.
+   */
   private static final int MAX_SWEEPS_BETWEEN_INQUIRIES = 16;
 
   /** Most partitions never have a transaction, so they take turns at being looked at. */
@@ -78,8 +80,7 @@ final class OrphanSweeper {
     seen = new HashMap<>();
     markers
         .groups()
-        .forEachOpenTransaction(
-            (group, transaction) -> lookAtGroup(group, transaction));
+        .forEachOpenTransaction((group, transaction) -> lookAtGroup(group, transaction));
     List.copyOf(heldAt.keySet()).forEach(this::look);
     for (int left = Math.min(unwatched.size(), UNWATCHED_PER_SWEEP); left > 0; left--) {
       LeaderHandle leadership = unwatched.remove();
@@ -114,7 +115,8 @@ final class OrphanSweeper {
     leadership.openTransactions(all -> all.stream().limit(INQUIRIES_PER_PARTITION).forEach(action));
   }
 
-  private static TransactionRequest.Inquire inquiryOf(LeaderHandle leadership, Transaction.Open open) {
+  private static TransactionRequest.Inquire inquiryOf(
+      LeaderHandle leadership, Transaction.Open open) {
     return new TransactionRequest.Inquire(
         open.transaction(), Participants.ofPartitions(List.of(leadership.partitionId())));
   }
@@ -140,7 +142,9 @@ final class OrphanSweeper {
         });
   }
 
-  /** If the transaction has committed meanwhile, its marker came first, and an abort ends nothing. */
+  /**
+   * If the transaction has committed meanwhile, its marker came first, and an abort ends nothing.
+   */
   private void lookAtGroup(String group, Transaction transaction) {
     var inquiry = new TransactionRequest.Inquire(transaction, Participants.ofGroup(group));
     if (!isDue(inquiry, 0)) {
@@ -209,7 +213,19 @@ final class OrphanSweeper {
     if (placement != null
         && placement.recovery().mayHaveHadSeed()
         && open.firstOffset() < placement.recovery().resumeOffset()) {
-      markers.cluster().backup().findCommit(partitionId, open.transaction().toHex(), commits -> { if (commits) { mark(partitionId, open, true); } else { abort.run(); } });
+      markers
+          .cluster()
+          .backup()
+          .findCommit(
+              partitionId,
+              open.transaction().toHex(),
+              commits -> {
+                if (commits) {
+                  mark(partitionId, open, true);
+                } else {
+                  abort.run();
+                }
+              });
     } else {
       abort.run();
     }

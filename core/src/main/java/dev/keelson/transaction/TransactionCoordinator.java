@@ -1,15 +1,15 @@
 package dev.keelson.transaction;
 
-import dev.keelson.partition.RecoveryPoint;
-import dev.keelson.schema.Feature;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.Transaction;
 import dev.keelson.record.ChangeLog;
+import dev.keelson.schema.Feature;
 import dev.keelson.transaction.TransactionReply.Description;
 import dev.keelson.transaction.TransactionalId.Decision;
 import java.util.ArrayDeque;
@@ -343,12 +343,17 @@ final class TransactionCoordinator {
         ids.save(id);
       }
     }
-    if (!active.isEmpty() && !isDisplaced() && nowMillis - active.getLast().savedMillis > SAVE_CLOCK_AFTER_MILLIS) {
+    if (!active.isEmpty()
+        && !isDisplaced()
+        && nowMillis - active.getLast().savedMillis > SAVE_CLOCK_AFTER_MILLIS) {
       ids.save(active.getLast());
     }
     lasting =
         active.stream()
-            .filter(id -> nowMillis - id.beganMillis > Transactions.LASTING_MILLIS || (id.isOpen() && TransactionalId.isOfDoubt(id.name)))
+            .filter(
+                id ->
+                    nowMillis - id.beganMillis > Transactions.LASTING_MILLIS
+                        || (id.isOpen() && TransactionalId.isOfDoubt(id.name)))
             .filter(this::holdsReadersBack)
             .map(id -> id.describe(true))
             .toList();

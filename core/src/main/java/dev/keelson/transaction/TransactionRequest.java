@@ -110,14 +110,23 @@ public sealed interface TransactionRequest {
       case Join join ->
           join.origin.write(join.participants.write(join.holder.write(out.number(1))));
       case Verify verify ->
-          verify.participants.write(verify.holder.write(out.number(2)))
+          verify
+              .participants
+              .write(verify.holder.write(out.number(2)))
               .ignorable(1, verify.connection, 0L, out::bits)
               .ignorable(2, verify.isSuspect, false, out::flag);
       case End end ->
           end.origin.write(end.holder.write(out.number(3)).flag(end.commits).flag(end.raisesEpoch));
-      case Inquire inquiry -> inquiry.asker.write(inquiry.transaction.write(out.number(4))).ignorable(1, inquiry.isInDoubt, false, out::flag);
+      case Inquire inquiry ->
+          inquiry
+              .asker
+              .write(inquiry.transaction.write(out.number(4)))
+              .ignorable(1, inquiry.isInDoubt, false, out::flag);
       case Abort abort -> out.number(5).bits(abort.producerId).number(abort.epoch);
-      case Describe describe -> out.number(6).text(describe.id).ignorable(1, describe.leavesWritesBehind, false, out::flag);
+      case Describe describe ->
+          out.number(6)
+              .text(describe.id)
+              .ignorable(1, describe.leavesWritesBehind, false, out::flag);
       case ListAfter(int partition, String id) -> out.number(7).number(partition).text(id);
       case Resolve resolve -> resolve.transaction.write(out.number(8)).flag(resolve.commits);
     };
@@ -134,9 +143,16 @@ public sealed interface TransactionRequest {
                   in.integer(),
                   in.tagged(1, () -> Transaction.read(in)));
           case 1 -> new Join(Holder.read(in), Participants.read(in), Origin.read(in));
-          case 2 -> new Verify(Holder.read(in), Participants.read(in), in.tagged(1, in::bits, 0L), in.tagged(2, in::flag, false));
+          case 2 ->
+              new Verify(
+                  Holder.read(in),
+                  Participants.read(in),
+                  in.tagged(1, in::bits, 0L),
+                  in.tagged(2, in::flag, false));
           case 3 -> new End(Holder.read(in), in.flag(), in.flag(), Origin.read(in));
-          case 4 -> new Inquire(Transaction.read(in), Participants.read(in), in.tagged(1, in::flag, false));
+          case 4 ->
+              new Inquire(
+                  Transaction.read(in), Participants.read(in), in.tagged(1, in::flag, false));
           case 5 -> new Abort(in.bits(), (short) in.integer());
           case 6 -> new Describe(in.text(), in.tagged(1, in::flag, false));
           case 7 -> new ListAfter(in.integer(), in.text());

@@ -1,12 +1,9 @@
 package dev.keelson.transaction;
 
-import dev.keelson.loop.Nanos;
-import dev.keelson.partition.RecoveryPoint;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.function.BooleanSupplier;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.Transaction;
 import dev.keelson.transaction.TransactionRequest.Holder;
 import dev.keelson.transaction.TransactionRequest.Origin;
@@ -19,12 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries out requests on one coordinator's IDs. It answers as if every change were saved at once,
@@ -265,7 +264,10 @@ final class TransactionRules {
         return parting.granted();
       }
     }
-    if (id != null && end.commits() && !followsFencedJoin(end, id) && mayHaveForgotten(end.holder(), id)) {
+    if (id != null
+        && end.commits()
+        && !followsFencedJoin(end, id)
+        && mayHaveForgotten(end.holder(), id)) {
       // The protocol has no final error for "unknown". The client retries, and then times out.
       return TransactionReply.of(Errors.CONCURRENT_TRANSACTIONS);
     } else if (id == null || !isOneBehind(end.holder(), id)) {
@@ -369,8 +371,10 @@ final class TransactionRules {
       return TransactionReply.of(Errors.NONE);
     }
     // A recovery gives every ID a new producer ID.
-    boolean mayBeLost = isRecovered && !isMarked(transaction, asker)
-        && (id == null || id.current.producerId() != transaction.producerId());
+    boolean mayBeLost =
+        isRecovered
+            && !isMarked(transaction, asker)
+            && (id == null || id.current.producerId() != transaction.producerId());
     return mayBeLost
         ? TransactionReply.mayHaveLost(transaction)
         : TransactionReply.of(Errors.INVALID_TXN_STATE);
@@ -400,7 +404,11 @@ final class TransactionRules {
       return doubt.granted();
     } else if (doubt.decisions.isEmpty()) {
       var decision =
-          new Decision(doubt.previous, doubt.ending == Ending.COMMITTED, loop.wallMillis(), Participants.NONE.plus(asker));
+          new Decision(
+              doubt.previous,
+              doubt.ending == Ending.COMMITTED,
+              loop.wallMillis(),
+              Participants.NONE.plus(asker));
       doubt.decisions.add(decision);
       ids.save(doubt);
       onDecided.accept(doubt, decision);

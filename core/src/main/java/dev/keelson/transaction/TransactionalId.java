@@ -1,6 +1,5 @@
 package dev.keelson.transaction;
 
-import org.jspecify.annotations.Nullable;
 import dev.keelson.partition.Transaction;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that is stored of one transactional ID. A transaction in doubt is stored in the same way,

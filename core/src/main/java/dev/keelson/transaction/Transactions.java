@@ -1,10 +1,10 @@
 package dev.keelson.transaction;
 
-import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.PausedCleanup;
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.archive.ConsistentCuts;
 import dev.keelson.cluster.archive.CutSteps;
 import dev.keelson.cluster.metadata.Hash;
@@ -40,7 +40,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -48,8 +47,6 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A node's way to the coordinators, and its part in running them. Any loop may call, and is called
@@ -185,7 +182,9 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
    * Null if this node is stopping, since it would close the connection that a commit is drawn to.
    */
   public @Nullable Node selfUnlessLeaving() {
-    return cluster.fitnessOf(cluster.self()) == Fitness.LEAVING ? null : cluster.metadata().node(cluster.self());
+    return cluster.fitnessOf(cluster.self()) == Fitness.LEAVING
+        ? null
+        : cluster.metadata().node(cluster.self());
   }
 
   /**
@@ -329,7 +328,9 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
             inquireOfDisplaced(
                 index + 1,
                 inquiry,
-                reply.error() == Errors.INVALID_TXN_STATE && soFar.namesTransaction() ? soFar : reply,
+                reply.error() == Errors.INVALID_TXN_STATE && soFar.namesTransaction()
+                    ? soFar
+                    : reply,
                 done));
   }
 
@@ -369,8 +370,8 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   /**
-   * The transactions that are coordinated here, and have held their readers back for long or are in doubt. The
-   * oldest come first.
+   * The transactions that are coordinated here, and have held their readers back for long or are in
+   * doubt. The oldest come first.
    */
   public List<Description> lasting() {
     return coordinators.values().stream()

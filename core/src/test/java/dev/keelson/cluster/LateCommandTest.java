@@ -1,6 +1,5 @@
 package dev.keelson.cluster;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.keelson.cluster.Stories.DONE;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -23,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -233,7 +233,12 @@ class LateCommandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"altered, false, true", "altered, true, false", "made, true, false", "replaced, true, true"})
+  @CsvSource({
+    "altered, false, true",
+    "altered, true, false",
+    "made, true, false",
+    "replaced, true, true"
+  })
   void clientThatAsksOnceIsRefusedOnlyWhatWouldUndoALaterChange(
       String meanwhile, boolean deletes, boolean isRefused) {
     if (meanwhile.equals("made")) {

@@ -1,7 +1,7 @@
 package dev.keelson.partition;
 
-import static java.util.Objects.requireNonNull;
 import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
@@ -248,10 +248,15 @@ class PartitionTransactionsTest {
   private void confirmOpenTransactions() {
     this.<Boolean>ask(
         (core, reply) -> {
-          var leadership = requireNonNull(core.partitions().leadership(cluster.partitionOf(stream)));
+          var leadership =
+              requireNonNull(core.partitions().leadership(cluster.partitionOf(stream)));
           leadership.openTransactions(
               open -> {
-                open.forEach(each -> leadership.reader().onUndecided(each, cluster.leaderOf(stream).loop().nanos()));
+                open.forEach(
+                    each ->
+                        leadership
+                            .reader()
+                            .onUndecided(each, cluster.leaderOf(stream).loop().nanos()));
                 reply.accept(true);
               });
         },

@@ -194,7 +194,9 @@ class TransactionsTest {
 
     after(end(holder, true));
 
-    assertThat(readPage(0)).isInstanceOfSatisfying(ReadResult.Batches.class, page -> assertThat(page.endOffset()).isEqualTo(2));
+    assertThat(readPage(0))
+        .isInstanceOfSatisfying(
+            ReadResult.Batches.class, page -> assertThat(page.endOffset()).isEqualTo(2));
     assertThat(List.of(readPage(1), readPage(Long.MAX_VALUE)))
         .as("a read after a long outage")
         .hasOnlyElementsOfType(ReadResult.Unavailable.class);
@@ -290,7 +292,9 @@ class TransactionsTest {
     Holder zombie = init("a", TIMEOUT_MILLIS);
     init("a", TIMEOUT_MILLIS);
 
-    assertThat(end(old, true).error()).as("after nine successors").isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+    assertThat(end(old, true).error())
+        .as("after nine successors")
+        .isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
     assertThat(end(zombie, true).error()).isEqualTo(Errors.PRODUCER_FENCED);
   }
 
@@ -308,7 +312,8 @@ class TransactionsTest {
     cluster.nodes().forEach(SimNode::start);
     cluster.runFor(seconds(20));
 
-    assertThat(ask(commit).error()).isEqualTo(raisesEpoch ? Errors.NONE : Errors.CONCURRENT_TRANSACTIONS);
+    assertThat(ask(commit).error())
+        .isEqualTo(raisesEpoch ? Errors.NONE : Errors.CONCURRENT_TRANSACTIONS);
     assertThat(read()).containsExactly("payment");
   }
 
@@ -614,7 +619,8 @@ class TransactionsTest {
     cluster.runFor(seconds(20));
 
     assertThat(read()).containsExactly("debit");
-    assertThat(this.<Optional<Long>>await(done -> via.fetchOffset("a", "orders", done))).contains(7L);
+    assertThat(this.<Optional<Long>>await(done -> via.fetchOffset("a", "orders", done)))
+        .contains(7L);
     orders = credits;
     assertThat(read()).containsExactly("credit");
   }
@@ -689,7 +695,9 @@ class TransactionsTest {
     cluster.runFor(seconds(5));
     via = nodes.connect(cluster.node(4));
     Holder holder = init("a", TIMEOUT_MILLIS);
-    ask(new TransactionRequest.Join(holder, Participants.ofPartitions(List.of(orders)), Origin.NONE));
+    ask(
+        new TransactionRequest.Join(
+            holder, Participants.ofPartitions(List.of(orders)), Origin.NONE));
     end(holder, true);
     cluster.runFor(seconds(30));
 
@@ -859,7 +867,8 @@ class TransactionsTest {
   void aProducerFromBeforeARestoreIsRefusedThoughNobodyHasLookedForACoordinator() {
     use(Simulation.setup(3).archive(true).start());
     var join =
-        new TransactionRequest.Join(init("a", TIMEOUT_MILLIS), Participants.ofPartitions(List.of(orders)), Origin.NONE);
+        new TransactionRequest.Join(
+            init("a", TIMEOUT_MILLIS), Participants.ofPartitions(List.of(orders)), Origin.NONE);
     restore();
 
     SimNode node = cluster.node(1);
@@ -971,12 +980,18 @@ class TransactionsTest {
   private ReadResult readPage(long offset) {
     SimNode reader = cluster.node(1).isRunning() ? cluster.node(1) : cluster.leaderOf("orders");
     return await(
-            done ->
-                reader.<ReadResult>request(
-                    (core, reply) ->
-                        core.partitions().read(orders, offset, 1 << 20, 0, found -> reply.accept(SimBatches.copyOf(found))),
-                    new ReadResult.Unavailable(),
-                    done));
+        done ->
+            reader.<ReadResult>request(
+                (core, reply) ->
+                    core.partitions()
+                        .read(
+                            orders,
+                            offset,
+                            1 << 20,
+                            0,
+                            found -> reply.accept(SimBatches.copyOf(found))),
+                new ReadResult.Unavailable(),
+                done));
   }
 
   private List<String> readFrom(long offset) {

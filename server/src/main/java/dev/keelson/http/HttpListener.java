@@ -1,7 +1,5 @@
 package dev.keelson.http;
 
-import dev.keelson.transaction.Coordinator;
-import dev.keelson.http.routes.TransactionRoutes;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.keelson.access.Accounts;
@@ -36,6 +34,7 @@ import dev.keelson.http.routes.RecoveryRoutes;
 import dev.keelson.http.routes.StatusRoutes;
 import dev.keelson.http.routes.StreamRoutes;
 import dev.keelson.http.routes.TopicLookup;
+import dev.keelson.http.routes.TransactionRoutes;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
@@ -49,6 +48,7 @@ import dev.keelson.socket.Poller;
 import dev.keelson.socket.ShardSeats;
 import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.StatusCollector;
+import dev.keelson.transaction.Coordinator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;

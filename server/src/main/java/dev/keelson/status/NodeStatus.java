@@ -1,13 +1,11 @@
 package dev.keelson.status;
 
-import dev.keelson.partition.Transaction;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import dev.keelson.archive.Origin;
 import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.archive.ArchiveHealth;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.mqtt.state.NarrowedSessions;
+import dev.keelson.partition.Transaction;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
@@ -17,6 +15,8 @@ import dev.keelson.transaction.TransactionReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +105,9 @@ public record NodeStatus(
     /** Names the oldest transaction in doubt, and the oldest other that holds readers back. */
     public static List<Notice> of(
         List<TransactionReply.Description> lasting, Metadata metadata, long wallMillis) {
-      var byDoubt = lasting.stream().collect(Collectors.partitioningBy(TransactionReply.Description::isInDoubt));
+      var byDoubt =
+          lasting.stream()
+              .collect(Collectors.partitioningBy(TransactionReply.Description::isInDoubt));
       return Stream.concat(
               ofDoubts(byDoubt.get(true), metadata).stream(),
               ofLasting(byDoubt.get(false), metadata, wallMillis).stream())
@@ -113,7 +115,8 @@ public record NodeStatus(
     }
 
     /** Only an operator can end one, so it degrades. */
-    private static List<Notice> ofDoubts(List<TransactionReply.Description> all, Metadata metadata) {
+    private static List<Notice> ofDoubts(
+        List<TransactionReply.Description> all, Metadata metadata) {
       if (all.isEmpty()) {
         return List.of();
       }
@@ -135,7 +138,8 @@ public record NodeStatus(
     }
 
     private static String heldBy(TransactionReply.Description one, Metadata metadata) {
-      List<String> streams = one.participants().byTopic(metadata).keySet().stream().limit(3).toList();
+      List<String> streams =
+          one.participants().byTopic(metadata).keySet().stream().limit(3).toList();
       return streams.isEmpty() ? "a group's offsets" : Words.list(streams, "and");
     }
 
@@ -157,7 +161,8 @@ public record NodeStatus(
               "transaction %s%s has held back the readers of %s for %d s (%s)"
                   .formatted(
                       id,
-amongOthers(lasting), heldBy(oldest, metadata),
+                      amongOthers(lasting),
+                      heldBy(oldest, metadata),
                       Math.max(0, wallMillis - oldest.beganMillis()) / 1000,
                       remedy)));
     }

@@ -1,7 +1,5 @@
 package dev.keelson.http;
 
-import dev.keelson.transaction.TransactionReply;
-import dev.keelson.transaction.Coordinator;
 import dev.keelson.core.Core;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.fault.FaultLayer;
@@ -19,6 +17,8 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.NodeStatus;
+import dev.keelson.transaction.Coordinator;
+import dev.keelson.transaction.TransactionReply;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,13 +1,10 @@
 package dev.keelson.kafka;
 
-import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.MetadataRequestData;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.record.CraftedBatches.resealed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -45,6 +42,8 @@ import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -149,18 +148,24 @@ class TransactionApisTest {
   @Test
   void aPartitionThatCannotReachTheCoordinatorOfALongTransactionGivesNoStableOffset() {
     SimNode alone = client.node;
-    var placed = new Command.NewTopic("side", 1, 1, TopicSettings.DEFAULT, List.of(List.of(alone.id())));
+    var placed =
+        new Command.NewTopic("side", 1, 1, TopicSettings.DEFAULT, List.of(List.of(alone.id())));
     cluster.withTopics(List.of(placed));
-    var batch = SimBatches.transactional(producer.producerId(), producer.producerEpoch(), 0, 5, "open");
+    var batch =
+        SimBatches.transactional(producer.producerId(), producer.producerEpoch(), 0, 5, "open");
     client.ask(12, KafkaRequests.produce("side", batch).setTransactionalId("a"));
     cluster.nodes().stream().filter(node -> !node.equals(alone)).forEach(SimNode::crash);
     cluster.runFor(seconds(20));
 
-    assertThat(client.errorsOf(7, KafkaRequests.listOffsets("side", -1).setIsolationLevel((byte) 1)))
+    assertThat(
+            client.errorsOf(7, KafkaRequests.listOffsets("side", -1).setIsolationLevel((byte) 1)))
         .containsOnly(Errors.LEADER_NOT_AVAILABLE);
     assertThat(client.errorsOf(7, KafkaRequests.listOffsets("side", -1))).containsOnly(Errors.NONE);
-    var fetched = (FetchResponseData) client.ask(12, KafkaRequests.fetch("side", 0).setIsolationLevel((byte) 1)).data();
-    assertThat(fetched.responses().getFirst().partitions().getFirst().lastStableOffset()).isEqualTo(-1);
+    var fetched =
+        (FetchResponseData)
+            client.ask(12, KafkaRequests.fetch("side", 0).setIsolationLevel((byte) 1)).data();
+    assertThat(fetched.responses().getFirst().partitions().getFirst().lastStableOffset())
+        .isEqualTo(-1);
   }
 
   @Test
@@ -775,7 +780,13 @@ class TransactionApisTest {
       }
       named.add(asker.findCoordinator());
       var metadata = asker.ask(6, new MetadataRequestData().setTopics(null)).data();
-      named.add(((MetadataResponseData) metadata).topics().find(ORDERS).partitions().getFirst().leaderId());
+      named.add(
+          ((MetadataResponseData) metadata)
+              .topics()
+              .find(ORDERS)
+              .partitions()
+              .getFirst()
+              .leaderId());
     }
 
     assertThat(named).hasSize(1);

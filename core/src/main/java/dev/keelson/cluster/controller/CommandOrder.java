@@ -1,11 +1,11 @@
 package dev.keelson.cluster.controller;
 
-import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.PausedCleanup;
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.controller.ControllerRequest.Basis;
 import dev.keelson.cluster.metadata.Change.Footprint;
@@ -65,8 +65,8 @@ record CommandOrder(MetadataDelta delta) {
   /**
    * Whether a command could undo what another connection has done since {@code version}. Clients
    * often make a stream or a user on one connection and set it up on another, and some do not
-   * retry. So what only added counts only against a deletion. If the client asks only once,
-   * its deletion is refused only for a stream that has been made again.
+   * retry. So what only added counts only against a deletion. If the client asks only once, its
+   * deletion is refused only for a stream that has been made again.
    */
   boolean mayUndoOthers(Command command, Requester requester, long version) {
     if (isHarmless(command)) {

@@ -167,8 +167,7 @@ public final class ControllerClient {
         && !requester.isConditional()
         && requester.mayBeOld(loop.nanos())
         && new CommandOrder(new MetadataDelta(cache.metadata(), cache.version()))
-            .mayUndoOthers(
-                command, requester, versionAt(requester.earliestNanos(), requester));
+            .mayUndoOthers(command, requester, versionAt(requester.earliestNanos(), requester));
   }
 
   private void release() {

@@ -1,6 +1,5 @@
 package dev.keelson.partition.fetch;
 
-import dev.keelson.schema.Feature;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;

@@ -1,6 +1,5 @@
 package dev.keelson.sim.transactions;
 
-import dev.keelson.transaction.ProducerConnection;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Requester;
@@ -17,6 +16,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.transaction.Participants;
+import dev.keelson.transaction.ProducerConnection;
 import dev.keelson.transaction.TransactionReply;
 import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Holder;
@@ -102,7 +102,9 @@ public final class TransactionNodes {
       this.node = node;
       long openedNanos = simulation.nanos();
       // Some clients begin a connection with no handshake.
-      producer = new ProducerConnection(id, () -> id % 3 == 0 ? Long.MAX_VALUE : simulation.nanos() - openedNanos);
+      producer =
+          new ProducerConnection(
+              id, () -> id % 3 == 0 ? Long.MAX_VALUE : simulation.nanos() - openedNanos);
       process = node.isRunning() ? processes.get(node.processId()) : null;
     }
 
@@ -129,7 +131,11 @@ public final class TransactionNodes {
         int sequence,
         String text,
         Consumer<TransactionReply> done) {
-      producer.admit(holder, Participants.ofPartitions(List.of(partitionId)), joins, this::ask,
+      producer.admit(
+          holder,
+          Participants.ofPartitions(List.of(partitionId)),
+          joins,
+          this::ask,
           reply -> {
             if (reply.error() == Errors.NONE) {
               store(reply.current(), partitionId, sequence, text, done);
@@ -162,7 +168,8 @@ public final class TransactionNodes {
                   outcome instanceof Outcome.Saved || outcome instanceof Outcome.Duplicate
                       ? TransactionReply.of(Errors.NONE)
                       : outcome instanceof Outcome.Used || outcome instanceof Outcome.Reused
-                          ? TransactionReply.of(Errors.UNKNOWN_PRODUCER_ID) : TransactionReply.NOT_HERE));
+                          ? TransactionReply.of(Errors.UNKNOWN_PRODUCER_ID)
+                          : TransactionReply.NOT_HERE));
     }
 
     /**
@@ -178,7 +185,11 @@ public final class TransactionNodes {
                   List.of(new TxnOffsetCommitRequestPartition().setCommittedOffset(offset)));
       var commit =
           new TxnOffsetCommitRequestData().setGroupId(holder.id()).setTopics(List.of(offsets));
-      producer.admit(holder, group, joins, this::ask,
+      producer.admit(
+          holder,
+          group,
+          joins,
+          this::ask,
           cleared -> {
             if (cleared.error() != Errors.NONE) {
               done.accept(cleared);

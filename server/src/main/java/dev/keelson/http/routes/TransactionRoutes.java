@@ -19,7 +19,8 @@ public record TransactionRoutes(Cluster cluster, Coordinator coordinator) {
   public List<Route> routes() {
     return List.of(
         Route.of("POST /v1/transactions/*/commit", Route.onCluster(ALTER), each -> end(each, true)),
-        Route.of("POST /v1/transactions/*/abort", Route.onCluster(ALTER), each -> end(each, false)));
+        Route.of(
+            "POST /v1/transactions/*/abort", Route.onCluster(ALTER), each -> end(each, false)));
   }
 
   private void end(Exchange exchange, boolean commits) {

@@ -264,7 +264,9 @@ public final class MetadataApi implements Api<MetadataRequestData> {
    * connections, would put the next in doubt.
    */
   private int controllerFor(Call call) {
-    return call.client().has(Quirk.CHANGES_METADATA_ONCE) ? routing.gatewayFor(call) : cluster.self();
+    return call.client().has(Quirk.CHANGES_METADATA_ONCE)
+        ? routing.gatewayFor(call)
+        : cluster.self();
   }
 
   private MetadataResponseData describeNodes(Call call) {

@@ -1,11 +1,9 @@
 package dev.keelson.kafka.dialect;
 
-import static dev.keelson.kafka.dialect.Quirk.SPREADS_ADMIN_CALLS;
 import static dev.keelson.kafka.dialect.Quirk.ASKS_UNTIL_LEADER_ANSWERS;
 import static dev.keelson.kafka.dialect.Quirk.CHANGES_METADATA_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FETCHES_OFFSETS_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FOLLOWS_HINT_AT_ONCE;
-import static dev.keelson.kafka.dialect.Quirk.SKIPS_HANDSHAKE;
 import static dev.keelson.kafka.dialect.Quirk.INSISTS_ON_OLDEST_BATCH;
 import static dev.keelson.kafka.dialect.Quirk.KNOWS_UNKNOWN_OFFSET;
 import static dev.keelson.kafka.dialect.Quirk.LEAVES_BOOTSTRAP_CONNECTION;
@@ -18,6 +16,8 @@ import static dev.keelson.kafka.dialect.Quirk.RETRIES_END_OF_TRANSACTION;
 import static dev.keelson.kafka.dialect.Quirk.RETRIES_GROUP_DELETIONS;
 import static dev.keelson.kafka.dialect.Quirk.RETRIES_NETWORK_ERROR;
 import static dev.keelson.kafka.dialect.Quirk.SHOWS_COORDINATOR_ERROR;
+import static dev.keelson.kafka.dialect.Quirk.SKIPS_HANDSHAKE;
+import static dev.keelson.kafka.dialect.Quirk.SPREADS_ADMIN_CALLS;
 import static dev.keelson.kafka.dialect.Quirk.STAYS_WITH_DEAD_FOLLOWER;
 import static dev.keelson.kafka.dialect.Quirk.TAKES_PARTIAL_FETCH;
 import static dev.keelson.kafka.dialect.Quirk.TRIES_LEADER_BESIDE_ERROR;

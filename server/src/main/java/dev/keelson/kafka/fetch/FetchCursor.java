@@ -282,7 +282,9 @@ final class FetchCursor {
 
   /** Never beyond {@code endOffset}, which was read first. */
   long stableOffset(long endOffset) {
-    return reader == null || !reader.isStableOffsetKnown() ? -1 : Math.min(endOffset, reader.stableOffset());
+    return reader == null || !reader.isStableOffsetKnown()
+        ? -1
+        : Math.min(endOffset, reader.stableOffset());
   }
 
   Errors error() {

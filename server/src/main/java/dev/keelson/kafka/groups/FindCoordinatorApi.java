@@ -1,14 +1,14 @@
 package dev.keelson.kafka.groups;
 
-import dev.keelson.transaction.TransactionRequest;
-import dev.keelson.kafka.routing.Routing;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.AbsentReplicas;
+import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.transactions.TransactionRelay;
+import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.Transactions;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
@@ -22,7 +22,8 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Names the node to which the requests of a group, or of a transactional ID, should go. */
-record FindCoordinatorApi(Groups groups, Transactions transactions, Routing routing, AbsentReplicas absent)
+record FindCoordinatorApi(
+    Groups groups, Transactions transactions, Routing routing, AbsentReplicas absent)
     implements Api<FindCoordinatorRequestData> {
   @Override
   public Signature<FindCoordinatorRequestData> signature() {

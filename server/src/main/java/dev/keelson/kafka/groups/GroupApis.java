@@ -22,7 +22,8 @@ public final class GroupApis {
       MetadataWaiters waiters,
       Routing routing) {
     var relay = new CoordinatorRelay(groups, cluster);
-    registry.register(new FindCoordinatorApi(groups, transactions, routing, new AbsentReplicas(routing)));
+    registry.register(
+        new FindCoordinatorApi(groups, transactions, routing, new AbsentReplicas(routing)));
     registry.register(new JoinGroupApi(relay));
     registry.register(new SyncGroupApi(relay));
     registry.register(new HeartbeatApi(relay));

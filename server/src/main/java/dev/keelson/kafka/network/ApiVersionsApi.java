@@ -37,7 +37,12 @@ public final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
 
   @Override
   public void handle(Call call, ApiVersionsRequestData request) {
-    call.client().introduce(call.version(), request.clientSoftwareName(), request.clientSoftwareVersion(), call.loop().nanos());
+    call.client()
+        .introduce(
+            call.version(),
+            request.clientSoftwareName(),
+            request.clientSoftwareVersion(),
+            call.loop().nanos());
     var response = new ApiVersionsResponseData();
     String clusterId = request.clusterId();
     if ((clusterId == null) != (request.nodeId() == -1)) {

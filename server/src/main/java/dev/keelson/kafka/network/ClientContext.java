@@ -1,12 +1,12 @@
 package dev.keelson.kafka.network;
 
-import dev.keelson.transaction.ProducerConnection;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Requester;
 import dev.keelson.kafka.dialect.Dialect;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.loop.Loop;
 import dev.keelson.socket.TcpState;
+import dev.keelson.transaction.ProducerConnection;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
@@ -20,7 +20,8 @@ public final class ClientContext {
   /** The user of a client that has not signed in. */
   public static final String ANONYMOUS = "";
 
-  private static final AttributeKey<ProducerConnection> PRODUCER = AttributeKey.valueOf("keelson.producerConnection");
+  private static final AttributeKey<ProducerConnection> PRODUCER =
+      AttributeKey.valueOf("keelson.producerConnection");
 
   private final Channel channel;
 
@@ -192,7 +193,10 @@ public final class ClientContext {
         _ ->
             new ProducerConnection(
                 loop.random().nextLong(1, Long.MAX_VALUE),
-                () -> hasAskedForVersions() ? loop.loops().nanos() - handshakeNanos : Long.MAX_VALUE));
+                () ->
+                    hasAskedForVersions()
+                        ? loop.loops().nanos() - handshakeNanos
+                        : Long.MAX_VALUE));
   }
 
   /** A client awaits the answer to its first ApiVersions before it sends anything else. */

@@ -1,6 +1,5 @@
 package dev.keelson.kafka.produce;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
@@ -34,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;

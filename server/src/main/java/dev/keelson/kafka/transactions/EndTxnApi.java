@@ -3,7 +3,6 @@ package dev.keelson.kafka.transactions;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.loop.Nanos;
 import dev.keelson.transaction.TransactionReply;
 import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Holder;

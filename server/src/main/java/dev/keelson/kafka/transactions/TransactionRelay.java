@@ -1,27 +1,21 @@
 package dev.keelson.kafka.transactions;
 
 import dev.keelson.cluster.Requester;
-import dev.keelson.transaction.ProducerConnection;
-import dev.keelson.cluster.metadata.Node;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.Transaction;
+import dev.keelson.transaction.ProducerConnection;
 import dev.keelson.transaction.TransactionReply;
 import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Origin;
 import dev.keelson.transaction.Transactions;
-import io.netty.util.AttributeKey;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
-import org.jspecify.annotations.Nullable;
 
 /** Passes a producer's request to its transaction's coordinator, if the client may make it. */
 public record TransactionRelay(Loop loop, Transactions transactions) {
@@ -41,7 +35,10 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
    * known to have been sent after the transaction began.
    */
   public static void lookUp(
-      Transactions transactions, Call call, TransactionRequest.Describe question, Consumer<TransactionReply> done) {
+      Transactions transactions,
+      Call call,
+      TransactionRequest.Describe question,
+      Consumer<TransactionReply> done) {
     call.holdLaterRequests();
     transactions.ask(
         question,
@@ -129,8 +126,7 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
     } else {
       call.holdLaterRequests();
       loop.runOrFail(
-          () ->
-              transactions.ask(request, client, reply -> call.attempt(() -> done.accept(reply))));
+          () -> transactions.ask(request, client, reply -> call.attempt(() -> done.accept(reply))));
     }
   }
 

@@ -1,21 +1,17 @@
 package dev.keelson.kafka.transactions;
 
-import dev.keelson.transaction.Coordinator;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.pending.TransactionRequests;
 import dev.keelson.group.state.Caller;
-import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.partition.Transaction;
+import dev.keelson.transaction.Coordinator;
 import dev.keelson.transaction.Participants;
-import dev.keelson.transaction.TransactionReply;
-import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Holder;
-import io.netty.util.AttributeKey;
 import java.security.Signature;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,26 +42,35 @@ record TxnOffsetCommitApi(
     var holder =
         new Holder(request.transactionalId(), request.producerId(), request.producerEpoch());
     Participants group = Participants.ofGroup(request.groupId());
-    boolean joins = call.version() > TxnOffsetCommitRequest.LAST_STABLE_VERSION_BEFORE_TRANSACTION_V2;
+    boolean joins =
+        call.version() > TxnOffsetCommitRequest.LAST_STABLE_VERSION_BEFORE_TRANSACTION_V2;
     Coordinator coordinator =
         (asked, done) ->
-            relay.send(call, TransactionRelay.refusalOf(call, holder.id(), request.groupId()), asked, done);
+            relay.send(
+                call,
+                TransactionRelay.refusalOf(call, holder.id(), request.groupId()),
+                asked,
+                done);
     Runnable send =
         () ->
-            TransactionRelay.connectionOf(call).admit(
-                holder, group, joins, coordinator,
-                reply -> {
-                  if (reply.error() == Errors.NONE) {
-                    commit(call, request, reply.current());
-                  } else {
-                    call.reply(
-                        failed(
-                            request,
-                            reply.error() == Errors.PRODUCER_FENCED
-                                ? Errors.INVALID_PRODUCER_EPOCH
-                                : reply.error()));
-                  }
-                });
+            TransactionRelay.connectionOf(call)
+                .admit(
+                    holder,
+                    group,
+                    joins,
+                    coordinator,
+                    reply -> {
+                      if (reply.error() == Errors.NONE) {
+                        commit(call, request, reply.current());
+                      } else {
+                        call.reply(
+                            failed(
+                                request,
+                                reply.error() == Errors.PRODUCER_FENCED
+                                    ? Errors.INVALID_PRODUCER_EPOCH
+                                    : reply.error()));
+                      }
+                    });
     waiters.awaitTopics(
         call,
         () ->
