@@ -4,8 +4,11 @@
 
 **How it showed.** All nodes lost power 50 ms after two replicas had installed their seed. The partition's next leader had epoch 2, as one in the old cluster had.
 
-**Cause,** by reading. `Replica.leaderEntryPayload` takes the lowest epoch from the assignment. A replica whose log was saved before its node's metadata can lead without one.
+**Cause.** `Replica.leaderEntryPayload` takes the lowest epoch from the assignment. A node saves a new log at once, and its copy of the metadata up to 2 s later. A trace showed leaders that were elected with no assignment. Killing the processes is enough.
 
-**Not tried.** Put the lowest epoch into the seed's state.
+**Fix.** A replica with no assignment votes, but does not campaign. The controller's replicas are exempt, since the metadata comes from them.
+The first idea was to put the lowest epoch into the seed. But the assignment also has the offset at which a restored partition resumes, and the lowest epoch of a name that was used before.
 
-**Test.** `ArchiveRunTest.aRestoredPartitionUsesNoEpochAgainThoughAllNodesLosePowerAtOnce` is expected to fail.
+**Cost.** If all of a new partition's nodes are killed within 2 s of its creation, it waits for a node that has the metadata.
+
+**Test.** `RestoredEpochTest`, which took three tries to fail. On three nodes every replica is beside the controller's log, and gets the metadata before it could campaign. The seed that found the bug passes on 0.5.0 with this one change.

@@ -3,7 +3,6 @@ package dev.keelson.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.KnownBug;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -64,12 +63,5 @@ class ArchiveRunTest {
   @Test
   void aRunWithAnArchiveReplaysExactly() {
     assertThat(SeededRun.run(2, null, true)).isEqualTo(SeededRun.run(2, null, true));
-  }
-
-  /** A change to the code can make this seed another run. Then script its power cut instead. */
-  @Test
-  @KnownBug(id = "UF2", failsWith = "both led epoch")
-  void aRestoredPartitionUsesNoEpochAgainThoughAllNodesLosePowerAtOnce() {
-    assertThat(RestoreRun.run(900_689, null).bucket().puts).isPositive();
   }
 }

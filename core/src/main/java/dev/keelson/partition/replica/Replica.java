@@ -793,9 +793,14 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         && new QuorumHealth(links).mayBeWellWithout(this);
   }
 
+  /**
+   * A crash can keep a new log and lose its assignment. Only that has the lowest epoch and offset
+   * of a partition that was restored, or whose name was used before. So the replica votes, but waits
+   * for the metadata before it campaigns.
+   */
   @Override
   public boolean admitElection() {
-    return !awaitsSeed() && listener.admitElection();
+    return (assignment != null || isController()) && !awaitsSeed() && listener.admitElection();
   }
 
   /** False while an operator may have recovered the partition without this node's knowing. */
