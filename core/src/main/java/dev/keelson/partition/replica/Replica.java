@@ -795,8 +795,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   /**
    * A crash can keep a new log and lose its assignment. Only that has the lowest epoch and offset
-   * of a partition that was restored, or whose name was used before. So the replica votes, but waits
-   * for the metadata before it campaigns.
+   * of a partition that was restored, or whose name was used before. So the replica votes, but
+   * waits for the metadata before it campaigns.
    */
   @Override
   public boolean admitElection() {

@@ -22,8 +22,7 @@ class RestoredEpochTest {
       old.await("a message", old.withStream(name).publish(name, "parcel 7")::isSaved);
     }
     old.runFor(seconds(3));
-    Simulation cluster =
-        Simulation.setup(6).seedNodes(3).startInPlaceOf(old);
+    Simulation cluster = Simulation.setup(6).seedNodes(3).startInPlaceOf(old);
     cluster.runFor(seconds(1));
     cluster
         .node(1)
