@@ -8,4 +8,6 @@
 
 **Not tried.** To end the wait at the growth's milestone would break the order of a Kafka producer that keeps to the old partitions.
 
+**Looked at again for 0.6.0, and left.** To end the wait at the open transaction is wrong too: an older message of the same key may lie behind it, and nothing orders two partitions' offsets.
+
 **Test.** `MqttDeliveryTest.aTransactionHoldsBackNoEarlierMessageAfterPartitionsAreAdded`, expected to fail.

@@ -307,8 +307,15 @@ final class Outflow {
     List<Integer> ids = interests.stream().map(Interest::id).filter(id -> id > 0).toList();
     Runnable send =
         () -> {
-          if (!client.send(packetId, message, isRepeat, ids)) {
-            unacknowledged.remove(packetId); // It counts as sent [MQTT-3.1.2-25].
+          if (client.send(packetId, message, isRepeat, ids)) {
+            return;
+          }
+          // It is too large, and counts as sent [MQTT-3.1.2-25]. But the client may hold the
+          // packet id of a repeat, and would drop the next message that has it.
+          if (isRepeat && message.qos() == 2) {
+            unacknowledged.release(packetId);
+          } else {
+            unacknowledged.remove(packetId);
           }
         };
     boolean followsARelease = message.qos() > 0 && unacknowledged.freeAPlace();

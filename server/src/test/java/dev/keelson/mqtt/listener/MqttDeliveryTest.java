@@ -397,4 +397,18 @@ class MqttDeliveryTest {
 
     assertThat(truck(2).takeAll()).containsExactly("PUBLISH orders/7 fresh");
   }
+
+  @Test
+  void aMessageAtQos2ThatNoLongerFitsIsReleased() {
+    SimMqttClient first = mqtt.resume(1, "small", 10).subscribe(2, "doors/#");
+    mqtt.connect(1).send(Packets.publish("doors/7", "m".repeat(500), 2, 1)).next();
+    assertThat(first.soon()).hasSize(1);
+    first.hangUp();
+
+    MqttProperties asked = Packets.number(MqttProperties.MAXIMUM_PACKET_SIZE, 200);
+    SimMqttClient second =
+        mqtt.connect(2, Packets.resume(MQTT_5, "small").properties(asked).build());
+
+    assertThat(second.soon()).containsExactly("PUBREL 1");
+  }
 }
