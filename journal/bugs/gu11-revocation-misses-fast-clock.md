@@ -18,6 +18,9 @@
 | The same, but exempt those that `keelson secure` marks. | Not built. It shuts out every other authority's renewals, and the mark is also on what that command makes on a fast clock. |
 | Have a renewal carry the revocation's id. | Not built. Every authority would have to change, and `keelson secure` runs without the cluster. |
 
-Such a certificate must be revoked by its serial number. `DeviceTrustTest.revocationByTimeCoversACertificateThatIsDatedAhead` is expected to fail.
+Such a certificate must be revoked by its serial number.
 
-**Test.** `TokenSignInTest.revocationByTimeCoversATokenWhoseIssuersClockIsAhead`.
+**Since 0.6.0** the promise is no longer made. `--issued-before` is refused for a fleet with certificates, and `--starts-before` says what is compared. Both store the same key, so there is no new format, and stored revocations keep their effect.
+In a fleet with both kinds, `--starts-before` covers the tokens too. A revocation for one kind alone would need a new key and a feature level.
+
+**Test.** `TokenSignInTest.revocationByTimeCoversATokenWhoseIssuersClockIsAhead` and `DeviceRulesTest.timeOfIssueIsRefusedForCertificates…`.

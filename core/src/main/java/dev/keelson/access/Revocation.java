@@ -10,8 +10,8 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shuts out certificates and tokens: all of a holder's, or the one with an id, or those that were
- * issued before some time.
+ * Shuts out certificates and tokens: all of a holder's, or the one with an id, or those that are
+ * dated before some time. A token's date is its time of issue, and a certificate's is its start.
  *
  * @param holder {@code FLEET:DEVICE}, or {@code FLEET:*} for any of its devices
  * @param id as in {@link Claim#id}
@@ -38,7 +38,7 @@ public record Revocation(String holder, @Nullable String id, @Nullable Long issu
     }
     return issuedBeforeMillis == null
         ? "all"
-        : "issued before " + Instant.ofEpochMilli(issuedBeforeMillis);
+        : "dated before " + Instant.ofEpochMilli(issuedBeforeMillis);
   }
 
   static boolean anyCovers(Claim claim, String fleet, Metadata metadata) {

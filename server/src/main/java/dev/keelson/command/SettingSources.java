@@ -35,7 +35,7 @@ public final class SettingSources implements IDefaultValueProvider {
           size-sigma skew source stall-at start-at stream streams threads title to topic-setting
           fill-rate gigabytes steps
           audience authority by days device devices fleet issued-before issuer name-claim name-from
-          renew serial token-id token-keys restore as
+          renew serial starts-before token-id token-keys restore as
           total under user version warmup watch window write yes
           """
               .strip()

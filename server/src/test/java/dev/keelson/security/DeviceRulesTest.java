@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.access.Accounts;
 import dev.keelson.access.Claim;
 import dev.keelson.access.Credential;
+import dev.keelson.access.Fleet;
 import dev.keelson.access.Identity;
 import dev.keelson.access.Revocation;
 import dev.keelson.access.StoredAccounts;
@@ -290,6 +291,26 @@ class DeviceRulesTest {
     assertThat(
             send("PATCH", "/v1/revocations", "{\"add\":[" + revocation.replace('\'', '"') + "]}"))
         .isEqualTo(400);
+  }
+
+  @Test
+  void timeOfIssueIsRefusedForCertificatesThoughAStoredOneStandsUntilItIsTakenBack() {
+    String time = "2027-01-05T09:30:00Z";
+    assertThat(revoke("startsBefore", time)).isEqualTo(400);
+    assertThat(revoke("issuedBefore", time)).isEqualTo(204);
+    Fleet trucks = requireNonNull(accounts.fleets().get("trucks"));
+    cluster.submit(
+        new Fleet(List.of("an authority"), trucks.nameField(), trucks.tokens()).put("trucks"));
+    cluster.runFor(Nanos.seconds(1));
+
+    assertThat(revoke("issuedBefore", "2027-02-05T09:30:00Z")).isEqualTo(400);
+    assertThat(device("a", Claim.SERIAL + "1").isRevoked()).isTrue();
+
+    String body = "{\"remove\":[{\"fleet\":\"trucks\",\"issuedBefore\":\"" + time + "\"}]}";
+    assertThat(send("PATCH", "/v1/revocations", body)).isEqualTo(204);
+    assertThat(device("a", Claim.SERIAL + "1").isRevoked()).isFalse();
+    assertThat(revoke("startsBefore", time)).isEqualTo(204);
+    assertThat(device("a", Claim.SERIAL + "1").isRevoked()).isTrue();
   }
 
   private int revoke(String field, String value) {

@@ -271,7 +271,7 @@ class DeviceIT {
   @Test
   void replacementWorksWhileTheLostCertificateStaysRevoked() throws Exception {
     var first = issuedTo("lost");
-    cluster.keelson("fleet revoke trucks --device lost --issued-before now");
+    cluster.keelson("fleet revoke trucks --device lost --starts-before now");
     Thread.sleep(1_000); // A certificate's time is in whole seconds.
     secureTrucks("--device", "lost", "--renew");
     var second = issuedTo("lost");

@@ -58,7 +58,9 @@ public final class FleetRoutes {
         request,
         "revocations",
         ValueFamily.REVOCATIONS.names(changes.cluster().metadata()),
-        name -> RevocationForm.of(Revocation.at(ValueFamily.REVOCATIONS.key(name))));
+        name ->
+            RevocationForm.of(
+                Revocation.at(ValueFamily.REVOCATIONS.key(name)), changes.accounts().fleets()));
   }
 
   private void put(Exchange exchange) {
@@ -120,9 +122,9 @@ public final class FleetRoutes {
   /** A misspelt fleet must not pass for a device that is shut out. */
   private Stream<Command> revoke(RevocationForm form) {
     Stream<Revocation> revocations = form.revocations();
-    require(
-        changes.accounts().fleets().containsKey(form.fleet()),
-        "There is no fleet " + form.fleet() + ".");
+    Fleet fleet = changes.accounts().fleets().get(form.fleet());
+    require(fleet != null, "There is no fleet " + form.fleet() + ".");
+    form.requireTimeToSuit(requireNonNull(fleet));
     return revocations.map(Revocation::put);
   }
 

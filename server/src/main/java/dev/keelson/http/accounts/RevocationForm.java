@@ -12,30 +12,52 @@ import dev.keelson.http.network.Problem;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Revocation} in JSON. */
+/**
+ * A {@link Revocation} in JSON. A certificate has no time of issue, but only a start, which its
+ * authority chooses. So the time is {@code startsBefore} in a fleet that has certificates.
+ */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record RevocationForm(
     @Nullable String fleet,
     @Nullable String device,
     @Nullable String serial,
     @Nullable String tokenId,
-    @Nullable String issuedBefore) {
+    @Nullable String issuedBefore,
+    @Nullable String startsBefore) {
 
   private static final int MAX_ID_CHARS = 255;
 
-  static RevocationForm of(Revocation revocation) {
+  static RevocationForm of(Revocation revocation, Map<String, Fleet> fleets) {
     String[] holder = revocation.holder().split(":", 2);
     Long beforeMillis = revocation.issuedBeforeMillis();
+    String time = beforeMillis == null ? null : Instant.ofEpochMilli(beforeMillis).toString();
+    Fleet fleet = fleets.get(holder[0]);
+    boolean isByStart = fleet != null && !fleet.authorities().isEmpty();
     return new RevocationForm(
         holder[0],
         holder[1].equals(AccountKeys.EVERYONE) ? null : holder[1],
         after(Claim.SERIAL, revocation.id()),
         after(Claim.TOKEN_ID, revocation.id()),
-        beforeMillis == null ? null : Instant.ofEpochMilli(beforeMillis).toString());
+        isByStart ? null : time,
+        isByStart ? time : null);
+  }
+
+  /** For a revocation that is being made. One that is taken back may name its time either way. */
+  void requireTimeToSuit(Fleet revoked) {
+    if (revoked.authorities().isEmpty()) {
+      require(
+          startsBefore == null,
+          "The fleet has no certificates. For its tokens, give issuedBefore (--issued-before).");
+    } else {
+      require(
+          issuedBefore == null,
+          "The fleet has certificates, which do not say when they were issued. Give startsBefore (--starts-before), and revoke by serial number any that is dated to start later.");
+    }
   }
 
   /** Logs and consumers show a device as FLEET:DEVICE, so such a name is taken both ways. */
@@ -44,7 +66,8 @@ record RevocationForm(
       throw Problem.badRequest(Fleet.NAME_RULE);
     }
     require(device == null || Fleet.isDeviceName(device), Fleet.DEVICE_NAME_RULE);
-    long limits = Stream.of(serial, tokenId, issuedBefore).filter(Objects::nonNull).count();
+    long limits =
+        Stream.of(serial, tokenId, issuedBefore, startsBefore).filter(Objects::nonNull).count();
     require(limits <= 1, "Give only one of a serial number, a token's id and a time.");
     require(
         limits == 1 || device != null, "Give a device, a serial number, a token's id or a time.");
@@ -72,8 +95,9 @@ record RevocationForm(
   }
 
   private @Nullable Long issuedBeforeMillis() {
+    String time = issuedBefore == null ? startsBefore : issuedBefore;
     try {
-      return issuedBefore == null ? null : Instant.parse(issuedBefore).toEpochMilli();
+      return time == null ? null : Instant.parse(time).toEpochMilli();
     } catch (DateTimeParseException | ArithmeticException _) {
       throw Problem.badRequest("Give a time like 2027-01-05T09:30:00Z.");
     }

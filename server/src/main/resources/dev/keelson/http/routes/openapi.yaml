@@ -1477,14 +1477,15 @@ components:
 
     Revocation:
       type: object
-      description: It has a `device`, or one of the last three, or both.
+      description: It has a `device`, or one of the last four, or both.
       required: [fleet]
       properties:
         fleet: {type: string}
         device: {type: string}
         serial: {type: string, description: "A certificate's serial number, in hexadecimal."}
         tokenId: {type: string, description: A token's `jti`.}
-        issuedBefore: {type: string, format: date-time}
+        issuedBefore: {type: string, format: date-time, description: Tokens issued before this. It is refused for a fleet that has certificates.}
+        startsBefore: {type: string, format: date-time, description: "Certificates whose validity starts before this, and the fleet's tokens that were issued before it. It is refused for a fleet with no certificates."}
 
     Quotas:
       type: object

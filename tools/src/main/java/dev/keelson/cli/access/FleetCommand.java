@@ -109,14 +109,25 @@ public final class FleetCommand {
     @Option(
         names = "--issued-before",
         paramLabel = "TIME",
-        description = "Only those issued before a time like 2027-01-05T09:30:00Z, or 'now'.")
+        description =
+            "Only tokens issued before a time like 2027-01-05T09:30:00Z, or 'now'. Not for a fleet with certificates.")
     @Nullable String issuedBefore;
+
+    @Option(
+        names = "--starts-before",
+        paramLabel = "TIME",
+        description =
+            "Only certificates whose validity starts before that time, and the fleet's tokens that were issued before it.")
+    @Nullable String startsBefore;
+
+    private static @Nullable String timeOf(@Nullable String given) {
+      return "now".equals(given) ? Instant.now().toString() : given;
+    }
 
     List<ObjectNode> revocations() {
       ObjectNode shared = JsonNodeFactory.instance.objectNode().put("fleet", fleet);
       shared.put("serial", serial).put("tokenId", tokenId);
-      shared.put(
-          "issuedBefore", "now".equals(issuedBefore) ? Instant.now().toString() : issuedBefore);
+      shared.put("issuedBefore", timeOf(issuedBefore)).put("startsBefore", timeOf(startsBefore));
       List<String> names = devices.names();
       return names.isEmpty()
           ? List.of(shared)
@@ -204,7 +215,8 @@ public final class FleetCommand {
       @Mixin ApiOptions api, @Mixin Credentials credentials, @Mixin Confirmation confirmation)
       throws IOException {
     List<ObjectNode> revocations = credentials.revocations();
-    if (credentials.issuedBefore != null && !revocations.getFirst().has("device")) {
+    boolean isByTime = credentials.issuedBefore != null || credentials.startsBefore != null;
+    if (isByTime && !revocations.getFirst().has("device")) {
       confirmation.requireFor(
           "shut out every device of "
               + credentials.fleet
@@ -232,10 +244,11 @@ public final class FleetCommand {
   @Command(name = "revocations", description = "List the revocations.")
   void revocations(@Mixin ApiOptions api) throws IOException {
     ArrayNode revocations = all(api.client(), "revocations", "");
-    var table = new TextTable("FLEET", "DEVICE", "SERIAL", "TOKEN ID", "ISSUED BEFORE");
+    var table =
+        new TextTable("FLEET", "DEVICE", "SERIAL", "TOKEN ID", "ISSUED BEFORE", "STARTS BEFORE");
     for (JsonNode each : revocations) {
       table.add(
-          Stream.of("fleet", "device", "serial", "tokenId", "issuedBefore")
+          Stream.of("fleet", "device", "serial", "tokenId", "issuedBefore", "startsBefore")
               .map(field -> each.path(field).asText("-"))
               .toArray());
     }

@@ -80,7 +80,7 @@ public record Authority(X509Certificate certificate, PrivateKey key) {
     return new Issued(sign(draft, key), keys.getPrivate());
   }
 
-  /** It is not dated back, or a revocation of all that were issued before now would cover it. */
+  /** It is not dated back, or a revocation of all that start before now would cover it. */
   public Issued issueDevice(String name, Instant now, Duration life)
       throws GeneralSecurityException, IOException {
     KeyPair keys = newKeys();

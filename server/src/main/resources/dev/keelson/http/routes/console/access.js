@@ -62,9 +62,10 @@ async function requireNew(collection, name) {
 
 const resourceOf = ({ type, name, prefix }) => (type === 'cluster' ? 'the cluster' : `${type} ${name}${prefix ? '*' : ''}`);
 
-function extentOf({ serial, tokenId, issuedBefore }) {
+function extentOf({ serial, tokenId, issuedBefore, startsBefore }) {
   if (serial) return `the certificate ${serial}`;
   if (tokenId) return `the token ${tokenId}`;
+  if (startsBefore) return `all that start before ${startsBefore}`;
   return issuedBefore ? `all issued before ${issuedBefore}` : 'every certificate and token';
 }
 
@@ -102,7 +103,8 @@ const LISTS = {
         field('Device', input('device'), 'Its connections are closed. To revoke less than all its credentials, fill in one of these.'),
         field('Serial number', input('serial')),
         field('Token id', input('tokenId')),
-        field('Issued before', input('issuedBefore', { placeholder: new Date().toISOString() })),
+        field('Issued before', input('issuedBefore', { placeholder: new Date().toISOString() }), 'For a fleet that has only tokens.'),
+        field('Starts before', input('startsBefore', { placeholder: new Date().toISOString() }), 'For a fleet with certificates. One that is dated to start later stays valid.'),
       ],
       action: () => 'Revoke',
       dangerous: true,
