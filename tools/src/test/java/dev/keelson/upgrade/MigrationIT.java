@@ -11,24 +11,25 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** What an operator sees of a cluster of 0.3.0 whose feature level was never raised. */
+/** What an operator sees of a cluster from which no upgrade rolls. */
 @Timeout(600)
 class MigrationIT {
-  private final Path previous =
-      Path.of(Ran.program("", "bin/previous-release", "0.3.0").output().strip(), "bin/keelson");
-  private final LocalCluster cluster = LocalCluster.ofNodes(3).build();
+  private final LocalCluster cluster = LocalCluster.ofNodes(3).archiveInFolder().build();
 
   @AfterEach
   void stop() {
     cluster.close();
   }
 
-  @Test
-  void nodesCanGoBackUntilAllAreUpgradedOrDeclaredDead() throws Exception {
-    startAllOnPrevious();
-    keelson("stream create scans --partitions 1").output();
-    keelson("publish scans --producer-id depot first").output();
+  @ParameterizedTest
+  @CsvSource({"0.4.0, 4", "0.5.0, 5"})
+  void nodesCanGoBackUntilAllAreUpgradedOrDeclaredDead(String release, int level) throws Exception {
+    startAllOn(release, level);
+    keelson(cluster, "stream create scans --partitions 1").output();
+    keelson(cluster, "publish scans --producer-id depot first").output();
 
     LocalNode third = upgrade(3);
     assertThatThrownBy(
@@ -36,36 +37,85 @@ class MigrationIT {
               third.start();
               third.awaitReady();
             })
-        .hasMessageContainingAll("has exited", "at feature level 3", "Stop every node");
-    startAllOnPrevious();
+        .hasMessageContainingAll("has exited", "at feature level " + level, "Stop every node");
+    startAllOn(release, level);
 
     startTwoOfThreeUpgraded();
-    assertThat(keelson("status").out()).contains("waits for nodes [3]");
+    assertThat(keelson(cluster, "status").out()).contains("waits for nodes [3]");
     cluster.nodes().forEach(LocalNode::kill);
-    startAllOnPrevious();
-    keelson("publish scans second").output();
+    startAllOn(release, level);
+    keelson(cluster, "publish scans second").output();
 
     startTwoOfThreeUpgraded();
     // Nodes that have just started give a peer some seconds before they call it down.
-    while (!keelson("node list").out().contains(" down ")) {
+    while (!keelson(cluster, "node list").out().contains(" down ")) {
       Thread.sleep(100);
     }
-    keelson("node dead 3 --yes").output();
+    keelson(cluster, "node dead 3 --yes").output();
     cluster.node(1).awaitLog("the migration is done");
-    keelson("publish scans third").output();
+    keelson(cluster, "publish scans third").output();
 
-    String server = cluster.node(1).http().toString();
-    assertThat(
-            Ran.program("", LocalCluster.launcher().toString(), "tail", "scans", "-s", server)
-                .output())
-        .containsSubsequence("first", "second", "third");
-    assertThat(keelson("feature raise --to 2").output()).contains("at level " + Feature.BASE_LEVEL);
+    assertThat(tail(cluster)).containsSubsequence("first", "second", "third");
+    assertThat(keelson(cluster, "feature raise --to 2").output())
+        .contains("at level " + Feature.BASE_LEVEL);
   }
 
-  private void startAllOnPrevious() throws InterruptedException {
-    cluster.nodes().forEach(node -> node.install(previous, "--max-feature-level", "3"));
+  @Test
+  void bucketOfLevelFiveIsRestoredAndServesAfterAMigration() throws Exception {
+    startAllOn("0.4.0", 5);
+    keelson(
+            cluster,
+            "stream create scans --partitions 1 --set local.retention.ms=1000 --set segment.ms=1000")
+        .output();
+    keelson(cluster, "publish scans first").output();
+    Path bucket = cluster.directory().resolve("archive");
+    while (!hasBackupOf("first", bucket)) {
+      Thread.sleep(100);
+    }
+    keelson(cluster, "publish scans second").output();
+    while (!hasBackupOf("second", bucket)) {
+      Thread.sleep(100);
+    }
+    cluster.nodes().forEach(node -> upgrade(node.id()));
+
+    try (LocalCluster restored = LocalCluster.ofNodes(3).archiveInFolder().build()) {
+      restored.nodes().forEach(LocalNode::startWithoutFounding);
+      keelson(restored, "init --restore file://" + bucket).output();
+      assertThat(tail(restored)).containsSubsequence("first", "second");
+    }
+
     cluster.startAll();
-    while (!keelson("status").out().startsWith("healthy")) {
+    awaitHealth();
+    keelson(cluster, "publish scans third").output();
+    assertThat(tail(cluster)).containsSubsequence("first", "second", "third");
+    while (!hasBackupOf("third", bucket)) {
+      Thread.sleep(100);
+    }
+  }
+
+  /** Whether an object has the text, and both a point and the metadata were written after it. */
+  private static boolean hasBackupOf(String text, Path bucket) {
+    return Ran.program(
+                "",
+                "bash",
+                "-c",
+                "o=$(grep -rl $0 $1/*/partitions | head -1); [[ $o ]] && find ${o%/*} -name 'point-*' -newer $o | grep -q . && find $1/*/metadata -type f -newer $o | grep -q .",
+                text,
+                bucket.toString())
+            .exitCode()
+        == 0;
+  }
+
+  private void startAllOn(String release, int level) throws InterruptedException {
+    Path launcher =
+        Path.of(Ran.program("", "bin/previous-release", release).output().strip(), "bin/keelson");
+    cluster.nodes().forEach(node -> node.install(launcher, "--max-feature-level", "" + level));
+    cluster.startAll();
+    awaitHealth();
+  }
+
+  private void awaitHealth() throws InterruptedException {
+    while (!keelson(cluster, "status").out().startsWith("healthy")) {
       Thread.sleep(100);
     }
   }
@@ -84,7 +134,13 @@ class MigrationIT {
     return node;
   }
 
-  private Ran keelson(String words) {
-    return Ran.keelson((words + " --server " + cluster.node(1).http()).split(" "));
+  private static String tail(LocalCluster of) {
+    String server = of.node(1).http().toString();
+    return Ran.program("", LocalCluster.launcher().toString(), "tail", "scans", "-s", server)
+        .output();
+  }
+
+  private static Ran keelson(LocalCluster to, String words) {
+    return Ran.keelson((words + " --server " + to.node(1).http()).split(" "));
   }
 }

@@ -12,6 +12,7 @@ import dev.keelson.schema.Feature;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -23,17 +24,27 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * Upgrades real nodes from the previous release, one at a time, under the load of Kafka's Java
- * clients at their default settings. {@code bin/previous-release} builds that release.
+ * Upgrades real nodes from the previous release, one at a time, with a bucket, under the load of
+ * Kafka's Java clients, transactions and MQTT sessions. {@code bin/previous-release} builds that
+ * release.
  */
 @Timeout(900)
 class RollingUpgradeIT {
   private static final String KAFKA_FEATURE = "keelson.version";
   private static final int NEW_LEVEL = Feature.LEVELS.max();
 
+  private record Load(
+      SteadyLoad messages, SteadyTransactions transactions, SteadySessions sessions) {
+    void awaitProgress() throws Exception {
+      messages.awaitProgress();
+      transactions.awaitProgress();
+      sessions.awaitProgress();
+    }
+  }
+
   private final Path previous =
       Path.of(Ran.program("", "bin/previous-release").output().strip(), "bin/keelson");
-  private final LocalCluster cluster = LocalCluster.ofNodes(3).build();
+  private final LocalCluster cluster = LocalCluster.ofNodes(3).archiveInFolder().withMqtt().build();
 
   @AfterEach
   void stop() {
@@ -45,12 +56,23 @@ class RollingUpgradeIT {
     cluster.nodes().forEach(this::installPrevious);
     cluster.startAll();
     keelson(1, "stream create scans --partitions 6").output();
+    keelson(1, "stream create orders --partitions 2").output();
+    keelson(1, "stream create cranes --partitions 2").output();
+    List<List<Long>> retired = fill("retired");
+    List<List<Long>> doomed = fill("doomed");
+    keelson(1, "stream delete retired --yes").output();
 
-    try (var load = new SteadyLoad(cluster.bootstrapServers(), "scans")) {
+    String servers = cluster.bootstrapServers();
+    try (var messages = new SteadyLoad(servers, "scans");
+        var transactions = new SteadyTransactions(servers, "orders");
+        var sessions = new SteadySessions(cluster, "cranes")) {
+      var load = new Load(messages, transactions, sessions);
       load.awaitProgress();
       upgrade(cluster.node(1), load);
       assertThat(keelson(1, "node list").output()).contains(previousVersion(), Version.current());
       useEveryNode();
+      // Only a controller of the previous release carries this out before the raise.
+      boolean isDoomedDeleted = keelson(3, "stream delete doomed --yes").exitCode() == 0;
       upgrade(cluster.node(2), load);
       assertThat(keelson(1, "feature raise --yes --to " + NEW_LEVEL).err())
           .contains("Not every node supports");
@@ -76,10 +98,29 @@ class RollingUpgradeIT {
 
       previousReleaseIsTurnedDown(second);
       upgrade(second, load);
-      load.finishAndCheck();
+      messages.finishAndCheck();
+      transactions.finishAndCheck();
+      sessions.finishAndCheck();
+
+      keelson(1, "stream restore retired").output();
+      assertThat(SteadyLoad.readCommitted(servers, "retired")).isEqualTo(retired);
+      if (isDoomedDeleted) {
+        keelson(2, "stream restore doomed").output();
+      }
+      assertThat(SteadyLoad.readCommitted(servers, "doomed")).isEqualTo(doomed);
     }
     assertThat(cluster.logs())
         .doesNotContain("malformed", "may have lost data", "a bug in Keelson");
+  }
+
+  /** Creates a stream of two partitions, and returns the numbers that each then has. */
+  private List<List<Long>> fill(String stream) throws InterruptedException {
+    keelson(1, "stream create " + stream + " --partitions 2").output();
+    try (var load = new SteadyLoad(cluster.bootstrapServers(), stream)) {
+      load.awaitProgress();
+      load.finishAndCheck();
+    }
+    return SteadyLoad.readCommitted(cluster.bootstrapServers(), stream);
   }
 
   /**
@@ -96,12 +137,12 @@ class RollingUpgradeIT {
         .split(" ", -1)[1];
   }
 
-  private void upgrade(LocalNode node, SteadyLoad load) throws Exception {
+  private void upgrade(LocalNode node, Load load) throws Exception {
     node.install(LocalCluster.launcher());
     restart(node, load);
   }
 
-  private void restart(LocalNode node, SteadyLoad load) throws Exception {
+  private void restart(LocalNode node, Load load) throws Exception {
     node.restart();
     node.awaitReady();
     while (!keelson(node.id(), "status").out().startsWith("healthy")) {

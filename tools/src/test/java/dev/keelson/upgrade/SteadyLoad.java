@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -105,7 +107,8 @@ final class SteadyLoad implements AutoCloseable {
   }
 
   private void consume() {
-    try (var consumer = consumer(Map.of("group.id", "dispatch", "auto.offset.reset", "earliest"))) {
+    try (var consumer =
+        consumer(servers, Map.of("group.id", "dispatch", "auto.offset.reset", "earliest"))) {
       consumer.subscribe(List.of(stream));
       while (isConsuming) {
         consumer.poll(POLL).forEach(message -> consumed.put(placeOf(message), message.value()));
@@ -115,22 +118,34 @@ final class SteadyLoad implements AutoCloseable {
 
   private Map<Place, Long> readAll() {
     var stored = new HashMap<Place, Long>();
-    try (var reader = consumer(Map.of())) {
+    read(servers, stream, message -> stored.put(placeOf(message), message.value()));
+    return stored;
+  }
+
+  /** The committed numbers in each of a stream's two partitions. */
+  static List<List<Long>> readCommitted(String servers, String stream) {
+    List<List<Long>> found = List.of(new ArrayList<>(), new ArrayList<>());
+    read(servers, stream, message -> found.get(message.partition()).add(message.value()));
+    return found;
+  }
+
+  private static void read(
+      String servers, String stream, Consumer<ConsumerRecord<Long, Long>> each) {
+    try (var reader = consumer(servers, Map.of("isolation.level", "read_committed"))) {
       List<TopicPartition> partitions =
           reader.partitionsFor(stream).stream()
-              .map(each -> new TopicPartition(stream, each.partition()))
+              .map(info -> new TopicPartition(stream, info.partition()))
               .toList();
       reader.assign(partitions);
       reader.seekToBeginning(partitions);
       Map<TopicPartition, Long> ends = reader.endOffsets(partitions);
       while (partitions.stream().anyMatch(p -> reader.position(p) < requireNonNull(ends.get(p)))) {
-        reader.poll(POLL).forEach(message -> stored.put(placeOf(message), message.value()));
+        reader.poll(POLL).forEach(each);
       }
     }
-    return stored;
   }
 
-  private KafkaConsumer<Long, Long> consumer(Map<String, Object> more) {
+  private static KafkaConsumer<Long, Long> consumer(String servers, Map<String, Object> more) {
     var settings = new HashMap<>(more);
     settings.put("bootstrap.servers", servers);
     return new KafkaConsumer<>(settings, new LongDeserializer(), new LongDeserializer());
