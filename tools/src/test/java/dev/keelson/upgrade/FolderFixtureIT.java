@@ -142,14 +142,16 @@ class FolderFixtureIT {
 
     try (SecureCluster cluster = FolderFixture.open(work, _ -> {})) {
       while (FolderFixture.levelOf(cluster) < Feature.BASE_LEVEL) {
-        Thread.sleep(100); }
-if (kept.stream().anyMatch(fact -> fact.startsWith("stream " + FolderFixture.EXPIRED))) {
- assertThat(cluster.nodes().node(3).log()).contains("is copying older messages");
- assertThatExpiredMessagesReturn(cluster);
- // The status is degraded until then.
- cluster.keelson("stream delete --yes " + FolderFixture.EXPIRED + ".returned");
-}
-FolderFixture.awaitHealth(cluster); boolean isCopy = cluster.nodes().nodes().size() == 1;
+        Thread.sleep(100);
+      }
+      if (kept.stream().anyMatch(fact -> fact.startsWith("stream " + FolderFixture.EXPIRED))) {
+        assertThat(cluster.nodes().node(3).log()).contains("is copying older messages");
+        assertThatExpiredMessagesReturn(cluster);
+        // The status is degraded until then.
+        cluster.keelson("stream delete --yes " + FolderFixture.EXPIRED + ".returned");
+      }
+      FolderFixture.awaitHealth(cluster);
+      boolean isCopy = cluster.nodes().nodes().size() == 1;
       for (LocalNode node : cluster.nodes().nodes()) {
         leadEverythingFrom(node, cluster);
         var facts = FolderFixture.factsOf(cluster);
@@ -177,7 +179,6 @@ FolderFixture.awaitHealth(cluster); boolean isCopy = cluster.nodes().nodes().siz
         LevelSixContents.checkOnce(cluster);
       }
       assertThat(cluster.nodes().logs()).doesNotContain("damage", "may have lost data");
-      
     }
   }
 
