@@ -77,7 +77,7 @@ A change with no `If-Match` is dated by its connection's previous answer, or its
 
 - a creation, and settings that keep as much as before;
 - requests about a group's members;
-- the admin calls of librdkafka and kafka-python, which would not ask again;
+- kafka-python's admin calls, but for a deletion of topics ([until 0.6.0](bugs/l16-late-commands.md), all of its and librdkafka's);
 - librdkafka's commits from outside a group, and deletions of groups or offsets by any client but Java's, for the same reason.
 
 A command names the version at which its client was last seen waiting and allowed (`Requester`). The controller sends it back if its target or its user's

@@ -39,3 +39,11 @@ The writers are kept in memory, so a new coordinator refuses to commit a transac
 - A transaction that adds a partition, writes nothing there and commits can still take in a late batch. It sends the same bytes as "send, abort, send, commit" with no fault, so only a refusal could tell them apart.
   Four tests of 0.5.0 had that shape. They now write a batch or an offset of their own, as the listed clients do.
 - A coordinator of 0.5.0 does not know the rule, and a new node no longer has the old one. During an upgrade only the look at the socket and the comparison of duplicates guard such a write.
+- kafkajs goes on retrying a send that its program has not awaited. After a pause it sent such a batch again, 0.3 s after the abort and inside the next transaction, in 5 of 60 producers. A proxy's record showed that. No node can tell it from a new send.
+
+## On real processes
+
+Three nodes, with no fault: kafkajs 2.2.4, librdkafka 1.9.2 and 2.0.2, and Java 3.9.1 each ran 150 transactions over six partitions, with offsets in half. Over half were aborted, with no flush. None saw an error, and readers got just what was committed.
+All but librdkafka 1.9.2 did 60 more, as did Java 4.4, beside two nodes of 0.5.0 and then one. kafka-python was not run.
+
+A proxy held librdkafka 1.9.2's batch across an abort: its next commit was refused, and the one after succeeded. A node was paused for 12 s under 30 kafkajs producers that awaited their sends: no aborted message was read.

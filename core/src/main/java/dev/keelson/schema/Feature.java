@@ -8,8 +8,6 @@ public enum Feature {
 
   // Level 7, since 0.6.0.
   FORWARDED_TRIMS(7, "kafkajs deletes records through any node"),
-  TRANSACTIONS_IN_DOUBT(
-      7, "an operator commits or aborts a transaction that a recovery has left in doubt"),
   LATE_WRITES(7, "a late write of kafkajs cannot be committed with its next transaction"),
   REQUIRED_IF_MATCH(7, "an HTTP change that deletes or replaces something needs If-Match"),
   ;

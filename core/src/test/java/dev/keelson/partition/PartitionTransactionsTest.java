@@ -244,6 +244,18 @@ class PartitionTransactionsTest {
     return readAll(Isolation.MESSAGES);
   }
 
+  @Test
+  void aPartitionKnowsItsEndOnceATrimHasPassedItsOpenTransaction() {
+    write(new Transaction(64, 0), "open");
+    this.<Outcome>ask(
+        (core, reply) ->
+            requireNonNull(core.partitions().leadership(cluster.partitionOf(stream))).trimBefore(1, reply),
+        new Outcome.Unknown());
+    cluster.runFor(seconds(20));
+
+    assertThat(read(Isolation.MESSAGES, 1).endOffset()).isOne();
+  }
+
   /** No coordinator runs here, so this gives the leader a coordinator's word. */
   private void confirmOpenTransactions() {
     this.<Boolean>ask(

@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.record.CraftedBatches.resealed;
@@ -833,6 +834,20 @@ class TransactionApisTest {
 
     assertThat(end(3, true)).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
     end(3, false);
+    assertThat(committedValues()).as("a late batch").doesNotContain("aborted");
+  }
+
+  /** The same bytes as "send, abort, send, commit" with no fault, if the first send was dropped. */
+  @Test
+  @KnownBug(id = "TX4", failsWith = "a late batch")
+  void aLateBatchOfTheOlderProtocolStaysOutOfATransactionThatWritesNothingThere() {
+    addPartition(3);
+    ProduceRequestData late = request("aborted").setTransactionalId("a");
+    end(3, false);
+    addPartition(3);
+    new Client(cluster.followersOf(ORDERS).getFirst()).ask(11, late);
+    end(3, true);
+
     assertThat(committedValues()).as("a late batch").doesNotContain("aborted");
   }
 

@@ -170,7 +170,7 @@ final class ReplicaReader implements PartitionReader {
 
   @Override
   public boolean isStableOffsetKnown() {
-    return openLeases.holds();
+    return openLeases.holds() || stableOffset() == endOffset; // A trim may have passed it.
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.http.routes;
 
+import dev.keelson.cluster.metadata.Node;
 import static org.apache.kafka.common.acl.AclOperation.ALTER;
 
 import dev.keelson.cluster.Cluster;
@@ -8,7 +9,6 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.partition.Transaction;
-import dev.keelson.schema.Feature;
 import dev.keelson.transaction.Coordinator;
 import dev.keelson.transaction.TransactionRequest;
 import java.util.List;
@@ -16,6 +16,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Commits or aborts a transaction that a recovery has left in doubt. */
 public record TransactionRoutes(Cluster cluster, Coordinator coordinator) {
+  private static final int FIRST_WIRE_VERSION = 7;
+
   public List<Route> routes() {
     return List.of(
         Route.of("POST /v1/transactions/*/commit", Route.onCluster(ALTER), each -> end(each, true)),
@@ -29,14 +31,19 @@ public record TransactionRoutes(Cluster cluster, Coordinator coordinator) {
       throw Problem.badRequest(
           "Give the %d characters by which 'keelson status' names a transaction in doubt."
               .formatted(Transaction.NAME_CHARS));
-    } else if (!cluster.metadata().isOn(Feature.TRANSACTIONS_IN_DOUBT)) {
+    } else if (cluster.metadata().nodes().stream().anyMatch(this::isTooOld)) {
       throw new Problem(
           Problem.Kind.CONFLICT,
-          "Finish the upgrade and run 'keelson feature raise' first. The transaction stays open until then.");
+          "Upgrade the nodes that still run 0.5.0 first. The transaction stays open until then.");
     }
     coordinator.ask(
         new TransactionRequest.Resolve(Transaction.named(name), commits),
         reply -> exchange.attempt(() -> exchange.reply(answerTo(reply.error(), commits))));
+  }
+
+  /** Any node that is up may come to be the coordinator. */
+  private boolean isTooOld(Node node) {
+    return cluster.isUp(node.id()) && node.release().wireVersions().max() < FIRST_WIRE_VERSION;
   }
 
   private static Response answerTo(Errors error, boolean commits) {
