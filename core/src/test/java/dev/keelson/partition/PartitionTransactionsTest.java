@@ -249,7 +249,8 @@ class PartitionTransactionsTest {
     write(new Transaction(64, 0), "open");
     this.<Outcome>ask(
         (core, reply) ->
-            requireNonNull(core.partitions().leadership(cluster.partitionOf(stream))).trimBefore(1, reply),
+            requireNonNull(core.partitions().leadership(cluster.partitionOf(stream)))
+                .trimBefore(1, reply),
         new Outcome.Unknown());
     cluster.runFor(seconds(20));
 

@@ -1,11 +1,11 @@
 package dev.keelson.kafka;
 
-import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.record.CraftedBatches.resealed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;

@@ -1,9 +1,9 @@
 package dev.keelson.http.routes;
 
-import dev.keelson.cluster.metadata.Node;
 import static org.apache.kafka.common.acl.AclOperation.ALTER;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Node;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Response;
