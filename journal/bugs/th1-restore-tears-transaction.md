@@ -19,3 +19,5 @@ At any level, the transaction is torn where [its messages were given up](th5-fin
 
 **Test.** `TransactionsTest.aTransactionThatIsOpenWhileItsStreamIsDeletedAndRestoredCommitsThere` and `aTransactionThatCommitsWhileItsStreamIsDeletedIsThereAfterTheRestore`.
 For a failing bucket, `aCommitReachesADeletedStreamThoughTheBucketFailsForLong` and `aCommitThatWaitsForTheBucketHoldsUpNoSuccessorAndSurvivesRestarts`.
+
+**In 0.6.0** this mechanism was [replaced](../hidden-streams.md), which ended the bug.

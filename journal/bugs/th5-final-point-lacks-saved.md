@@ -19,3 +19,5 @@ A replica also used to give up once the bucket had failed for 90 s. It now waits
 **Cost.** Messages whose outcome was unknown at the deletion can come back too, as after an election. While the bucket fails, a deleted stream's replicas keep their files and their memory.
 
 **Test.** `DeletedStreamTest.itsFollowersSaveEvenTheMessageWhoseCommitTheyHadNotHeardOf`, `itHasItsLastMessagesThoughTheBucketFailedForMinutes`, `itsRestoreWaitsOnlyForAMajorityThatLacksTheBucket`, `itIsNotRestoredWithoutTheNodesThatHaveItsLastMessagesUnlessTheyAreDead` and `itsReplicasSaveItThoughAllRestartBeforeTheirUploads`.
+
+**In 0.6.0** this mechanism was [replaced](../hidden-streams.md), which ended the bug. A full disk can still take what the bucket lacks, and the restore then says so.

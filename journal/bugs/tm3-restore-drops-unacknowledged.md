@@ -20,3 +20,5 @@ That is its Receive Maximum, and not the node's window of 128. A client of MQTT 
 `aWholeWindowAtQos2…` is expected to fail. Nothing is suspended in a session with over 1,024 unacknowledged messages.
 
 **Test.** `MqttLostStreamsTest.unacknowledgedMessagesComeAfterARestoreThoughAnotherSubscriptionHasQos2`, `aMessageAtQos2ThatNeverArrivedComesAfterARestore` and the three after it, and the two `…LosesNoSuspendedDelivery`. `MqttOperationsTest` now lets such clients return during a deletion.
+
+**In 0.6.0** this mechanism was [replaced](../hidden-streams.md), which ended the bug.

@@ -13,3 +13,5 @@
 **Cost.** A small `*.set-aside-*` file stays ([UA3](ua3-deleted-stream-stays-on-disk.md)).
 
 **Test.** `DeletedStreamTest.aReplicaThatFindsNoMajorityOfVotesKeepsItsLastMessages`. `aReplicaThatFindsNoMajorityOfVotesGetsItsLastMessagesIntoTheStream` is expected to fail.
+
+**In 0.6.0** this mechanism was [replaced](../hidden-streams.md), which ended the bug.

@@ -13,3 +13,5 @@
 **Cost.** A listing for each replica that is moved away, whose files stay until that has ended.
 
 **Test.** `LostBucketTest.aReplicaThatIsMovedAwayLooksForHolesThatNobodyHasNoticed`, `aReplicaThatIsMovedAwayMendsAHoleThoughItRestartsFirst`, `aReplicaThatIsMovedAwayMendsAHoleThoughTheBucketFailsForMinutes` and `aDeletedStreamsReplicasMendItsHolesBeforeTheyGo`.
+
+**In 0.6.0** this mechanism was [replaced](../hidden-streams.md), which ended the bug.

@@ -13,3 +13,5 @@
 **Open.** The deletion is still forgotten beyond those limits, or if all nodes restart before the bucket returns. Not tried: keep the record in the metadata until the bucket has it. That would also end both costs.
 
 **Test.** `DeletedStreamTest.itHasItsLastPartitionsThoughTheBucketFailedForMinutes`. `itHasItsLastPartitionsThoughAllNodesRestartWhileTheBucketFails` is expected to fail.
+
+**In 0.6.0** this mechanism was [replaced](../hidden-streams.md), which ended the bug.

@@ -10,3 +10,5 @@ A live stream lost a message in the same way, when the bucket had lost its objec
 **Open.** Not tried: nodes report their unfinished `FinalPoint`s to the controller. The drain waits for those, and `node remove` is refused while the node is up and has one.
 
 **Test.** `LeavingReplicaTest.aNodeIsNotRemovedWithTheOnlyCopyOfADeletedStream` is expected to fail. The case of the live stream has no test.
+
+**In 0.6.0** this mechanism was [replaced](../hidden-streams.md), which ended the bug.

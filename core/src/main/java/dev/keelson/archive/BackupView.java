@@ -14,11 +14,8 @@ public interface BackupView {
   void awaitAccounts(Consumer<Boolean> isStored);
 
   /**
-   * Stands in for a commit's marker in a deleted partition, which may yet be restored. Any loop may
-   * call, and should try again unless {@code isSettled} is told true.
+   * Whether release 0.5.0 has left an object in place of that commit's marker, because the
+   * partition was deleted. There is no answer if the bucket fails.
    */
-  void keepCommit(long partitionId, String transaction, Consumer<Boolean> isSettled);
-
-  /** Whether {@link #keepCommit} has kept that commit. There is no answer if the bucket fails. */
   void findCommit(long partitionId, String transaction, Consumer<Boolean> ifKnown);
 }

@@ -20,11 +20,6 @@ public record MissingBackup(BooleanSupplier clusterHasArchive) implements Backup
   }
 
   @Override
-  public void keepCommit(long partitionId, String transaction, Consumer<Boolean> isSettled) {
-    isSettled.accept(true);
-  }
-
-  @Override
   public void findCommit(long partitionId, String transaction, Consumer<Boolean> ifKnown) {
     if (!clusterHasArchive.getAsBoolean()) {
       ifKnown.accept(false);

@@ -3,7 +3,6 @@ package dev.keelson.cluster;
 import dev.keelson.archive.BackupView;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.peer.health.DiskReport.Fitness;
@@ -107,9 +106,6 @@ public interface Cluster {
 
   /** Runs {@code listener} after each change to the metadata. */
   void onChange(Runnable listener);
-
-  /** Gives {@code listener} a snapshot of just one stream, as a change is about to delete it. */
-  void onDeletion(Consumer<MetadataUpdate.Snapshot> listener);
 
   BackupView backup();
 

@@ -2,6 +2,7 @@ package dev.keelson.cluster;
 
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import java.nio.ByteBuffer;
@@ -102,13 +103,27 @@ public sealed interface Command {
     }
   }
 
-  /** By id, so that a later topic of the same name is never deleted by mistake. */
-  record DeleteTopics(List<UUID> topics) implements Command {
+  /**
+   * By id, so that a later topic of the same name is never deleted by mistake.
+   *
+   * @param erases whether the topics go for good. Otherwise a cluster with an archive hides them.
+   */
+  record DeleteTopics(List<UUID> topics, boolean erases) implements Command {
+    public DeleteTopics(List<UUID> topics) {
+      this(topics, false);
+    }
+
     @Override
     public int items() {
       return topics.size();
     }
   }
+
+  /** Gives a hidden topic a name again, if its {@link Topic#hiddenAt} is still this. */
+  record RestoreHidden(UUID topic, long hiddenAt, String name) implements Command {}
+
+  /** Erases a hidden topic, if its {@link Topic#hiddenAt} is still this. */
+  record EraseHidden(UUID topic, long hiddenAt) implements Command {}
 
   /**
    * Raises a topic's number of partitions to {@code total}.
@@ -220,6 +235,6 @@ public sealed interface Command {
   record RestoreBackup(Map<String, ByteBuffer> values, List<RestoredTopic> topics)
       implements Command {}
 
-  /** Brings back a stream that was deleted, and had this name. */
+  /** Brings back from the bucket a stream that was deleted, and had this name. */
   record RestoreTopic(String name, RestoredTopic as) implements Command {}
 }

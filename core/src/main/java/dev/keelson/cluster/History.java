@@ -233,6 +233,9 @@ public final class History {
       facts.accept(Hash.of(valueFact(key)), hashOf(value));
     } else if (change instanceof Change.TopicPut(Topic topic)) {
       facts.accept(Hash.of(topicFact(topic)), hashOf(topic));
+      if (topic.isHidden()) {
+        facts.accept(Hash.of(deletionFact(topic)), topic.hiddenAt());
+      }
       for (TopicSetting setting : topic.settings().overridden()) {
         facts.accept(Hash.of(settingFact(topic, setting)), Hash.of(topic.settings().text(setting)));
       }
@@ -263,6 +266,10 @@ public final class History {
 
   public static String topicFact(Topic topic) {
     return "topic " + topic.id();
+  }
+
+  public static String deletionFact(Topic topic) {
+    return "deletion " + topic.id();
   }
 
   public static String settingFact(Topic topic, TopicSetting setting) {

@@ -129,7 +129,7 @@ public final class PausedCleanup {
         .forEach(id -> delta.add(PAUSED_SETTINGS.put(id, paused)));
   }
 
-  /** The policy that the stream's replicas go by. */
+  /** The policy that the stream's replicas go by. Nothing expires in a hidden stream. */
   public static CleanupPolicy policyOf(Topic topic, Metadata metadata) {
     return settingsInForce(topic, metadata, -1).cleanupPolicy();
   }
@@ -143,7 +143,7 @@ public final class PausedCleanup {
   }
 
   private static TopicSettings settingsInForce(Topic topic, Metadata metadata, long noLimit) {
-    int paused = pausedIn(topic, metadata);
+    int paused = topic.isHidden() ? ALL : pausedIn(topic, metadata);
     if (paused == 0) {
       return topic.settings();
     }

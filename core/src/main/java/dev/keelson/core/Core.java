@@ -8,6 +8,7 @@ import dev.keelson.cluster.archive.BucketWatch;
 import dev.keelson.cluster.archive.ConsistentCuts;
 import dev.keelson.cluster.archive.CutSteps;
 import dev.keelson.cluster.archive.DeletedPartitions;
+import dev.keelson.cluster.archive.GraceWatch;
 import dev.keelson.cluster.archive.MetadataBackup;
 import dev.keelson.cluster.archive.Restores;
 import dev.keelson.cluster.archive.StoredBackup;
@@ -102,8 +103,9 @@ public final class Core {
       new BucketWatch(loop, cluster, archive.client());
       member.setBackup(new StoredBackup(loop, cluster, archive));
       new ReturningNodes(loop, cluster, archive);
-      new DeletedPartitions(loop, cluster, replicas, archive.client());
       var backup = new MetadataBackup(loop, cluster, replicas, archive, member::merge);
+      var folders = new DeletedPartitions(loop, cluster, replicas, archive.client(), backup);
+      member.setGraces(new GraceWatch(loop, cluster, archive.client(), backup, folders));
       new ConsistentCuts(loop, cluster, replicas, archive, cutSteps, backup);
     } else {
       member.setBackup(new MissingBackup(() -> WrongArchiveMark.isArchiveInUse(member.metadata())));

@@ -293,8 +293,16 @@ final class OffsetManager {
     if (offset == null || cluster.metadata().isDeleted(offset.partitionId())) {
       return null;
     }
-    Topic topic = cluster.metadata().topicOf(offset.partitionId());
-    return topic == null || topic.name().equals(key.name()) ? offset : null;
+    Topic topic = cluster.metadata().ownerOf(offset.partitionId());
+    return topic == null || (topic.name().equals(key.name()) && mayBeLive(topic)) ? offset : null;
+  }
+
+  /**
+   * A consumer that was told of no offset in a stream which has been restored would lose its place.
+   */
+  private boolean mayBeLive(Topic topic) {
+    return !topic.isHidden()
+        || (!cluster.isSyncedWithController() && cluster.metadata().topic(topic.name()) == null);
   }
 
   OffsetDeleteResponseData delete(OffsetDeleteRequestData request, Set<String> subscribedTopics) {

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  *     are the voters with which the partition started again.
  * @param minDisks on how many disks a message must be, even while new replicas catch up ({@code
  *     min.insync.replicas})
+ * @param hiddenAt the metadata version at which its stream was deleted and hidden, or 0
  */
 public record Assignment(
     long partitionId,
@@ -26,7 +27,16 @@ public record Assignment(
     boolean moving,
     CleanupPolicy policy,
     RecoveryPoint recovery,
-    int minDisks) {
+    int minDisks,
+    long hiddenAt,
+    Resumption resumption) {
+  /**
+   * The lowest leader epoch and offset from now on. They lie beyond those of other streams that
+   * have had this stream's name, whose readers would otherwise pass over its new messages.
+   */
+  public record Resumption(int epoch, long offset) {
+    public static final Resumption NONE = new Resumption(0, 0);
+  }
 
   /** For a partition that keeps everything, and has never been recovered. */
   public Assignment(
@@ -44,7 +54,13 @@ public record Assignment(
         !leaving.isEmpty(),
         CleanupPolicy.KEEP_ALL,
         RecoveryPoint.NONE,
-        1);
+        1,
+        0,
+        Resumption.NONE);
+  }
+
+  public boolean isLeaving(int node) {
+    return leaving.stream().anyMatch(slot -> slot.node() == node);
   }
 
   public Stream<ReplicaSlot> slotsAndLeaving() {

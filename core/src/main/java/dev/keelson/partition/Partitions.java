@@ -72,6 +72,17 @@ public interface Partitions {
       Isolation isolation,
       Consumer<ReadResult> done);
 
+  /** As {@link #read}, but also in a stream that this node knows to be deleted and hidden. */
+  default void readEvenIfHidden(
+      long partitionId,
+      long offset,
+      int maxBytes,
+      long waitNanos,
+      Isolation isolation,
+      Consumer<ReadResult> done) {
+    read(partitionId, offset, maxBytes, waitNanos, isolation, done);
+  }
+
   default void read(
       long partitionId, long offset, int maxBytes, long waitNanos, Consumer<ReadResult> done) {
     read(partitionId, offset, maxBytes, waitNanos, Isolation.MESSAGES, done);
@@ -150,9 +161,4 @@ public interface Partitions {
    * Calls the listener each time this node begins to lead a partition. Only for the control loop.
    */
   void onLeadership(Consumer<LeaderHandle> listener);
-
-  /** Whether this node has a log of the partition, even one that is about to go. */
-  default boolean hasReplica(long partitionId) {
-    return leadership(partitionId) != null;
-  }
 }

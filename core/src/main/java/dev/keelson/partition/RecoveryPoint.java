@@ -82,12 +82,6 @@ public record RecoveryPoint(
     return new RecoveryPoint(0, 0, 0, 0, 0, 0, epoch, 0, offset, List.of(), 0, List.of(), 0);
   }
 
-  /** Has only what finds a partition's points in the bucket. */
-  public static RecoveryPoint ofBackup(long version, long restoredTerm) {
-    return new RecoveryPoint(
-        version, 0, 0, 0, 0, restoredTerm, 0, 0, 0, List.of(), 0, List.of(), 0);
-  }
-
   private boolean isBeginning() {
     return equals(beginningAt(epoch, resumeOffset));
   }

@@ -1,6 +1,5 @@
 package dev.keelson.partition;
 
-import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.peer.health.DiskReport;
@@ -61,15 +60,21 @@ public interface ReplicaManager {
     /** Null if the metadata has no such partition. */
     @Nullable Versions versionsOf(long partitionId);
 
-    /** See {@link DeletedReplicas}. */
-    DeletedReplicas.@Nullable Slot deletedSlotIn(long partitionId);
+    /** Whether the partition's stream has been deleted, and is in its grace. */
+    boolean isHidden(long partitionId);
+
+    /**
+     * Whether an earlier release may have deleted the stream of a log of this generation, and not
+     * erased it. It can then be restored from the bucket, which may lack the log's last messages.
+     */
+    boolean mayHaveBeenDeletedUnsaved(long partitionId, long generation);
 
     /** The id of the first partition of this partition's stream, or its own if that is unknown. */
     long streamOf(long partitionId);
 
     /**
      * A hash of the name and number by which clients know the partition, which a stream that is
-     * made again has too. It is 0 if the metadata has no such partition.
+     * made again has too. It is 0 if the partition is gone or hidden.
      */
     long placeOf(long partitionId);
 
@@ -171,9 +176,9 @@ public interface ReplicaManager {
       Consumer<Map<Long, Deletion>> done);
 
   /**
-   * What has become of a partition's replica without a slot.
+   * What has become of a partition's replica that has lost its slot, or its stream's name.
    *
-   * @param endOffset that of its log, 0 if there was no such replica, or {@link #UNKNOWN_END}
+   * @param endOffset that of its log, 0 if there was none, or {@link #UNKNOWN_END}
    * @param isDone false if it has to stay for now
    */
   record Deletion(long endOffset, boolean isDone) {

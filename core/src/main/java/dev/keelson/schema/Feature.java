@@ -9,6 +9,7 @@ public enum Feature {
   // Level 7, since 0.6.0.
   FORWARDED_TRIMS(7, "kafkajs deletes records through any node"),
   LATE_WRITES(7, "a late write of kafkajs cannot be committed with its next transaction"),
+  HIDDEN_STREAMS(7, "with an archive, a deleted stream keeps its replicas until its grace ends"),
   REQUIRED_IF_MATCH(7, "an HTTP change that deletes or replaces something needs If-Match"),
   ;
 

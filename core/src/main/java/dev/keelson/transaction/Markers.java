@@ -28,11 +28,7 @@ record Markers(Loops loops, Partitions partitions, Cluster cluster, Groups group
     Metadata metadata = cluster.metadata();
     Transaction transaction = decision.transaction();
     if (decision.commits() ? metadata.isGone(partitionId) : metadata.isDeleted(partitionId)) {
-      if (decision.commits()) {
-        cluster.backup().keepCommit(partitionId, transaction.toHex(), done);
-      } else {
-        done.accept(true);
-      }
+      done.accept(true);
       return;
     }
     ByteBuffer marker =

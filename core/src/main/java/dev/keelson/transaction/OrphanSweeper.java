@@ -207,7 +207,10 @@ final class OrphanSweeper {
         new Decision(open.transaction(), commits, loop.wallMillis(), own), partitionId, _ -> {});
   }
 
-  /** A transaction that was restored with its stream may have committed while that was deleted. */
+  /**
+   * A transaction that was restored with its stream may have committed while release 0.5.0 had that
+   * deleted.
+   */
   private void end(long partitionId, Transaction.Open open, Runnable abort) {
     Placement placement = markers.cluster().metadata().placement(partitionId);
     if (placement != null

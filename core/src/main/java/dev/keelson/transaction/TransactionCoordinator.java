@@ -212,12 +212,13 @@ final class TransactionCoordinator {
     return id.isOpen() || id.decisions.stream().anyMatch(this::holdsReadersBack);
   }
 
-  /** A partition that is gone has no readers, though its marker may wait for the bucket. */
+  /** A partition that is gone or hidden has no readers. */
   private boolean holdsReadersBack(Decision decision) {
     Metadata metadata = markers.cluster().metadata();
     return Stream.concat(
             decision.participants().partitions().stream()
-                .filter(partitionId -> !metadata.isGone(partitionId))
+                .filter(
+                    partitionId -> !metadata.isGone(partitionId) && !metadata.isHidden(partitionId))
                 .map(partitionId -> Participants.ofPartitions(List.of(partitionId))),
             decision.participants().groups().stream().map(Participants::ofGroup))
         .anyMatch(one -> !rules.isMarked(decision.transaction(), one));

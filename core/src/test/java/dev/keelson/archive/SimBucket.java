@@ -129,10 +129,6 @@ public final class SimBucket implements Bucket {
         .toList();
   }
 
-  public boolean hasFinalPoint(long partitionId) {
-    return objects.keySet().stream().anyMatch(key -> key.contains("/" + partitionId + "/final-"));
-  }
-
   /** Reads with no fault. */
   public RestorePoint seedOf(long clusterId, long partitionId, long term) {
     String folder = BucketClient.folderOf("%016x/".formatted(clusterId), partitionId);

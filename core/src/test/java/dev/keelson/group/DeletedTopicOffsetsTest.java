@@ -4,12 +4,15 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command.DeleteTopics;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeletedTopicOffsetsTest {
   @Test
@@ -35,5 +38,33 @@ class DeletedTopicOffsetsTest {
     seeds.forEach(SimNode::start);
     cluster.runFor(seconds(5));
     assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {GroupCluster.TOPIC, "old"})
+  void aHiddenStreamsOffsetsComeBackWithItThoughANamesakeHadItsOwn(String newName) {
+    var rig =
+        new GroupCluster(
+            Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(600)).start());
+    Simulation cluster = rig.cluster;
+    assertThat(rig.await(rig.consumer().commit(7))).isEqualTo(Errors.NONE);
+    cluster.submit(
+        new DeleteTopics(
+            List.of(requireNonNull(cluster.metadata().topic(GroupCluster.TOPIC)).id())));
+    cluster.runFor(seconds(1));
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(-1);
+
+    cluster.withStream(GroupCluster.TOPIC).runFor(seconds(1));
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(-1);
+    assertThat(rig.await(rig.consumer().commit(9))).isEqualTo(Errors.NONE);
+    cluster.submit(
+        new DeleteTopics(
+            List.of(requireNonNull(cluster.metadata().topic(GroupCluster.TOPIC)).id()), true));
+    cluster.restore(
+        (restores, reply) ->
+            restores.restoreDeleted(Actor.KEELSON, GroupCluster.TOPIC, newName, reply));
+    cluster.runFor(seconds(1));
+
+    assertThat(rig.await(rig.consumer().fetch(newName, 0))).isEqualTo(7);
   }
 }

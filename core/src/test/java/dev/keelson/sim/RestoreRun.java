@@ -12,9 +12,11 @@ import dev.keelson.sim.checks.Invariant;
 import dev.keelson.sim.clients.SimAdmin;
 import dev.keelson.sim.clients.SimWorkload;
 import dev.keelson.sim.faults.BucketFaults;
+import dev.keelson.sim.faults.MistakenDeletions;
 import dev.keelson.sim.faults.Nemesis;
 import dev.keelson.sim.transactions.TransactionWorkload;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -95,6 +97,8 @@ final class RestoreRun {
     var workload = new TransactionWorkload(old, TransactionWorkload.Plant.NONE);
     old.runFor(dice.scaled(seconds(1), seconds(4)));
     boolean isCalm = dice.chance(0.2);
+    Optional<MistakenDeletions> deletions =
+        !isCalm && seed % 2 == 0 ? Optional.of(new MistakenDeletions(old)) : Optional.empty();
     if (isCalm) {
       workload.finish();
     } else if (dice.chance(0.6)) {
@@ -102,11 +106,14 @@ final class RestoreRun {
       suffer(old, new Nemesis(old, settings), settings);
     }
 
+    deletions.ifPresent(MistakenDeletions::stop);
     Simulation cluster = settings.setup(seed).trace(trace).startInPlaceOf(old);
     cluster.isolation = Isolation.STORED;
     cluster.bucket().objects.keySet().removeIf(key -> !keepsCuts && key.contains("/cut-"));
     restoreAmidCrashes(cluster, dice);
-    workload.afterRestore(cluster, !isCalm).finish();
+    if (deletions.stream().allMatch(each -> each.undoIn(cluster))) {
+      workload.afterRestore(cluster, !isCalm).finish();
+    }
     return cluster;
   }
 

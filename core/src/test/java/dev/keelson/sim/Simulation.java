@@ -73,6 +73,10 @@ public final class Simulation {
 
   private final SimNetwork network;
   private final @Nullable SimBucket bucket;
+
+  /** Whether its clients' streams may be deleted for a while. */
+  public boolean hidesStreams;
+
   private final List<SimNode> nodes = new ArrayList<>();
   private final Map<String, Long> streams = new HashMap<>();
   private final List<Consumer<SimNode>> startListeners = new ArrayList<>();
@@ -235,6 +239,10 @@ public final class Simulation {
     nodes.stream()
         .filter(node -> !side.contains(node))
         .forEach(node -> side.forEach(node::cutFrom));
+  }
+
+  public boolean hasArchive() {
+    return bucket != null;
   }
 
   public SimBucket bucket() {

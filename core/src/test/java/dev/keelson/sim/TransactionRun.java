@@ -6,6 +6,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.sim.checks.Liveness;
 import dev.keelson.sim.faults.BucketFaults;
+import dev.keelson.sim.faults.MistakenDeletions;
 import dev.keelson.sim.faults.Nemesis;
 import dev.keelson.sim.transactions.TransactionWorkload;
 import java.util.Optional;
@@ -24,7 +25,11 @@ final class TransactionRun {
       boolean hasArchive,
       TransactionWorkload.Plant plant) {
     RunSettings settings = RunSettings.draw(new Dice(new SplittableRandom(~seed)));
-    Simulation simulation = settings.setup(seed).archive(hasArchive).trace(trace).startUnformed();
+    boolean deletes = hasArchive && seed % 2 == 0;
+    Setup setup = settings.setup(seed).archive(hasArchive).trace(trace);
+    Simulation simulation =
+        (deletes ? setup.archive(bucket -> bucket.graceNanos = seconds(600)) : setup)
+            .startUnformed();
     simulation.trace.add("", () -> "seed " + seed + ": " + settings);
     simulation.isolation = Isolation.STORED;
     var nemesis = new Nemesis(simulation, settings);
@@ -32,15 +37,19 @@ final class TransactionRun {
         hasArchive ? Optional.of(new BucketFaults(simulation)) : Optional.empty();
     var workload = new TransactionWorkload(simulation.awaitReady(), plant);
     simulation.runFor(millis(500));
+    Optional<MistakenDeletions> deletions =
+        deletes ? Optional.of(new MistakenDeletions(simulation)) : Optional.empty();
     nemesis.start();
     simulation.runFor(settings.chaosNanos());
     simulation.await("the last fault to be complete", () -> !nemesis.isBusy());
     nemesis.stop();
     bucket.ifPresent(BucketFaults::stop);
+    deletions.ifPresent(MistakenDeletions::stop);
     simulation.network().heal();
     simulation.nodes().forEach(nemesis::heal);
     simulation.runFor(seconds(1));
-    if (!nemesis.rollbacks.majorityMayBeLost()) {
+    if (!nemesis.rollbacks.majorityMayBeLost()
+        && deletions.stream().allMatch(each -> each.undoIn(simulation))) {
       workload.finish();
     }
     return SeededRun.Summary.of(simulation, nemesis.inflicted(), Liveness.Tally.NONE, false);

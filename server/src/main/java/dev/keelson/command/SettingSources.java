@@ -25,7 +25,7 @@ public final class SettingSources implements IDefaultValueProvider {
       Set.of(
           """
           admin bootstrap brief burst by-rate ca confirm connect-timeout connections consumers create
-          delay dir dry-run floods follow from fsync group http json keys last local logs lost
+          delay deleted dir dry-run erase floods follow from fsync group http json keys last local logs lost
           transactional-id any-node mqtt append manage max-message-size monitor overrule
           new-password-file no-wait nodes out partition partitions password-file patience percent
           batch identities mqtt-topics key key-separator from-json

@@ -22,6 +22,7 @@ import dev.keelson.http.network.Router;
 import dev.keelson.http.restore.RestoreRoutes;
 import dev.keelson.http.routes.AuditRoutes;
 import dev.keelson.http.routes.CommandSubmitter;
+import dev.keelson.http.routes.DeletedStreamRoutes;
 import dev.keelson.http.routes.FaultRoutes;
 import dev.keelson.http.routes.FeatureRoutes;
 import dev.keelson.http.routes.FileRoutes;
@@ -160,6 +161,7 @@ public final class HttpListener {
     routes.addAll(new TransactionRoutes(cluster, node.transactions()).routes());
     routes.addAll(new MergeRoutes(cluster).routes());
     routes.addAll(new RestoreRoutes(cluster, node.restores()).routes());
+    routes.addAll(new DeletedStreamRoutes(cluster).routes());
     routes.addAll(new StatusRoutes(monitor, metrics, collector).routes());
     routes.addAll(new FaultRoutes(node.peers(), cluster, faults).routes());
     routes.addAll(FileRoutes.load());

@@ -340,9 +340,9 @@ public final class NodeMonitor {
   }
 
   private String nameOf(long partitionId) {
-    Topic topic = cluster.metadata().topicOf(partitionId);
+    Topic topic = cluster.metadata().ownerOf(partitionId);
     if (topic != null) {
-      return "partition " + topic.numberOf(partitionId) + " of " + topic.name();
+      return "partition " + topic.numberOf(partitionId) + " of " + topic.label();
     }
     return partitionId == Cluster.CONTROLLER_PARTITION ? "the controller" : "a deleted stream";
   }

@@ -158,7 +158,10 @@ public final class StatusCollector {
         ByteBuffer.wrap(new byte[] {SUSPECTS}),
         abandoned,
         answers -> {
-          List<Topic> allTopics = topics();
+          List<Topic> allTopics =
+              cluster.metadata().allTopics().stream()
+                  .map(each -> each.withName(each.label()))
+                  .toList();
           List<Placement> allPlacements = cluster.metadata().placements();
           offLoop.run(
               () -> Suspects.of(ClusterQuery.split(answers), allTopics, allPlacements),

@@ -5,7 +5,6 @@ import dev.keelson.archive.MissingBackup;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
@@ -242,9 +241,6 @@ public final class ScriptedCluster implements Cluster {
   public boolean refusesClients(int node) {
     return full.contains(node);
   }
-
-  @Override
-  public void onDeletion(Consumer<MetadataUpdate.Snapshot> listener) {}
 
   @Override
   public BackupView backup() {

@@ -19,7 +19,7 @@ class ParametersTest {
     "GET /v1/streams/scans/messages?wait=1, text/event-stream, no limit or wait",
     "POST /v1/streams/scans/messages?key=a&key=b, */*, key is given more than once",
     "POST /v1/streams/scans/batches?key=a, */*, only partition",
-    "DELETE /v1/streams/scans?dryRun=true, */*, takes none",
+    "DELETE /v1/streams/scans/pins?dryRun=true, */*, takes none",
     "GET /v1/features?confirmed=yes, */*, true or false",
     "GET /v1/recovery?overrule=1, */*, true or false"
   })

@@ -19,6 +19,8 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.client.ApiException;
+import dev.keelson.http.routes.DeletedStreamRoutes.DeletedStream;
+import dev.keelson.http.routes.DeletedStreamRoutes.DeletedStreams;
 import dev.keelson.status.Words;
 import dev.keelson.status.streams.StreamList;
 import dev.keelson.status.streams.StreamView;
@@ -39,6 +41,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,8 +50,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "stream",
-    description = "Create, list, describe, change, delete and restore streams.")
+    description = "Create, list, describe, change, delete, restore and erase streams.")
 final class StreamCommand {
+  private static final String DELETED_STREAMS = "/v1/deleted-streams";
   private static final Set<String> SHOWN_AS_LIMITS =
       Set.of("retention.ms", "retention.bytes", "max.message.bytes");
 
@@ -159,8 +163,16 @@ final class StreamCommand {
               arity = "0..1",
               defaultValue = "",
               description = "Only names that begin so.")
-          String prefix)
+          String prefix,
+      @Option(
+              names = "--deleted",
+              description = "List the deleted streams that are still on their nodes.")
+          boolean deleted)
       throws IOException {
+    if (deleted) {
+      listDeleted(api, prefix);
+      return;
+    }
     ObjectNode all = JsonNodeFactory.instance.objectNode();
     ArrayNode streams = all.putArray("streams");
     var table = new TextTable("NAME", "PARTITIONS", "OFFSETS", "SIZE", "STATE");
@@ -170,6 +182,18 @@ final class StreamCommand {
       page.streams().forEach(stream -> addSummary(table, stream));
     }
     api.print(all, table.toString());
+  }
+
+  private static void listDeleted(ApiOptions api, String prefix) throws IOException {
+    List<DeletedStream> found =
+        deletedStreams(api.client()).filter(each -> each.name().startsWith(prefix)).toList();
+    var table = new TextTable("NAME", "PARTITIONS", "DELETED AT");
+    found.forEach(each -> table.add(each.name(), each.partitions(), each.deletedAt()));
+    api.print(JsonNodeFactory.instance.pojoNode(new DeletedStreams(found)), table.toString());
+  }
+
+  private static Stream<DeletedStream> deletedStreams(ApiClient client) throws IOException {
+    return ApiClient.as(DeletedStreams.class, client.get(DELETED_STREAMS)).streams().stream();
   }
 
   @Command(
@@ -321,6 +345,10 @@ final class StreamCommand {
   void delete(
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NAME", description = "Its name.") String name,
+      @Option(
+              names = "--erase",
+              description = "Free its room at once, and leave nothing in the archive to restore.")
+          boolean erases,
       @Mixin Confirmation confirmation)
       throws IOException {
     ApiClient client = api.client();
@@ -328,24 +356,60 @@ final class StreamCommand {
     JsonNode etag = TextNode.valueOf("\"none\"");
     try {
       JsonNode now = client.get(ApiClient.streamPath(name));
-      confirmation.require(contentsOf(ApiClient.as(StreamView.class, now)));
+      confirmation.require(
+          contentsOf(ApiClient.as(StreamView.class, now)) + (erases ? ", for good" : ""));
       etag = now.path("etag");
     } catch (ApiException e) {
-      if (!e.isNotFound() || confirmation.isNeeded()) {
+      if (e.isNotFound()
+          && erases
+          && deletedStreams(client).anyMatch(each -> each.name().equals(name))) {
+        throw new CommandFailure(
+            "%s is deleted already. Erase it with `keelson stream erase %s`."
+                .formatted(name, name));
+      } else if (!e.isNotFound() || confirmation.isNeeded()) {
         throw e;
       }
     }
-    JsonNode answer = client.change("DELETE", ApiClient.streamPath(name), etag, null);
+    JsonNode answer =
+        client.change(
+            "DELETE", ApiClient.streamPath(name) + (erases ? "?erase=true" : ""), etag, null);
     if (answer.has("pendingOn")) {
       throw new CommandFailure(answer.path("detail").asText());
     }
-    api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
+    api.print(
+        JsonNodeFactory.instance.objectNode().put("deleted", name),
+        (erases ? "Erased " : "Deleted ") + name + ".");
+  }
+
+  @Command(
+      name = "erase",
+      description =
+          "End the grace of the deleted streams of a name now, which frees their room. A live stream is not touched.")
+  void erase(
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "NAME", description = "Their name.") String name,
+      @Mixin Confirmation confirmation)
+      throws IOException {
+    ApiClient client = api.client();
+    List<DeletedStream> found =
+        deletedStreams(client).filter(each -> each.name().equals(name)).toList();
+    if (found.isEmpty()) {
+      throw new CommandFailure(
+          "No deleted stream named %s is on the nodes. See `keelson stream list --deleted`."
+              .formatted(name));
+    }
+    String what = Words.count(found.size(), "deleted stream") + " named " + name;
+    confirmation.require(what + ", for good");
+    for (DeletedStream each : found) {
+      client.send("DELETE", DELETED_STREAMS + "/" + each.id(), null);
+    }
+    api.print(JsonNodeFactory.instance.objectNode().put("erased", name), "Erased " + what + ".");
   }
 
   @Command(
       name = "restore",
       description =
-          "Bring back from the archive a deleted stream, or messages that expired by mistake.")
+          "Bring back a deleted stream, or messages that expired by mistake. It needs an archive.")
   void restore(
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NAME", description = "Its name.") String name,
@@ -372,7 +436,11 @@ final class StreamCommand {
     JsonNode answer =
         RestoreProgress.follow(
             api, () -> client.send("POST", path + "/undelete?as=" + ApiClient.escape(as), null));
-    api.print(answer, "Restored " + as + ".\n\n" + RestoreProgress.ends(answer));
+    String lack =
+        answer.hasNonNull("mayLack")
+            ? "\n\n" + RestoreProgress.ends(answer) + "\n" + answer.path("mayLack").asText()
+            : " It is as it was when it was deleted.";
+    api.print(answer, "Restored " + as + "." + lack);
   }
 
   private static void restoreExpired(ApiOptions api, ApiClient client, StreamView before)

@@ -49,18 +49,10 @@ public record ArchiveHealth(Loop loop, Cluster cluster, @Nullable Archive archiv
     return archive != null && archive.isSearching();
   }
 
-  /** The backup that some of this node's partitions, or a deleted stream, still need, or null. */
+  /** The backup that some of this node's partitions still need, or null. */
   public @Nullable Origin neededBackup() {
-    RestoredFrom parent =
-        inheritingPartitions() == 0 && !hasDeletedHeir()
-            ? null
-            : RestoredFrom.in(cluster.metadata());
+    RestoredFrom parent = inheritingPartitions() == 0 ? null : RestoredFrom.in(cluster.metadata());
     return parent == null ? null : parent.origins().getFirst();
-  }
-
-  private boolean hasDeletedHeir() {
-    return DeletedStreams.uncopiedIn(cluster.metadata()).stream()
-        .anyMatch(id -> cluster.metadata().placement(id) == null);
   }
 
   public int inheritingPartitions() {

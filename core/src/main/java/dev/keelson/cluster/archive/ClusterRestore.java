@@ -124,7 +124,7 @@ final class ClusterRestore {
   /** Keelson's own topics come last: a coordinator forgets the offsets of streams that it lacks. */
   private void plan() {
     List<Topic> topics =
-        backup.metadata().topics().stream()
+        backup.metadata().allTopics().stream()
             .filter(
                 topic -> !(topic.settings().internal() && topic.name().startsWith(NOT_RESTORED)))
             .sorted(Comparator.comparing(topic -> topic.settings().internal()))

@@ -10,8 +10,8 @@ import java.util.TreeMap;
  * A restore point of each partition that had had transactions, from one instant at which no marker
  * was on its way. So each transaction has its markers in all of them, or in none.
  *
- * @param version the metadata's at that instant, which orders it among the commits that {@link
- *     StoredBackup#keepCommit} has kept
+ * @param version the metadata's at that instant, which orders it among the commits that release
+ *     0.5.0 has kept for deleted streams
  */
 record ConsistentCut(long wallMillis, Map<Long, Stamp> points, long version) {
   Encoder write(Encoder out) {

@@ -267,7 +267,7 @@ public final class ConsistentCuts {
 
     private long sumOfPartitions() {
       var all = new Tally();
-      cluster.metadata().topics().forEach(topic -> topic.partitionIds().forEach(all::add));
+      cluster.metadata().allTopics().forEach(topic -> topic.partitionIds().forEach(all::add));
       return all.sum;
     }
   }

@@ -4,6 +4,7 @@ import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
@@ -16,19 +17,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * Empties the folders of deleted streams' partitions. The node that leads the controller lists the
  * folders once in each period of grace, and empties those that it had found deleted the last time.
+ * Those of {@linkplain ValueFamily#ERASED erased} partitions it empties at once.
  *
  * <p>A restore writes its seeds, and then checks that the stream is still on record. This class
  * deletes the record, and then looks for seeds. So if the two race, one of them gives way.
  */
 public final class DeletedPartitions {
+  /** Folders to empty, each for as long as it {@code isDue}. */
+  private record Sweep(
+      ArrayDeque<Long> left, LongPredicate isDue, LongConsumer onEmptied, Runnable done) {}
+
   private static final Pattern FOLDER = Pattern.compile("([1-8]\\d{18}|[1-9]\\d{0,17})/");
 
   private final Loop loop;
@@ -37,8 +43,12 @@ public final class DeletedPartitions {
   private final BucketClient client;
   private Set<Long> foundDeleted = new TreeSet<>();
 
-  /** See {@link DeletedStreams#uncopiedIn}. These are from before the round's listing. */
-  private List<Long> marked = List.of();
+  private final MetadataBackup backup;
+
+  /** The erased partitions that are still marked so, and whose folders this node has emptied. */
+  private final Set<Long> emptied = new HashSet<>();
+
+  private boolean isErasing;
 
   private long deletedPartitions;
   private final ServiceClock clock;
@@ -46,14 +56,56 @@ public final class DeletedPartitions {
   /** When each seed was first seen in a folder that is due. */
   private final Map<Long, Map<String, Long>> seedsSeenMillis = new HashMap<>();
 
-  public DeletedPartitions(Loop loop, Cluster cluster, Partitions partitions, BucketClient client) {
+  public DeletedPartitions(
+      Loop loop,
+      Cluster cluster,
+      Partitions partitions,
+      BucketClient client,
+      MetadataBackup backup) {
+    this.backup = backup;
     this.loop = loop;
     this.cluster = cluster;
     this.partitions = partitions;
     this.client = client;
     clock = new ServiceClock(loop, 0);
     cluster.onChange(this::noteRestores);
+    loop.every(client.settings().retryNanos(), this::erase);
     awaitNextRound();
+  }
+
+  /**
+   * Whether the partition's mark may go. Until a snapshot with the mark is stored, the bucket may
+   * get a record of its stream as one that can be restored.
+   */
+  boolean isEmptied(long partitionId) {
+    return cluster.metadata().placement(partitionId) != null
+        || (emptied.contains(partitionId) && hasStoredDeletions());
+  }
+
+  private boolean hasStoredDeletions() {
+    return backup.hasStored(cluster.metadata().deletionsVersion());
+  }
+
+  private boolean mayDelete() {
+    return client.mayDelete() && partitions.leadership(Cluster.CONTROLLER_PARTITION) != null;
+  }
+
+  /** The backup must first lose the stream, unless the bucket is too full to take a snapshot. */
+  private void erase() {
+    if (isErasing || !mayDelete() || (client.isTrusted() && !hasStoredDeletions())) {
+      return;
+    }
+    var due = new TreeSet<Long>();
+    ValueFamily.ERASED.names(cluster.metadata()).forEach(id -> due.add(Long.valueOf(id)));
+    emptied.retainAll(due);
+    due.removeIf(id -> emptied.contains(id) || !cluster.metadata().isGone(id));
+    isErasing = true;
+    forget(new Sweep(new ArrayDeque<>(due), this::isErased, emptied::add, () -> isErasing = false));
+  }
+
+  private boolean isErased(long partitionId) {
+    return ValueFamily.ERASED.has(cluster.metadata(), partitionId)
+        && cluster.metadata().isGone(partitionId);
   }
 
   private void awaitNextRound() {
@@ -73,8 +125,7 @@ public final class DeletedPartitions {
   }
 
   private void beginRound() {
-    if (client.mayDelete() && partitions.leadership(Cluster.CONTROLLER_PARTITION) != null) {
-      marked = DeletedStreams.uncopiedIn(cluster.metadata());
+    if (mayDelete()) {
       list("", new TreeSet<>());
     } else {
       awaitNextRound();
@@ -91,11 +142,7 @@ public final class DeletedPartitions {
             var due = new ArrayDeque<>(deleted.stream().filter(foundDeleted::contains).toList());
             foundDeleted = deleted;
             seedsSeenMillis.keySet().retainAll(deleted);
-            unmarkAllBut(
-                deleted.stream()
-                    .filter(Predicate.not(Set.copyOf(due)::contains))
-                    .collect(Collectors.toSet()));
-            forget(due);
+            forget(new Sweep(due, deleted::contains, _ -> {}, this::awaitNextRound));
           } else {
             names.stream()
                 .map(FOLDER::matcher)
@@ -106,14 +153,6 @@ public final class DeletedPartitions {
             list(names.getLast(), deleted);
           }
         });
-  }
-
-  private void unmarkAllBut(Set<Long> inTheirGrace) {
-    for (long id : marked) {
-      if (!inTheirGrace.contains(id)) {
-        DeletedStreams.unmark(cluster, id);
-      }
-    }
   }
 
   /** A partition that this history has never known may be a rival's, or come back with a node. */
@@ -127,18 +166,24 @@ public final class DeletedPartitions {
   }
 
   /** A stream can be restored only while all its objects are there. */
-  private void forget(ArrayDeque<Long> due) {
-    if (due.isEmpty()) {
-      awaitNextRound();
+  private void forget(Sweep sweep) {
+    if (sweep.left.isEmpty()) {
+      sweep.done.run();
       return;
     }
-    Set<Long> partitionIds = new HashSet<>(due);
+    Set<Long> partitionIds = new HashSet<>(sweep.left);
     client.call(
         bucket -> {
           new MetadataFolder(bucket, client.clusterFolder()).forgetDeleted(partitionIds);
-          return due;
+          return true;
         },
-        forgotten -> empty(forgotten == null ? new ArrayDeque<>() : forgotten));
+        isForgotten -> {
+          if (isForgotten == null) {
+            sweep.done.run();
+          } else {
+            empty(sweep);
+          }
+        });
   }
 
   /** A stream that is restored, and then deleted again, has its whole period of grace again. */
@@ -150,22 +195,23 @@ public final class DeletedPartitions {
     }
   }
 
-  private void empty(ArrayDeque<Long> due) {
-    if (due.isEmpty() || !client.mayDelete()) {
-      awaitNextRound();
-      return;
+  private void empty(Sweep sweep) {
+    Long partitionId = sweep.left.poll();
+    if (partitionId == null || !client.mayDelete()) {
+      sweep.done.run();
+    } else if (isErased(partitionId)) {
+      empty(partitionId, sweep); // The controller refuses its restore.
+    } else {
+      client.call(
+          bucket -> RestorePoint.seedsIn(bucket, client.folderOf(partitionId)),
+          seeds -> {
+            if (seeds == null || mayBeRestoring(partitionId, seeds)) {
+              empty(sweep);
+            } else {
+              empty(partitionId, sweep);
+            }
+          });
     }
-    long partitionId = due.getFirst();
-    client.call(
-        bucket -> RestorePoint.seedsIn(bucket, client.folderOf(partitionId)),
-        seeds -> {
-          if (seeds == null || mayBeRestoring(partitionId, seeds)) {
-            due.removeFirst();
-            empty(due);
-          } else {
-            emptyFirst(due);
-          }
-        });
   }
 
   private boolean mayBeRestoring(long partitionId, List<String> seeds) {
@@ -175,19 +221,22 @@ public final class DeletedPartitions {
     return seen.values().stream().anyMatch(millis -> millis > settledMillis);
   }
 
-  private void emptyFirst(ArrayDeque<Long> due) {
-    String folder = client.folderOf(due.getFirst());
+  private void empty(long partitionId, Sweep sweep) {
+    String folder = client.folderOf(partitionId);
     client.call(
-        bucket -> bucket.list(folder, "").stream().filter(name -> !name.endsWith("/")).toList(),
+        bucket -> {
+          List<String> names = bucket.list(folder, "");
+          client.requireMarker(bucket); // An unmounted folder lists as empty.
+          return names.stream().filter(name -> !name.endsWith("/")).toList();
+        },
         names -> {
-          if (names == null
-              || names.isEmpty()
-              || !client.mayDelete()
-              || !foundDeleted.contains(due.getFirst())) {
-            due.removeFirst();
-            empty(due);
+          if (names == null || !client.mayDelete() || !sweep.isDue.test(partitionId)) {
+            empty(sweep);
+          } else if (names.isEmpty()) {
+            sweep.onEmptied.accept(partitionId);
+            empty(sweep);
           } else {
-            client.delete(folder, names, _ -> emptyFirst(due));
+            client.delete(folder, names, _ -> empty(partitionId, sweep));
           }
         });
   }

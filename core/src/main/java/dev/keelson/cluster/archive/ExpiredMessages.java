@@ -14,60 +14,23 @@ import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Consumer;
-import java.util.function.IntPredicate;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Asks a stream's replicas, over the gossip links, for their part in a restore: the leaders to
- * bring back its expired messages, or those of a deleted stream whether they have saved their last
- * ones.
- */
+/** Asks a stream's leaders, over the gossip links, to bring back its expired messages. */
 final class ExpiredMessages {
   private static final long PAUSE_NANOS = Nanos.millis(250);
   private static final long PATIENCE_NANOS = Nanos.seconds(30);
 
-  /** A node of release 0.4.0 does not put its id in its answer. */
-  private static final int UNNAMED = -1;
-
-  /**
-   * A node answers once its metadata has {@code version}, and so the mended retention.
-   *
-   * @param deleted if there are any, a node only names those partitions of which it still has a log
-   */
-  private record Question(long order, long version, UUID topic, List<Long> deleted) {
+  /** A node answers once its metadata has {@code version}, and so the mended retention. */
+  private record Question(long order, long version, UUID topic) {
     ByteBuffer encode() {
-      var out = new Encoder().bits(order).number(version).uuid(topic);
-      return out.ignorable(1, deleted, List.<Long>of(), ids -> out.list(ids, out::number))
-          .end()
-          .written();
+      return new Encoder().bits(order).number(version).uuid(topic).end().written();
     }
   }
 
-  /** Of a deleted stream, a node's entries are the replicas that it still has. */
-  private record Answer(List<Map.Entry<Integer, Long>> entries, int node, boolean lacksBucket) {
-    static Answer decode(ByteBuffer bytes) {
-      var in = new Decoder(bytes);
-      return in.end(
-          new Answer(
-              in.list(() -> Map.entry(in.integer(), in.number())),
-              in.tagged(1, in::integer, UNNAMED),
-              in.tagged(2, in::flag, false)));
-    }
-
-    boolean isDone() {
-      return entries.isEmpty();
-    }
-  }
-
-  private final Loop loop;
-  private final long startedNanos;
   private final Cluster cluster;
   private final Partitions partitions;
   private final @Nullable Archive archive;
@@ -75,8 +38,7 @@ final class ExpiredMessages {
 
   ExpiredMessages(
       Loop loop, Peers peers, Cluster cluster, Partitions partitions, @Nullable Archive archive) {
-    this.loop = loop;
-    startedNanos = loop.nanos();
+
     this.cluster = cluster;
     this.partitions = partitions;
     this.archive = archive;
@@ -88,13 +50,7 @@ final class ExpiredMessages {
             cluster::neighbours,
             bytes -> {
               var in = new Decoder(bytes);
-              Question question =
-                  in.end(
-                      new Question(
-                          in.bits(),
-                          in.number(),
-                          in.uuid(),
-                          in.tagged(1, () -> in.list(in::number), List.of())));
+              Question question = in.end(new Question(in.bits(), in.number(), in.uuid()));
               return reply -> reply.accept(answer(question));
             });
   }
@@ -102,13 +58,7 @@ final class ExpiredMessages {
   private ByteBuffer answer(Question question) {
     Topic topic = cluster.metadata().topic(question.topic);
     var starts = new TreeMap<Integer, Long>();
-    if (!question.deleted.isEmpty()) {
-      question.deleted.stream()
-          .filter(partitions::hasReplica)
-          .forEach(id -> starts.put(starts.size(), id));
-    } else if (archive != null
-        && topic != null
-        && cluster.metadata().version() >= question.version) {
+    if (archive != null && topic != null && cluster.metadata().version() >= question.version) {
       for (int i = 0; i < topic.partitions(); i++) {
         int partition = i;
         if (partitions.leadership(topic.partitionId(i)) != null) {
@@ -120,68 +70,23 @@ final class ExpiredMessages {
     }
     var out = new Encoder();
     return out.list(starts.entrySet(), each -> out.number(each.getKey()).number(each.getValue()))
-        .ignorable(1, cluster.self(), UNNAMED, node -> out.number(node))
-        .ignorable(2, hasLongLackedBucket(), false, out::flag)
         .end()
         .written();
   }
 
-  private boolean hasLongLackedBucket() {
-    if (archive == null) {
-      return false;
-    }
-    long longNanos = 2 * archive.client().settings().intervalNanos();
-    return loop.nanos() - startedNanos > longNanos && archive.client().isDistrustedFor(longNanos);
-  }
-
-  /**
-   * Runs {@code then} once no node within reach is still saving the deleted stream, and tells it
-   * which nodes have said so.
-   *
-   * @param suffice whether those are enough to do without nodes that have long lacked the bucket
-   */
-  void awaitFinalPoints(
-      RestoreOrder run, Topic topic, Predicate<IntPredicate> suffice, Consumer<IntPredicate> then) {
-    run.report("Waiting for the nodes to upload its last messages");
-    query.ask(
-        new Question(0, Long.MAX_VALUE, topic.id(), topic.partitionIds()).encode(),
-        () -> false,
-        bytes -> {
-          List<Answer> answers = answersIn(bytes);
-          Set<Integer> done =
-              answers.stream().filter(Answer::isDone).map(Answer::node).collect(Collectors.toSet());
-          IntPredicate isDone =
-              node ->
-                  done.contains(node)
-                      || (done.contains(UNNAMED)
-                          && cluster.isUp(node)
-                          && answers.stream().noneMatch(each -> each.node == node));
-          if (answers.stream()
-                  .allMatch(each -> each.isDone() || (each.lacksBucket && suffice.test(isDone)))
-              || cluster.metadata().topic(topic.id()) != null) {
-            then.accept(isDone);
-          } else {
-            run.later(PAUSE_NANOS, () -> awaitFinalPoints(run, topic, suffice, then));
-          }
-        });
-  }
-
-  private static List<Answer> answersIn(ByteBuffer answers) {
-    return ClusterQuery.split(answers).stream().map(Answer::decode).toList();
-  }
-
   private static Map<Integer, Long> entriesIn(ByteBuffer answers) {
     var entries = new TreeMap<Integer, Long>();
-    for (Answer answer : answersIn(answers)) {
-      answer.entries.forEach(each -> entries.put(each.getKey(), each.getValue()));
+    for (ByteBuffer answer : ClusterQuery.split(answers)) {
+      var in = new Decoder(answer);
+      in.end(in.list(() -> Map.entry(in.integer(), in.number())))
+          .forEach(each -> entries.put(each.getKey(), each.getValue()));
     }
     return entries;
   }
 
   void restore(RestoreOrder run, Topic topic) {
     var question =
-        new Question(
-            run.loop().random().nextLong(), cluster.metadata().version(), topic.id(), List.of());
+        new Question(run.loop().random().nextLong(), cluster.metadata().version(), topic.id());
     ask(run, topic, question, new TreeMap<>(), run.loop().nanos());
   }
 

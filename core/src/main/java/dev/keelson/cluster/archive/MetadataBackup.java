@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the metadata in the bucket. Three times in each interval, the node that leads the
  * controller has its copy confirmed, and then stores a snapshot, or notes that the last one is
- * still current. A change to the accounts is stored at once, since its answer waits for that.
+ * still current. A change to the accounts is stored at once, since its answer waits for that. So is
+ * a deletion, since room may be freed only afterwards.
  *
  * <p>After a recovery of the controller, the bucket may have the only copy of the last changes. So
  * its snapshot is first merged, like that of a returning node.
@@ -77,7 +78,7 @@ public final class MetadataBackup {
     client = archive.client();
     loop.every(client.settings().retryNanos(), this::tick);
     hurryAtNanos = loop.nanos();
-    cluster.onChange(this::storeAccounts);
+    cluster.onChange(this::storeIfUrgent);
   }
 
   private void tick() {
@@ -100,7 +101,7 @@ public final class MetadataBackup {
     boolean isLate = lateNanos > client.settings().intervalNanos();
     archive.setBacklogAge(Cluster.CONTROLLER_PARTITION, isLate ? Nanos.toMillis(lateNanos) : -1);
     if (lateNanos < 0 || !client.isTrusted()) {
-      storeAccounts();
+      storeIfUrgent();
     } else if (mergedHistory != History.idOf(cluster.metadata())) {
       mergeStored();
     } else if (round == null) {
@@ -112,7 +113,7 @@ public final class MetadataBackup {
     } else if (!isBusy && round.isConfirmed.getAsBoolean()) {
       store();
     } else {
-      storeAccounts();
+      storeIfUrgent();
     }
   }
 
@@ -147,10 +148,11 @@ public final class MetadataBackup {
         .map(Snapshot::toMetadata);
   }
 
-  private void storeAccounts() {
+  private void storeIfUrgent() {
     if (!isBusy
         && stored != null
-        && cluster.metadata().accountsVersion() > stored.version()
+        && Math.max(cluster.metadata().accountsVersion(), cluster.metadata().deletionsVersion())
+            > stored.version()
         && client.isTrusted()
         && loop.nanos() >= hurryAtNanos) {
       hurryAtNanos = loop.nanos() + HURRIED_NANOS_PER_BYTE * cluster.metadata().sizeBytes();
@@ -222,7 +224,7 @@ public final class MetadataBackup {
             mendedLosses = losses;
             storedContentVersion = contentVersion;
             dueAtNanos = confirmed == null ? dueAtNanos : confirmed.nanos + roundNanos();
-            loop.schedule(Math.max(0, hurryAtNanos - loop.nanos()), this::storeAccounts);
+            loop.schedule(Math.max(0, hurryAtNanos - loop.nanos()), this::storeIfUrgent);
           }
         });
   }

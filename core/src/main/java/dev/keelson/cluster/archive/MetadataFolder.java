@@ -8,6 +8,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.MetadataUpdate.Snapshot;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.schema.Encoder;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata in one cluster's folder of a bucket: the last few snapshots, and a small one for
- * each stream that has lately been deleted. Every method blocks.
+ * each stream that has lately left the metadata, and can still be restored. Every method blocks.
  */
 record MetadataFolder(Bucket bucket, String clusterFolder) {
   private static final String CUT = "cut-";
@@ -148,24 +149,26 @@ record MetadataFolder(Bucket bucket, String clusterFolder) {
     }
   }
 
-  /** Keeps each stream that one snapshot has, and the next lacks. */
+  /** Keeps each stream that one snapshot has, and the next lacks but has not marked as erased. */
   void keepDeleted(Snapshot before, Snapshot after) throws IOException {
     Set<UUID> left = topicsIn(after).map(Topic::id).collect(Collectors.toSet());
     List<Topic> deleted = topicsIn(before).filter(topic -> !left.contains(topic.id())).toList();
     Metadata old = deleted.isEmpty() ? new Metadata(0, 0, 0) : before.toMetadata();
+    Metadata present = deleted.isEmpty() ? old : after.toMetadata();
     for (Topic topic : deleted) {
-      keepDeleted(Snapshot.of(topic, old));
+      if (!isErased(topic, present)) {
+        String name =
+            prefixOf(topic.name()) + Sealed.newestFirst(old.version()) + "-" + topic.partitionId(0);
+        write(deletedFolder() + name, Snapshot.of(topic, old));
+      }
     }
   }
 
-  void keepDeleted(Snapshot stream) throws IOException {
-    Topic topic = topicsIn(stream).findFirst().orElseThrow();
-    String name =
-        prefixOf(topic.name()) + Sealed.newestFirst(stream.version()) + "-" + topic.partitionId(0);
-    write(deletedFolder() + name, stream);
+  static boolean isErased(Topic topic, Metadata metadata) {
+    return ValueFamily.ERASED.has(metadata, topic.partitionId(0));
   }
 
-  static Stream<Topic> topicsIn(Snapshot snapshot) {
+  private static Stream<Topic> topicsIn(Snapshot snapshot) {
     return snapshot.changes().stream()
         .filter(Change.TopicPut.class::isInstance)
         .map(change -> ((Change.TopicPut) change).topic());
@@ -183,9 +186,8 @@ record MetadataFolder(Bucket bucket, String clusterFolder) {
    * The last stream of that name that is gone, as it was at its last deletion, which may have been
    * under another name. The newest snapshot may still have it.
    */
-  Optional<Deleted> findDeleted(
-      String streamName, List<Snapshot> unrecorded, Predicate<Topic> isGone) throws IOException {
-    var known = new ArrayList<>(unrecorded);
+  Optional<Deleted> findDeleted(String streamName, Predicate<Topic> isGone) throws IOException {
+    var known = new ArrayList<Snapshot>();
     for (Mark snapshot : newest().stream().toList()) {
       known.add(read(snapshot));
     }

@@ -23,7 +23,12 @@ public sealed interface RestoreResult {
   /** Each partition of a stream that had not been deleted now starts at its offset here. */
   record Untrimmed(List<Long> startOffsets) implements RestoreResult {}
 
-  /** {@code backup} is null unless a whole cluster was restored. */
+  /**
+   * The cluster or the stream is back.
+   *
+   * @param backup null unless a whole cluster was restored
+   * @param ends empty for a hidden stream, which lacks nothing
+   */
   record Done(boolean isNew, @Nullable RestoredFrom backup, List<End> ends)
       implements RestoreResult {}
 

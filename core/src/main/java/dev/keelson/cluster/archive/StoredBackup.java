@@ -4,19 +4,13 @@ import dev.keelson.archive.BackupView;
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.Sealed;
-import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.Command;
-import dev.keelson.cluster.CommandResult;
-import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.archive.Archive;
-import dev.keelson.partition.archive.RestorePoint;
 import dev.keelson.schema.Encoder;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -26,24 +20,19 @@ public final class StoredBackup implements BackupView {
 
   private static final String COMMIT = "commit-";
 
-  private record Commit(String folder, String name, Consumer<Boolean> isSettled) {}
-
   private final Loop loop;
   private final Cluster cluster;
   private final Archive archive;
   private final BucketClient client;
-  private final long startedNanos;
+
   private long storedVersion;
   private boolean isLooking;
-  private final List<Commit> undated = new ArrayList<>();
-  private boolean isDating;
 
   public StoredBackup(Loop loop, Cluster cluster, Archive archive) {
     this.loop = loop;
     this.cluster = cluster;
     this.archive = archive;
     client = archive.client();
-    startedNanos = loop.nanos();
   }
 
   @Override
@@ -58,65 +47,6 @@ public final class StoredBackup implements BackupView {
     } else {
       await(cluster.metadata().accountsVersion(), loop.nanos(), isStored);
     }
-  }
-
-  /** A failing bucket is awaited for as long as the deleted stream could be restored. */
-  @Override
-  public void keepCommit(long partitionId, String transaction, Consumer<Boolean> isSettled) {
-    long patienceNanos =
-        2 * Math.max(client.settings().graceNanos(), client.settings().intervalNanos());
-    if (!client.isTrusted()) {
-      isSettled.accept(
-          client.isDistrustedFor(patienceNanos)
-              && loop.loops().nanos() - startedNanos > patienceNanos);
-      return;
-    }
-    Consumer<Boolean> reply = loop.loops().replyHere(isSettled);
-    loop.execute(
-        () -> {
-          undated.add(new Commit(client.folderOf(partitionId), COMMIT + transaction, reply));
-          dateCommits();
-        });
-  }
-
-  /** A version that is made now is above those of all cuts so far, and of none to come. */
-  private void dateCommits() {
-    if (isDating || undated.isEmpty()) {
-      return;
-    }
-    isDating = true;
-    List<Commit> commits = List.copyOf(undated);
-    undated.clear();
-    ValueFamily<Long> family = ValueFamily.KEPT_COMMITS;
-    cluster.submit(
-        Actor.KEELSON,
-        new Command.PutValue(
-            family.key(ValueFamily.ONLY), family.encode(loop.random().nextLong()), false),
-        result -> {
-          isDating = false;
-          for (Commit commit : commits) {
-            if (result instanceof CommandResult.Decided) {
-              store(commit, cluster.metadata().version());
-            } else {
-              commit.isSettled.accept(false);
-            }
-          }
-          dateCommits();
-        });
-  }
-
-  /** A new coordinator sends its markers again, and a cut may have had the first ones. */
-  private void store(Commit commit, long version) {
-    client.call(
-        bucket -> {
-          if (!bucket.has(commit.folder, commit.name)) {
-            bucket.put(commit.folder + RestorePoint.NONE_YET, List.of());
-            Sealed.put(bucket, commit.folder + commit.name, new Encoder().number(version).end());
-          }
-          client.requireMarker(bucket);
-          return true;
-        },
-        isStored -> commit.isSettled.accept(isStored != null));
   }
 
   @Override

@@ -54,7 +54,7 @@ record CommandDescriber(MetadataDelta delta) {
       details = componentsFrom(1, subject);
     } else {
       target = text(subject);
-      details = "";
+      details = componentsFrom(1, command);
     }
     target = AuditRecord.printable(target, maxChars);
     details = AuditRecord.printable(details, Math.max(3, maxChars - target.length()));
@@ -94,12 +94,12 @@ record CommandDescriber(MetadataDelta delta) {
 
   /** A topic that this delta deletes is still in the committed metadata. */
   private String topicName(UUID id) {
-    Topic topic = delta.committed().topic(id);
+    Topic topic = delta.committed().topicEvenIfHidden(id);
     return topic == null ? id.toString() : topic.name();
   }
 
   private String partitionName(long partitionId) {
-    Topic topic = delta.committed().topicOf(partitionId);
+    Topic topic = delta.committed().ownerOf(partitionId);
     if (topic == null) {
       return partitionId == Cluster.CONTROLLER_PARTITION ? "(controller)" : "#" + partitionId;
     }

@@ -170,7 +170,7 @@ record CommandOrder(MetadataDelta delta) {
           topics.stream()
               .map(Command.NewTopic::name)
               .filter(name -> !validateOnly && delta.topic(name) == null);
-      case Command.DeleteTopics(var ids) -> ids.stream().flatMap(id -> nameOf(delta.topic(id)));
+      case Command.DeleteTopics(var ids, _) -> ids.stream().flatMap(id -> nameOf(delta.topic(id)));
       case Command.AddPartitions add ->
           nameOf(add.validateOnly() ? null : delta.topic(add.topic()));
       case Command.AlterSettings alter -> nameOf(delta.topic(alter.topic()));
@@ -195,6 +195,8 @@ record CommandOrder(MetadataDelta delta) {
       // A deleted stream is found by any name that it has had, so its restores conflict by its id.
       case Command.RestoreTopic restore ->
           Stream.of("stream/" + restore.as().topic().id(), restore.as().topic().name());
+      case Command.RestoreHidden restore -> Stream.of("stream/" + restore.topic(), restore.name());
+      case Command.EraseHidden erase -> Stream.of("stream/" + erase.topic());
       case Command.RestoreBackup _ -> Stream.empty();
       case Command.SetFeatureLevel _ -> Stream.of("level/");
       // A recovery's orders name the placements for which they were planned.

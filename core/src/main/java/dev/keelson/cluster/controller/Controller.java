@@ -5,10 +5,10 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Graces;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.audit.AuditArchiver;
-import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.balance.LoadSurvey;
 import dev.keelson.cluster.balance.TrafficBalancer;
 import dev.keelson.cluster.gossip.NodeHealth;
@@ -106,6 +106,7 @@ public final class Controller {
   private final ControllerLog log;
   private final Placer placer;
   private final ReplicaMover mover;
+  private final HiddenStreams hidden;
   private final TrafficBalancer balancer;
   private final CreationThrottle creations;
   private final CoalescedTask step;
@@ -136,7 +137,9 @@ public final class Controller {
       Consumer<MetadataDelta> loneRuns,
       Absences absences,
       Supplier<AccountKeys.MergeRules> mergeRules,
+      Graces graces,
       ClusterSettings settings) {
+    hidden = new HiddenStreams(loop, health, graces);
     this.mergeRules = mergeRules;
     this.loop = loop;
     this.leadership = leadership;
@@ -219,8 +222,15 @@ public final class Controller {
   }
 
   private ControllerLogic logicFor(MetadataDelta delta) {
-    var audit = new AuditRecorder(delta, loop.wallMillis());
-    return new ControllerLogic(delta, placer, health::isUp, announcedEpoch, loop.random(), audit);
+
+    return new ControllerLogic(
+        delta,
+        placer,
+        hidden::makeRoom,
+        health::isUp,
+        announcedEpoch,
+        loop.random(),
+        loop.wallMillis());
   }
 
   private void step() {
@@ -376,6 +386,9 @@ public final class Controller {
       }
     }
     if (!Migration.isGathering(cache.metadata())) {
+      if (!isRestoring()) {
+        hidden.contribute(delta);
+      }
       mover.contribute(delta);
       balancer.contribute(delta);
     }

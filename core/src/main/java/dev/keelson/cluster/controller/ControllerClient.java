@@ -109,7 +109,7 @@ public final class ControllerClient {
     Metadata known = cache.metadata();
     Stream<@Nullable Topic> topics =
         switch (command) {
-          case Command.DeleteTopics(var ids) -> ids.stream().map(known::topic);
+          case Command.DeleteTopics(var ids, _) -> ids.stream().map(known::topic);
           case Command.AddPartitions add -> Stream.of(add.topic()).map(known::topic);
           case Command.AlterSettings alter -> Stream.of(alter.topic()).map(known::topic);
           case Command.Unpin(var id) -> Stream.of(id).map(known::topic);

@@ -28,6 +28,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Capacity;
+import dev.keelson.cluster.placement.FreedRoom;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.returned.Ledger;
 import dev.keelson.partition.Assignment.ReplicaSlot;
@@ -42,6 +43,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -51,17 +53,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControllerLogic {
 
+  /** See {@link HiddenStreams#makeRoom}. */
+  interface RoomMaker {
+    boolean makeRoom(MetadataDelta delta, Predicate<FreedRoom> fits);
+  }
+
   private static final int MAX_REPLICAS = 7;
   private static final int UNCOUNTED = -1;
 
   private final MetadataDelta delta;
   private final Placer placer;
+  private final RoomMaker hidden;
   private final FeatureLevelRules featureLevels;
   private final DeletionRules deletions;
   private final IntPredicate isUp;
   private final LongToIntFunction announcedEpoch;
   private final RandomGenerator random;
   private final AuditRecorder audit;
+  private final long wallMillis;
   private final long maxBytes;
   private final RefusedTopics refusedTopics;
 
@@ -77,15 +86,18 @@ final class ControllerLogic {
   ControllerLogic(
       MetadataDelta delta,
       Placer placer,
+      RoomMaker hidden,
       IntPredicate isUp,
       LongToIntFunction announcedEpoch,
       RandomGenerator random,
-      AuditRecorder audit) {
-    this.audit = audit;
+      long wallMillis) {
+    this.wallMillis = wallMillis;
+    audit = new AuditRecorder(delta, wallMillis);
     this.isUp = isUp;
     this.announcedEpoch = announcedEpoch;
     this.delta = delta;
     this.placer = placer;
+    this.hidden = hidden;
     maxBytes = Room.maxBytes(delta.committed());
     refusedTopics = new RefusedTopics(delta, ValueFamily.REFUSED_TOPICS);
     deletedTopics = new RefusedTopics(delta, ValueFamily.DELETED_TOPICS);
@@ -153,7 +165,10 @@ final class ControllerLogic {
     }
     if ((submit.command() instanceof Command.RestoreBackup && awaitsFounders())
         || (submit.command() instanceof Command.RestoreTopic restore
-            && isAboutToBeFree(restore.name()))) {
+            && isAboutToBeFree(restore.name()))
+        || (submit.command() instanceof Command.RestoreHidden unhide
+            && isKeptFrom(unhide)
+            && isAboutToBeFree(unhide.name()))) {
       return new ControllerReply.NotNow();
     }
     if (submit.command() instanceof Command.CreateTopics create
@@ -163,6 +178,9 @@ final class ControllerLogic {
     }
     int changesBefore = delta.changes().size();
     usablePercent = submit.actor().ordinary() ? Room.ORDINARY_USERS_PERCENT : 100;
+    if (awaitsRoomOfHidden(submit.command())) {
+      return new ControllerReply.NotNow();
+    }
     List<Verdict> verdicts = carryOut(submit.command());
     if (delta.changes().size() > changesBefore) {
       audit.carriedOut(submit.actor(), submit.command(), verdicts);
@@ -197,6 +215,60 @@ final class ControllerLogic {
         && controller.replicas().stream().anyMatch(node -> committed.node(node) == null);
   }
 
+  /**
+   * Whether the command would fit without some hidden streams. If so, those are on their way out.
+   */
+  private boolean awaitsRoomOfHidden(Command command) {
+    return switch (command) {
+      case Command.CreateTopics(var topics, boolean validateOnly) when !validateOnly -> {
+        List<NewTopic> added =
+            topics.stream()
+                .filter(
+                    each ->
+                        each.partitions() > 0
+                            && !each.settings().internal()
+                            && delta.topic(each.name()) == null)
+                .toList();
+        yield awaitsRoomFor(
+            added.stream().mapToLong(NewTopic::partitions).sum(),
+            added.stream().mapToInt(each -> each.replicasGiven(defaultReplicas())).max().orElse(0),
+            added.stream()
+                .mapToLong(each -> Metadata.sizeBytesOfTopic(each.name(), each.settings()))
+                .sum());
+      }
+      case Command.AddPartitions add when !add.validateOnly() -> {
+        Topic topic = delta.topic(add.topic());
+        yield topic != null
+            && awaitsRoomFor(
+                (long) add.total() - topic.partitions(), topic.fewestReplicas(delta::placement), 0);
+      }
+      case Command.RestoreTopic(_, var as) ->
+          awaitsRoomFor(as.topic().partitions(), Collections.max(as.replicas()), 0);
+      case Command.DrainNode(int node) ->
+          isActive(delta.node(node))
+              && hidden.makeRoom(
+                  delta, freed -> new Capacity(delta, isUp, 100, 0, freed).canDoWithout(node));
+      default -> false;
+    };
+  }
+
+  private boolean awaitsRoomFor(long partitions, int replicas, long topicBytes) {
+    if (partitions < 1 || replicas < 1 || replicas > Math.min(MAX_REPLICAS, nodesInService())) {
+      return false;
+    }
+    long bytes = topicBytes + partitions * Metadata.sizeBytesOfPartition(replicas);
+    return hidden.makeRoom(
+        delta,
+        freed ->
+            topicFits(TopicSettings.DEFAULT, bytes - freed.metadataBytes())
+                && new Capacity(delta, isUp, usablePercent, bytes, freed)
+                    .fitsNewPartitions(partitions, replicas));
+  }
+
+  private int defaultReplicas() {
+    return Math.clamp(nodesInService(), 1, USUAL_REPLICAS);
+  }
+
   private boolean isReserved(String name) {
     return delta.topic(name) == null
         && (delta.committed().topic(name) != null || !pendingDeletionsOf(name).isEmpty());
@@ -225,7 +297,10 @@ final class ControllerLogic {
     return switch (command) {
       case Command.CreateTopics(var topics, boolean validateOnly) ->
           topics.stream().map(topic -> create(topic, validateOnly)).toList();
-      case Command.DeleteTopics(var topics) -> topics.stream().map(this::delete).toList();
+      case Command.DeleteTopics(var topics, boolean erases) ->
+          topics.stream().map(id -> delete(id, erases)).toList();
+      case Command.RestoreHidden restore -> List.of(unhide(restore));
+      case Command.EraseHidden(UUID id, long hiddenAt) -> List.of(erase(hiddenTopic(id, hiddenAt)));
       case Command.AddPartitions add -> List.of(addPartitions(add));
       case Command.Reassign(var partitions) -> partitions.stream().map(this::reassign).toList();
       case Command.RestoreBackup part -> List.of(restore(part));
@@ -255,7 +330,7 @@ final class ControllerLogic {
   }
 
   Verdict create(NewTopic topic, boolean validateOnly) {
-    int replicas = topic.replicasGiven(Math.clamp(nodesInService(), 1, USUAL_REPLICAS));
+    int replicas = topic.replicasGiven(defaultReplicas());
     if (!Topic.isValidName(topic.name())) {
       return Verdict.INVALID_NAME;
     } else if (List.of(AuditLog.TOPIC, Topic.MQTT, Topic.TRANSACTIONS).contains(topic.name())
@@ -297,7 +372,10 @@ final class ControllerLogic {
     part.values().forEach((key, value) -> delta.add(new Change.ValuePut(key, value)));
     for (RestoredTopic topic : part.topics()) {
       Verdict verdict = restore(topic);
-      if (verdict != Verdict.DONE && verdict != Verdict.ALREADY_EXISTS) {
+      // A deleted stream that finds no room must not hold up the others.
+      if (verdict != Verdict.DONE
+          && verdict != Verdict.ALREADY_EXISTS
+          && !topic.topic().isHidden()) {
         return verdict;
       }
     }
@@ -307,10 +385,14 @@ final class ControllerLogic {
   private Verdict restore(RestoredTopic restored) {
     Topic topic = restored.topic();
     int replicas = Math.min(Collections.max(restored.replicas()), nodesInService());
-    if (delta.topic(topic.name()) != null || delta.topic(topic.id()) != null) {
+    if ((!topic.isHidden() && delta.topic(topic.name()) != null)
+        || delta.topicEvenIfHidden(topic.id()) != null) {
       return Verdict.ALREADY_EXISTS;
-    } else if (isReserved(topic.name()) || delta.committed().topic(topic.id()) != null) {
+    } else if (isReserved(topic.name())
+        || delta.committed().topicEvenIfHidden(topic.id()) != null) {
       return Verdict.BEING_DELETED;
+    } else if (ValueFamily.ERASED.has(delta, topic.partitionId(0))) {
+      return Verdict.NOT_FOUND;
     }
     Verdict verdict =
         validateNewPartitions(
@@ -473,21 +555,56 @@ final class ControllerLogic {
     return new Placement(partitionId, delta.version(), slots, List.of(), founders);
   }
 
-  private Verdict delete(UUID id) {
+  private Verdict delete(UUID id, boolean erases) {
     Topic topic = delta.topic(id);
     if (topic == null) {
       return Verdict.NOT_FOUND;
     }
-    Change usedName = UsedName.after(topic, announcedEpoch, delta);
+    delta.add(UsedName.after(topic, announcedEpoch, delta));
     Ledger.beforeDeletionOf(topic, delta);
-    deletions.delete(topic);
-    delta.add(usedName);
-    ReturnedStreams.onDeletion(topic, delta);
-    PausedCleanup.onDeletion(delta, topic);
+    deletions.delete(topic, erases, wallMillis);
+
     if (!TopicSettings.DEFAULT.keepsAsMuchAs(topic.settings())) {
       deletedTopics.remember(topic.name());
     }
     return Verdict.DONE;
+  }
+
+  private @Nullable Topic hiddenTopic(UUID id, long hiddenAt) {
+    Topic topic = delta.topicEvenIfHidden(id);
+    return topic != null && topic.isHidden() && topic.hiddenAt() == hiddenAt ? topic : null;
+  }
+
+  private Verdict erase(@Nullable Topic topic) {
+    if (topic == null) {
+      return Verdict.NOT_FOUND;
+    }
+    DeletionRules.erase(topic, delta);
+    return Verdict.DONE;
+  }
+
+  private Verdict unhide(Command.RestoreHidden restore) {
+    Topic topic = hiddenTopic(restore.topic(), restore.hiddenAt());
+    if (topic == null) {
+      return Verdict.NOT_FOUND;
+    } else if (delta.topic(restore.name()) != null) {
+      return Verdict.ALREADY_EXISTS;
+    } else if (isKeptFrom(restore)) {
+      return Verdict.BEING_DELETED;
+    }
+    return done(new Change.TopicPut(UsedName.restored(topic, restore.name(), delta)));
+  }
+
+  /** A node that has yet to hear of this very deletion does no harm by serving the stream. */
+  private boolean isKeptFrom(Command.RestoreHidden restore) {
+    Topic topic = delta.committed().topicEvenIfHidden(restore.topic());
+    boolean onlyAwaitsItself =
+        topic != null
+            && topic.name().equals(restore.name())
+            && delta.committed().topic(restore.name()) == null
+            && pendingDeletionsOf(restore.name()).stream()
+                .allMatch(each -> each.version() <= restore.hiddenAt());
+    return isReserved(restore.name()) && !onlyAwaitsItself;
   }
 
   private void noteNames(List<NewTopic> topics, List<Verdict> verdicts) {
@@ -738,7 +855,7 @@ final class ControllerLogic {
   }
 
   private Capacity capacity(long addedBytes) {
-    return new Capacity(delta, isUp, usablePercent, addedBytes);
+    return new Capacity(delta, isUp, usablePercent, addedBytes, new FreedRoom());
   }
 
   private boolean topicFits(TopicSettings settings, long bytes) {

@@ -157,7 +157,9 @@ public sealed interface ControllerRequest {
     ALTER_QUOTAS,
     DECLARE_DEAD,
     RESTORE_BACKUP,
-    RESTORE_TOPIC
+    RESTORE_TOPIC,
+    RESTORE_HIDDEN,
+    ERASE_HIDDEN
   }
 
   default ByteBuffer encode() {
@@ -255,8 +257,14 @@ public sealed interface ControllerRequest {
           out.constant(CommandKind.CREATE_TOPICS)
               .list(topics, topic -> write(out, topic))
               .flag(validateOnly);
-      case Command.DeleteTopics(var topics) ->
-          out.constant(CommandKind.DELETE_TOPICS).list(topics, out::uuid);
+      case Command.DeleteTopics(var topics, boolean erases) ->
+          out.constant(CommandKind.DELETE_TOPICS)
+              .list(topics, out::uuid)
+              .ignorable(1, erases, false, out::flag);
+      case Command.RestoreHidden(var topic, long hiddenAt, var name) ->
+          out.constant(CommandKind.RESTORE_HIDDEN).uuid(topic).number(hiddenAt).text(name);
+      case Command.EraseHidden(var topic, long hiddenAt) ->
+          out.constant(CommandKind.ERASE_HIDDEN).uuid(topic).number(hiddenAt);
       case Command.AddPartitions add -> {
         out.constant(CommandKind.ADD_PARTITIONS).uuid(add.topic()).number(add.total());
         writeNodeLists(out, add.placedOn()).flag(add.validateOnly());
@@ -326,7 +334,10 @@ public sealed interface ControllerRequest {
         switch (in.constant(CommandKind.values())) {
           case CREATE_TOPICS ->
               new Command.CreateTopics(in.list(() -> readNewTopic(in)), in.flag());
-          case DELETE_TOPICS -> new Command.DeleteTopics(in.list(in::uuid));
+          case DELETE_TOPICS ->
+              new Command.DeleteTopics(in.list(in::uuid), in.tagged(1, in::flag, false));
+          case RESTORE_HIDDEN -> new Command.RestoreHidden(in.uuid(), in.number(), in.text());
+          case ERASE_HIDDEN -> new Command.EraseHidden(in.uuid(), in.number());
           case ADD_PARTITIONS ->
               new Command.AddPartitions(
                   in.uuid(),

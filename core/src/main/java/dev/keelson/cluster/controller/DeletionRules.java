@@ -1,8 +1,13 @@
 package dev.keelson.cluster.controller;
 
+import static dev.keelson.cluster.metadata.ValueFamily.ARCHIVE;
 import static dev.keelson.cluster.metadata.ValueFamily.DEAD_NODES;
+import static dev.keelson.cluster.metadata.ValueFamily.ERASED;
+import static dev.keelson.cluster.metadata.ValueFamily.ONLY;
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.cluster.PausedCleanup;
+import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.controller.ControllerRequest.Ends;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.PendingDeletion;
@@ -15,6 +20,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.NameEnds;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -50,8 +56,11 @@ final class DeletionRules {
     }
   }
 
-  /** A stream's replicas serve its messages, and the groups' replicas its offsets. */
-  void delete(Topic topic) {
+  /**
+   * Hides, erases or deletes a stream. Its name stays reserved until its replicas, which serve its
+   * messages, and the groups' replicas, which serve its offsets, have heard of that.
+   */
+  void delete(Topic topic, boolean erases, long wallMillis) {
     var nodes = formerProcesses();
     addHolders(topic, nodes);
     List<Integer> dead = nodes.stream().filter(this::isDeclaredDead).toList();
@@ -60,11 +69,34 @@ final class DeletionRules {
     if (groups != null) {
       addHolders(groups, nodes);
     }
-    delta.add(new Change.TopicDeleted(topic.id()));
-    // That change makes its own record of the holders, dead or not.
+    if (erases) {
+      erase(topic, delta);
+    } else if (ARCHIVE.has(delta, ONLY) && delta.committed().isOn(Feature.HIDDEN_STREAMS)) {
+      var deletion =
+          new Topic.Deletion(
+              delta.version(), wallMillis, UsedName.firstEpochFor(topic.name(), delta));
+      delta.add(new Change.TopicPut(topic.withDeletion(deletion)));
+    } else {
+      drop(topic, delta);
+    }
+    // A TopicDeleted makes its own record of the holders, dead or not.
     dead.forEach(node -> delta.add(new Change.Checkpointed(node, delta.version())));
-
     await(Hash.of(topic.name()), nodes);
+  }
+
+  /** Deletes a stream's replicas, and leaves its objects to their grace. */
+  static void drop(Topic topic, MetadataDelta delta) {
+    delta.add(new Change.TopicDeleted(topic.id()));
+    ReturnedStreams.onDeletion(topic, delta);
+    PausedCleanup.onDeletion(delta, topic);
+  }
+
+  /** Deletes a stream's replicas, and its objects as soon as the bucket allows. */
+  static void erase(Topic topic, MetadataDelta delta) {
+    drop(topic, delta);
+    if (ARCHIVE.has(delta, ONLY)) {
+      topic.partitionIds().forEach(id -> delta.add(ERASED.put(id, true)));
+    }
   }
 
   /**

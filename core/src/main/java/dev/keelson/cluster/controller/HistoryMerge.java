@@ -92,7 +92,7 @@ final class HistoryMerge {
     }
     return steps
         .forEach(theirs::nodes, this::addIfUnknown)
-        .forEach(theirs::topics, this::mergeTopic)
+        .forEach(theirs::allTopics, this::mergeTopic)
         .then(this::moveOvertakenRecords)
         .forEach(() -> keys, this::mergeValue)
         .then(() -> keepAPasswordFor(rules.administrator()))
@@ -119,7 +119,7 @@ final class HistoryMerge {
   }
 
   private void mergeTopic(Topic their) {
-    Topic our = delta.topic(their.id());
+    Topic our = delta.topicEvenIfHidden(their.id());
     if (our == null && fork.has(History.topicFact(their))) {
       return; // It has been deleted here.
     }
@@ -140,11 +140,22 @@ final class HistoryMerge {
     if (!added.isEmpty()) {
       addPartitions(their, added);
     }
+    if (our != null && our.isHidden() && !their.isHidden() && wasRestoredOnlyThere(their)) {
+      adopt(
+          requireNonNull(delta.topicEvenIfHidden(their.id()))
+              .withDeletion(null)
+              .withName(their.name()));
+    }
+  }
+
+  private boolean wasRestoredOnlyThere(Topic their) {
+    String fact = History.deletionFact(their);
+    return isNews.test(fact) && !hasChangedHere.test(fact);
   }
 
   /** Partitions whose numbers have been given to others here become a stream of their own. */
   private void addPartitions(Topic their, List<Long> added) {
-    Topic our = delta.topic(their.id());
+    Topic our = delta.topicEvenIfHidden(their.id());
     if (our == null && their.name().equals(AuditLog.TOPIC) && ours.topic(their.name()) != null) {
       // Under another name, a rule for every stream would let users read it.
       note("CreateTopics", their.name(), "its log is set aside", false);
@@ -161,7 +172,7 @@ final class HistoryMerge {
               : new Topic(their.name(), their.id(), added, their.settings()));
     } else if (their.partitions() == our.partitions() + added.size()
         && their.partitionIds().subList(0, our.partitions()).equals(our.partitionIds())) {
-      put(their.withName(our.name()).withSettings(our.settings()));
+      put(their.withName(our.name()).withSettings(our.settings()).withDeletion(our.deletion()));
       note("AddPartitions", our.name(), "total=" + their.partitions(), true);
     } else {
       var id = new UUID(their.id().getMostSignificantBits(), added.getFirst());
@@ -171,8 +182,8 @@ final class HistoryMerge {
 
   /** A name stays where it is, since the readers of that stream have its offsets. */
   private void adopt(Topic their) {
-    note("CreateTopics", their.name(), "partitions=" + their.partitions(), true);
-    if (delta.topic(their.name()) == null) {
+    note("CreateTopics", their.label(), "partitions=" + their.partitions(), true);
+    if (their.isHidden() || delta.topic(their.name()) == null) {
       put(their);
     } else {
       displace(their, "the returning one is");
@@ -233,7 +244,7 @@ final class HistoryMerge {
     Placement our = requireNonNull(ours.placement(partitionId));
     String fact = History.placementFact(partitionId);
     String name = topic.name() + "/" + topic.numberOf(partitionId);
-    if (!fork.has(fact) && !requireNonNull(ours.topicOf(partitionId)).id().equals(topic.id())) {
+    if (!fork.has(fact) && !requireNonNull(ours.ownerOf(partitionId)).id().equals(topic.id())) {
       disown(our, their.allSlots());
       note("CreateTopics", name, "another stream has its id, so its log is set aside", false);
     } else if (!fork.isOfRival()

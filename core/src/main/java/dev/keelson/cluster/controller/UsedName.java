@@ -1,5 +1,7 @@
 package dev.keelson.cluster.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Metadata;
@@ -8,6 +10,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.placement.NameEnds;
+import dev.keelson.partition.Assignment.Resumption;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import java.nio.ByteBuffer;
@@ -52,7 +55,23 @@ record UsedName(int nextEpoch) {
     return epoch == 0 ? RecoveryPoint.NONE : RecoveryPoint.beginningAt(epoch, offset);
   }
 
-  private static int firstEpochFor(String name, MetadataDelta delta) {
+  /**
+   * A hidden stream under a name again. It goes on beyond any other stream that has had the name.
+   */
+  static Topic restored(Topic hidden, String name, MetadataDelta delta) {
+    Topic topic = hidden.withDeletion(null).withName(name);
+    boolean isStillItsOwn =
+        name.equals(hidden.name())
+            && firstEpochFor(name, delta) == requireNonNull(hidden.deletion()).nextEpoch();
+    if (isStillItsOwn) {
+      return topic;
+    }
+    delta.add(ValueFamily.LAST_RENAMING.put(ValueFamily.ONLY, delta.version()));
+    RecoveryPoint beginning = beginningOf(topic, delta);
+    return topic.resumingAt(new Resumption(beginning.epoch(), beginning.resumeOffset()));
+  }
+
+  static int firstEpochFor(String name, MetadataDelta delta) {
     return NameEnds.epochIn(ValueFamily.USED_NAMES.get(delta, Metadata.usedNameHash(name)))
         + NameEnds.lostEpochs(delta, delta.placement(ReplicaManager.CONTROLLER_PARTITION));
   }

@@ -9,6 +9,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Graces;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.Requester;
@@ -28,7 +29,6 @@ import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
-import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.ValueFamily;
@@ -52,6 +52,7 @@ import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -85,6 +86,7 @@ public final class ClusterMember implements Cluster {
   private final ReplicaManager replicaManager;
   private final ClusterSettings settings;
   private volatile BackupView backup;
+  private Graces graces = Graces.WITHOUT_BUCKET;
   private final MetadataCache cache = new MetadataCache();
   private final Gossip gossip;
   private final CoalescedTask relink;
@@ -310,13 +312,12 @@ public final class ClusterMember implements Cluster {
   }
 
   @Override
-  public void onDeletion(Consumer<MetadataUpdate.Snapshot> listener) {
-    cache.onDeletion(listener);
-  }
-
-  @Override
   public BackupView backup() {
     return backup;
+  }
+
+  public void setGraces(Graces graces) {
+    this.graces = graces;
   }
 
   public void setBackup(BackupView view) {
@@ -336,9 +337,9 @@ public final class ClusterMember implements Cluster {
   @Override
   public void submit(
       Actor actor, Requester requester, Command command, Consumer<CommandResult> done) {
-    if (command.items() > Command.MAX_ITEMS) {
-      var refusal =
-          new CommandResult.Decided(Collections.nCopies(command.items(), Verdict.TOO_LARGE));
+    Verdict objection = objectionTo(command);
+    if (objection != null) {
+      var refusal = new CommandResult.Decided(Collections.nCopies(command.items(), objection));
       loop.schedule(0, () -> done.accept(refusal));
     } else {
       loop.runOrFail(
@@ -350,6 +351,19 @@ public final class ClusterMember implements Cluster {
                   (part, then) -> client.submit(actor, requester, part, then),
                   cleanupBarrier.guard(command, done)));
     }
+  }
+
+  private @Nullable Verdict objectionTo(Command command) {
+    if (command.items() > Command.MAX_ITEMS) {
+      return Verdict.TOO_LARGE;
+    }
+    // A controller of release 0.5.0 would drop the replicas, and this release would not save them.
+    boolean cannotHide =
+        command instanceof Command.DeleteTopics delete
+            && !delete.erases()
+            && ValueFamily.ARCHIVE.has(metadata(), ValueFamily.ONLY)
+            && !metadata().isOn(Feature.HIDDEN_STREAMS);
+    return cannotHide ? Verdict.ONLY_ERASURE : null;
   }
 
   @Override
@@ -530,6 +544,7 @@ public final class ClusterMember implements Cluster {
               strayHistory::contribute,
               peers.absences(),
               () -> mergeRules,
+              graces,
               settings);
     }
   }

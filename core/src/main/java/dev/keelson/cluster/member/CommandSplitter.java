@@ -51,12 +51,12 @@ final class CommandSplitter {
                   itemsEach,
                   Command.NewTopic::partitions,
                   some -> new Command.CreateTopics(some, validateOnly));
-          case Command.DeleteTopics(var ids) ->
+          case Command.DeleteTopics(var ids, boolean erases) ->
               split(
                   ids,
                   itemsEach,
                   id -> Optional.ofNullable(metadata.topic(id)).map(Topic::partitions).orElse(1),
-                  Command.DeleteTopics::new);
+                  some -> new Command.DeleteTopics(some, erases));
           case Command.Reassign(var moves) ->
               split(moves, itemsEach, _ -> 1, Command.Reassign::new);
           default -> List.of(command);

@@ -26,7 +26,9 @@ final class DeletedEnds {
   }
 
   void onUnassigned(long partitionId, long nameHash) {
-    nameHashesByPartition.put(partitionId, nameHash);
+    if (nameHash != 0) {
+      nameHashesByPartition.put(partitionId, nameHash);
+    }
   }
 
   /** A replica that stays for now counts too, since the report does not wait for it. */

@@ -1,6 +1,5 @@
 package dev.keelson.cluster.member;
 
-import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.controller.ControllerClient;
@@ -55,8 +54,18 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   }
 
   @Override
-  public DeletedReplicas.@Nullable Slot deletedSlotIn(long partitionId) {
-    return reconciler.deleted().slotIn(partitionId);
+  public boolean isHidden(long partitionId) {
+    return cluster.metadata().isHidden(partitionId);
+  }
+
+  @Override
+  public boolean mayHaveBeenDeletedUnsaved(long partitionId, long generation) {
+    Metadata metadata = cluster.metadata();
+    return metadata.placement(partitionId) == null
+        && ValueFamily.ARCHIVE.has(metadata, ValueFamily.ONLY)
+        && !ValueFamily.ERASED.has(metadata, partitionId)
+        && (!metadata.isOn(Feature.HIDDEN_STREAMS)
+            || generation < metadata.featureLevel().version());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.keelson.cluster.member;
 
-import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.PausedCleanup;
@@ -50,7 +49,14 @@ import org.slf4j.LoggerFactory;
  * Otherwise a restart could bring the slot back with an empty log.
  */
 final class ReplicaReconciler {
-  private record WantedReplica(Assignment assignment, long generation, long nameHash) {}
+  /** {@code nameHash} is 0 while its stream is hidden. */
+  private record WantedReplica(Assignment assignment, long generation, long nameHash) {
+    /** A stream that gives up its name must say where it ended, though its replica stays. */
+    boolean continues(WantedReplica before) {
+      return generation == before.generation
+          && (nameHash == before.nameHash || before.nameHash == 0);
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
 
@@ -69,7 +75,7 @@ final class ReplicaReconciler {
   private final MetadataCache cache;
   private final ControllerReporter reporter;
   private final ForgottenSlots forgotten;
-  private final DeletedReplicas deleted;
+
   private final ControllerReporter renewals;
   private final Runnable coReplicasChanged;
 
@@ -140,7 +146,7 @@ final class ReplicaReconciler {
     store.logs().forEach(log -> unknownLogs.put(log.id(), log.generation()));
     unknownLogs.keySet().forEach(partitionId -> leftovers.put(partitionId, 0L));
     forgotten = new ForgottenSlots(store);
-    deleted = new DeletedReplicas(store);
+
     renewals = new ControllerReporter(loop, client, () -> forgotten.request(self, this::isWanted));
     unopened =
         new NewReplicas(
@@ -297,10 +303,9 @@ final class ReplicaReconciler {
     if (Objects.equals(replica, before)) {
       return;
     }
-    if (before != null && (replica == null || replica.generation() != before.generation())) {
+    if (before != null && (replica == null || !replica.continues(before))) {
       leftovers.put(partitionId, cache.version());
       ends.onUnassigned(partitionId, before.nameHash());
-      noteIfDeleted(before);
     }
     noteRegistration();
     countSlots(before, -1);
@@ -312,27 +317,6 @@ final class ReplicaReconciler {
       assign(replica);
     }
     coReplicasChanged.run();
-  }
-
-  private void noteIfDeleted(WantedReplica replica) {
-    Assignment last = replica.assignment();
-    if (cache.metadata().placement(last.partitionId()) == null
-        && last.policy().isBackedUp()
-        && ValueFamily.ARCHIVE.has(cache.metadata(), ValueFamily.ONLY)) {
-      deleted.add(
-          last.partitionId(),
-          new DeletedReplicas.Slot(
-              replica.generation(),
-              last.version(),
-              last.recovery().version(),
-              last.recovery().restoredTerm(),
-              last.policy().local() != null,
-              last.initialVoters()));
-    }
-  }
-
-  DeletedReplicas deleted() {
-    return deleted;
   }
 
   private void countSlots(@Nullable WantedReplica replica, int sign) {
@@ -373,7 +357,7 @@ final class ReplicaReconciler {
     if (placement == null || slot == null) {
       return null;
     }
-    Topic topic = cache.metadata().topicOf(partitionId);
+    Topic topic = cache.metadata().ownerOf(partitionId);
     var assignment =
         new Assignment(
             partitionId,
@@ -386,9 +370,13 @@ final class ReplicaReconciler {
                 ? CleanupPolicy.KEEP_ALL
                 : PausedCleanup.policyOf(topic, cache.metadata()),
             placement.recovery(),
-            topic == null ? 1 : topic.settings().minInSyncReplicas());
+            topic == null ? 1 : topic.settings().minInSyncReplicas(),
+            topic == null ? 0 : topic.hiddenAt(),
+            topic == null ? Assignment.Resumption.NONE : topic.resumption());
     return new WantedReplica(
-        assignment, slot.generation(), topic == null ? 0 : Hash.of(topic.name()));
+        assignment,
+        slot.generation(),
+        topic == null || topic.isHidden() ? 0 : Hash.of(topic.name()));
   }
 
   private void noteRegistration() {
@@ -403,7 +391,7 @@ final class ReplicaReconciler {
    */
   private Runnable deletionAsOfNow() {
     noteRegistration();
-    deleted.save(leftovers::containsKey);
+
     var generations = new TreeMap<Long, Long>();
     leftovers
         .keySet()

@@ -1,6 +1,7 @@
 package dev.keelson.cluster.metadata;
 
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.Assignment.Resumption;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.peer.Address;
 import dev.keelson.schema.Decoder;
@@ -45,6 +46,16 @@ public final class ChangeFormat {
         out.tagged(
             1, topic.earlierCounts(), List.<Integer>of(), counts -> out.list(counts, out::number));
         out.tagged(2, topic.linksProducerKeys(), false, out::flag);
+        out.tagged(
+            3,
+            topic.deletion(),
+            null,
+            at -> out.number(at.version()).number(at.wallMillis()).number(at.nextEpoch()));
+        out.tagged(
+            4,
+            topic.resumption(),
+            Resumption.NONE,
+            at -> out.number(at.epoch()).number(at.offset()));
       }
       case Change.TopicDeleted(var id) -> out.constant(Kind.TOPIC_DELETED).uuid(id);
       case Change.Placed(Placement placement) -> write(out, placement);
@@ -148,7 +159,11 @@ public final class ChangeFormat {
                       in.list(in::number),
                       readSettings(in),
                       in.tagged(1, () -> in.list(in::integer), List.of()),
-                      in.tagged(2, in::flag, false)));
+                      in.tagged(2, in::flag, false),
+                      in.tagged(
+                          3, () -> new Topic.Deletion(in.number(), in.number(), in.integer())),
+                      in.tagged(
+                          4, () -> new Resumption(in.integer(), in.number()), Resumption.NONE)));
           case TOPIC_DELETED -> new Change.TopicDeleted(in.uuid());
           case PLACED -> new Change.Placed(readPlacement(in));
           case VALUE_PUT -> new Change.ValuePut(in.text(), in.bytes());

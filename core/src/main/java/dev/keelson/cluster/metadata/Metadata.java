@@ -30,6 +30,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The shards may look up one node, topic or placement, read values, and ask what has been
  * deleted.
+ *
+ * <p>A {@linkplain Topic.Deletion hidden} topic is found only by the methods that say so. Its
+ * partitions have placements like any others.
  */
 public final class Metadata implements ValueFamily.Values {
   private static final int MAX_RECEIPT_BYTES = 128 << 10;
@@ -65,6 +69,7 @@ public final class Metadata implements ValueFamily.Values {
   private boolean hasPublished;
   private volatile long settingsVersion;
   private volatile long historiesVersion;
+  private volatile long deletionsVersion;
   private volatile long nextPartitionId;
   private volatile long deletedPartitions;
   private long sizeBytes;
@@ -76,6 +81,11 @@ public final class Metadata implements ValueFamily.Values {
   private final Map<String, Topic> topicsByName = new ConcurrentHashMap<>();
   private final Map<UUID, Topic> topicsById = new ConcurrentHashMap<>();
   private @Nullable List<Topic> topicList;
+  private final Map<UUID, Topic> hiddenTopics = new LinkedHashMap<>();
+
+  /** By name, a space and id. */
+  private final NavigableMap<String, Topic> hiddenByName = new ConcurrentSkipListMap<>();
+
   private final Map<String, Topic> returnedTopics = new ConcurrentSkipListMap<>();
   private final LongHashSet nameHashes = new LongHashSet();
   private final PartitionTable<Topic> topicsByPartition = new PartitionTable<>();
@@ -134,6 +144,11 @@ public final class Metadata implements ValueFamily.Values {
    */
   public long historiesVersion() {
     return historiesVersion;
+  }
+
+  /** No stream has been deleted, hidden or restored from hiding after this version. */
+  public long deletionsVersion() {
+    return deletionsVersion;
   }
 
   public FeatureLevel featureLevel() {
@@ -201,7 +216,27 @@ public final class Metadata implements ValueFamily.Values {
   }
 
   public @Nullable Topic topic(UUID id) {
+    return Topic.unlessHidden(topicsById.get(id));
+  }
+
+  public @Nullable Topic topicEvenIfHidden(UUID id) {
     return topicsById.get(id);
+  }
+
+  /** A view, in order of deletion. */
+  public Collection<Topic> hiddenTopics() {
+    return Collections.unmodifiableCollection(hiddenTopics.values());
+  }
+
+  /** The hidden topics that had this name, or all if it is null. The shards may walk this view. */
+  public Collection<Topic> hiddenTopicsNamed(@Nullable String name) {
+    return Collections.unmodifiableCollection(
+        (name == null ? hiddenByName : hiddenByName.subMap(name + " ", name + "!")).values());
+  }
+
+  /** The {@link #topics}, and then the hidden ones. Each call builds a new list. */
+  public List<Topic> allTopics() {
+    return Stream.concat(topics().stream(), hiddenTopics.values().stream()).toList();
   }
 
   /**
@@ -222,9 +257,19 @@ public final class Metadata implements ValueFamily.Values {
     return found;
   }
 
-  /** Null for a partition that does not exist, and for the controller's. */
+  /** Null for a partition that does not exist or is hidden, and for the controller's. */
   public @Nullable Topic topicOf(long partitionId) {
+    return Topic.unlessHidden(topicsByPartition.get(partitionId));
+  }
+
+  /** As {@link #topicOf}, but also for a hidden partition. */
+  public @Nullable Topic ownerOf(long partitionId) {
     return topicsByPartition.get(partitionId);
+  }
+
+  public boolean isHidden(long partitionId) {
+    Topic owner = ownerOf(partitionId);
+    return owner != null && owner.isHidden();
   }
 
   public @Nullable Placement placement(long partitionId) {
@@ -265,7 +310,7 @@ public final class Metadata implements ValueFamily.Values {
             .toList();
   }
 
-  /** The number of partitions, not counting the controller partition. */
+  /** The number of partitions, with the hidden ones but without the controller partition. */
   public int partitionCount() {
     return topicsByPartition.size();
   }
@@ -496,7 +541,7 @@ public final class Metadata implements ValueFamily.Values {
     nodes.values().forEach(node -> changes.add(new Change.NodePut(node)));
     removedNodes.values().forEach(node -> changes.add(new Change.NodePut(node)));
     placements().forEach(placement -> changes.add(new Change.Placed(placement)));
-    topics().forEach(topic -> changes.add(new Change.TopicPut(topic)));
+    allTopics().forEach(topic -> changes.add(new Change.TopicPut(topic)));
     values.forEach((key, value) -> changes.add(new Change.ValuePut(key, value)));
     changes.addAll(receipts.values());
     changes.addAll(pendingDeletions.all());
@@ -551,24 +596,59 @@ public final class Metadata implements ValueFamily.Values {
   }
 
   private void put(Topic topic) {
+    Topic earlier = topicsById.get(topic.id());
     // A snapshot does not say when the settings were made. A new stream has had no others.
-    if (appliedVersion == 0 || topicsById.containsKey(topic.id())) {
+    if (appliedVersion == 0 || earlier != null) {
       settingsVersion = version;
+    }
+    if (appliedVersion == 0 || (earlier == null ? 0 : earlier.hiddenAt()) != topic.hiddenAt()) {
+      deletionsVersion = version;
     }
     // A shard that finds the topic goes on to look up its partitions, so those come first.
     for (long partitionId : topic.partitionIds()) {
       topicsByPartition.put(partitionId, topic);
     }
     topicsById.put(topic.id(), topic);
+    sizeBytes += sizeBytesOf(topic) - (earlier == null ? 0 : sizeBytesOf(earlier));
+    if (topic.isHidden()) {
+      hiddenTopics.put(topic.id(), topic);
+      hiddenByName.put(hiddenKeyOf(topic), topic);
+      freeNameOf(topic);
+      return;
+    }
+    forgetHidden(topic.id());
     topicsInOrder.put(topic.name(), topic);
     topicList = null;
     nameHashes.add(Hash.of(topic.name()));
     returnedTopics.compute(
         topic.name(), (_, _) -> topic.settings().returnedFrom() == null ? null : topic);
-    Topic before = topicsByName.put(topic.name(), topic);
-    sizeBytes += sizeBytesOfTopic(topic.name(), topic.settings());
-    if (before != null) {
-      sizeBytes -= sizeBytesOfTopic(before.name(), before.settings());
+    topicsByName.put(topic.name(), topic);
+  }
+
+  private static String hiddenKeyOf(Topic topic) {
+    return topic.name() + " " + topic.id();
+  }
+
+  private void forgetHidden(UUID id) {
+    Topic hidden = hiddenTopics.remove(id);
+    if (hidden != null) {
+      hiddenByName.remove(hiddenKeyOf(hidden));
+    }
+  }
+
+  private static long sizeBytesOf(Topic topic) {
+    return sizeBytesOfTopic(topic.name(), topic.settings());
+  }
+
+  /** A hidden topic's name may be another's by now. */
+  private void freeNameOf(Topic topic) {
+    Topic named = topicsByName.get(topic.name());
+    if (named != null && named.id().equals(topic.id())) {
+      topicsByName.remove(topic.name());
+      topicsInOrder.remove(topic.name());
+      topicList = null;
+      nameHashes.remove(Hash.of(topic.name()));
+      returnedTopics.remove(topic.name());
     }
   }
 
@@ -603,19 +683,17 @@ public final class Metadata implements ValueFamily.Values {
   private void delete(UUID id) {
     Topic topic = topicsById.remove(id);
     if (topic != null) {
-      topicsByName.remove(topic.name());
-      topicsInOrder.remove(topic.name());
-      topicList = null;
-      nameHashes.remove(Hash.of(topic.name()));
-      returnedTopics.remove(topic.name());
-      sizeBytes -= sizeBytesOfTopic(topic.name(), topic.settings());
+      deletionsVersion = version;
+      forgetHidden(id);
+      freeNameOf(topic);
+      sizeBytes -= sizeBytesOf(topic);
       var seen = new HashSet<List<?>>();
       for (long partitionId : topic.partitionIds()) {
         topicsByPartition.remove(partitionId);
         cleanupGrants.remove(partitionId);
         Placement placement = Objects.requireNonNull(placements.remove(partitionId));
         count(placement, -1);
-        if (seen.add(shapeOf(placement))) {
+        if (!topic.isHidden() && seen.add(shapeOf(placement))) {
           pendingDeletions.deleted(topic.name(), version, placement);
         }
       }

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,6 @@ public final class MetadataCache {
   public record Changed(List<Node> nodes, List<Long> partitionIds, @Nullable ByteBuffer delta) {}
 
   private final List<Consumer<Changed>> listeners = new ArrayList<>();
-  private final List<Consumer<Snapshot>> deletionListeners = new ArrayList<>();
 
   /** The newest deltas, by the version to which each applies. */
   private final NavigableMap<Long, ByteBuffer> recent = new TreeMap<>();
@@ -46,11 +46,6 @@ public final class MetadataCache {
 
   public void onChange(Consumer<Changed> listener) {
     listeners.add(listener);
-  }
-
-  /** Tells of the deletions in deltas. Those that a snapshot passes over are not told. */
-  public void onDeletion(Consumer<Snapshot> listener) {
-    deletionListeners.add(listener);
   }
 
   /**
@@ -114,15 +109,8 @@ public final class MetadataCache {
       switch (change) {
         case Change.NodePut(Node node) -> nodes.add(node);
         case Change.Placed(Placement placement) -> partitionIds.add(placement.partitionId());
-        case Change.TopicPut(Topic topic) ->
-            partitionIds.addAll(partitionIdsOf(metadata.topic(topic.id())));
-        case Change.TopicDeleted(var id) -> {
-          Topic topic = metadata.topic(id);
-          if (topic != null) {
-            partitionIds.addAll(topic.partitionIds());
-            deletionListeners.forEach(each -> each.accept(Snapshot.of(topic, metadata)));
-          }
-        }
+        case Change.TopicPut(Topic topic) -> partitionIds.addAll(partitionIdsOf(topic.id()));
+        case Change.TopicDeleted(var id) -> partitionIds.addAll(partitionIdsOf(id));
         case Change.ValuePut _, Change.ValueDeleted _, Change.Copysets _, Change.Receipt _ -> {}
         case Change.FeatureLevel _, Change.Prepared _ -> {}
         case Change.PendingDeletion _, Change.Checkpointed _ -> {}
@@ -139,7 +127,8 @@ public final class MetadataCache {
     notifyListeners(new Changed(nodes, partitionIds, bytes));
   }
 
-  private static List<Long> partitionIdsOf(@Nullable Topic topic) {
+  private List<Long> partitionIdsOf(UUID id) {
+    Topic topic = metadata.topicEvenIfHidden(id);
     return topic == null ? List.of() : topic.partitionIds();
   }
 

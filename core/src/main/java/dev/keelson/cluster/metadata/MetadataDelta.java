@@ -126,12 +126,16 @@ public final class MetadataDelta implements ValueFamily.Values {
   }
 
   public @Nullable Topic topic(UUID id) {
-    return topicsById.getOrDefault(id, committed.topic(id));
+    return Topic.unlessHidden(topicEvenIfHidden(id));
+  }
+
+  public @Nullable Topic topicEvenIfHidden(UUID id) {
+    return topicsById.getOrDefault(id, committed.topicEvenIfHidden(id));
   }
 
   public @Nullable Placement placement(long partitionId) {
-    Topic topic = committed.topicOf(partitionId);
-    boolean deleted = topic != null && topic(topic.id()) == null;
+    Topic topic = committed.ownerOf(partitionId);
+    boolean deleted = topic != null && topicEvenIfHidden(topic.id()) == null;
     return deleted ? null : placements.getOrDefault(partitionId, committed.placement(partitionId));
   }
 
@@ -194,7 +198,11 @@ public final class MetadataDelta implements ValueFamily.Values {
         changesNodes = true;
       }
       case Change.TopicPut(Topic topic) -> {
-        topicsByName.put(topic.name(), topic);
+        if (!topic.isHidden()) {
+          topicsByName.put(topic.name(), topic);
+        } else if (topic(topic.id()) != null) {
+          topicsByName.put(topic.name(), null);
+        }
         topicsById.put(topic.id(), topic);
         addedBytes +=
             Metadata.sizeBytesOfTopic(topic.name(), topic.settings()) + 4L * topic.partitions();

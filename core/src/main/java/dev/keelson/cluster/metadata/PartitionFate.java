@@ -23,15 +23,15 @@ public sealed interface PartitionFate {
     }
   }
 
-  /** The metadata lacks the partition. */
+  /** No client can reach the partition. */
   enum Absent implements PartitionFate {
     /**
-     * It is newer than this copy of the metadata, or a merge or the restore that is under way may
-     * yet bring it back. Whatever is remembered about it or owed to it must be kept.
+     * It is hidden, or newer than this copy of the metadata, or a merge or the restore that is
+     * under way may yet bring it back. Whatever is remembered about it or owed to it must be kept.
      */
     MAY_RETURN,
 
-    /** It was deleted. To undo the deletion begins a new history. */
+    /** Its replicas were deleted. To restore it from the bucket begins a new history. */
     GONE
   }
 }

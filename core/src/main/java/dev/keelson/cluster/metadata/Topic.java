@@ -2,6 +2,7 @@ package dev.keelson.cluster.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.partition.Assignment.Resumption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param earlierCounts the numbers of partitions, above 1, over which keys have been spread before
  *     partitions were added. The oldest comes first.
  * @param linksProducerKeys whether a device's key in one spread tells its keys in the others
+ * @param deletion null unless the topic is hidden
+ * @param resumption where its partitions go on, if it was restored to a name that others have had
  */
 public record Topic(
     String name,
@@ -26,7 +29,20 @@ public record Topic(
     List<Long> partitionIds,
     TopicSettings settings,
     List<Integer> earlierCounts,
-    boolean linksProducerKeys) {
+    boolean linksProducerKeys,
+    @Nullable Deletion deletion,
+    Resumption resumption) {
+  /**
+   * In a cluster with an archive, a deleted stream is only <i>hidden</i> until its grace ends. It
+   * has given up its name, but its partitions are still ordinary Raft groups.
+   *
+   * @param version of the metadata at which it was deleted, which tells one deletion from another
+   * @param wallMillis the controller's time then. It is only shown, and no grace is counted from
+   *     it.
+   * @param nextEpoch at which a new stream of its name would have begun just afterwards
+   */
+  public record Deletion(long version, long wallMillis, int nextEpoch) {}
+
   /** The internal topic that holds the consumer groups. */
   public static final String GROUPS = "__consumer_offsets";
 
@@ -49,12 +65,73 @@ public record Topic(
     this(name, id, partitionIds, settings, List.of(), false);
   }
 
+  public Topic(
+      String name,
+      UUID id,
+      List<Long> partitionIds,
+      TopicSettings settings,
+      List<Integer> earlierCounts,
+      boolean linksProducerKeys) {
+    this(name, id, partitionIds, settings, earlierCounts, linksProducerKeys, null, Resumption.NONE);
+  }
+
   public Topic withName(String newName) {
-    return new Topic(newName, id, partitionIds, settings, earlierCounts, linksProducerKeys);
+    return new Topic(
+        newName,
+        id,
+        partitionIds,
+        settings,
+        earlierCounts,
+        linksProducerKeys,
+        deletion,
+        resumption);
+  }
+
+  public Topic withDeletion(@Nullable Deletion newDeletion) {
+    return new Topic(
+        name,
+        id,
+        partitionIds,
+        settings,
+        earlierCounts,
+        linksProducerKeys,
+        newDeletion,
+        resumption);
+  }
+
+  public Topic resumingAt(Resumption next) {
+    return new Topic(
+        name, id, partitionIds, settings, earlierCounts, linksProducerKeys, deletion, next);
+  }
+
+  static @Nullable Topic unlessHidden(@Nullable Topic topic) {
+    return topic == null || topic.isHidden() ? null : topic;
+  }
+
+  public boolean isHidden() {
+    return deletion != null;
+  }
+
+  /** The version of its {@link Deletion}, or 0. */
+  public long hiddenAt() {
+    return deletion == null ? 0 : deletion.version();
+  }
+
+  /** Its name for an operator, who may also have a live stream of that name. */
+  public String label() {
+    return isHidden() ? name + " (deleted)" : name;
   }
 
   public Topic withSettings(TopicSettings newSettings) {
-    return new Topic(name, id, partitionIds, newSettings, earlierCounts, linksProducerKeys);
+    return new Topic(
+        name,
+        id,
+        partitionIds,
+        newSettings,
+        earlierCounts,
+        linksProducerKeys,
+        deletion,
+        resumption);
   }
 
   /** A present count above 1 becomes one of the {@link #earlierCounts}. */
@@ -64,14 +141,29 @@ public record Topic(
       counts.add(partitions());
     }
     return new Topic(
-        name, id, List.copyOf(allIds), settings, List.copyOf(counts), linksProducerKeys);
+        name,
+        id,
+        List.copyOf(allIds),
+        settings,
+        List.copyOf(counts),
+        linksProducerKeys,
+        deletion,
+        resumption);
   }
 
   /** Adds to the {@link #earlierCounts} those of these that can be among them. */
   public Topic havingSpreadOver(List<Integer> counts) {
     var all = new TreeSet<>(earlierCounts);
     counts.stream().filter(count -> count > 1 && count < partitions()).forEach(all::add);
-    return new Topic(name, id, partitionIds, settings, List.copyOf(all), linksProducerKeys);
+    return new Topic(
+        name,
+        id,
+        partitionIds,
+        settings,
+        List.copyOf(all),
+        linksProducerKeys,
+        deletion,
+        resumption);
   }
 
   /** A new list of 1, the {@link #earlierCounts}, and the present count. */

@@ -160,9 +160,17 @@ public final class ValueFamily<V> {
   /** The marker by which nodes know the cluster's bucket: see {@code BucketWatch}. */
   public static final ValueFamily<ByteBuffer> ARCHIVE = of("archive", Codec.BYTES, MergeRule.NOTE);
 
-  /** A random number, which is put only to make a new version: see {@code StoredBackup}. */
-  public static final ValueFamily<Long> KEPT_COMMITS =
+  /** The version at which a hidden stream last got a name under which groups lack its offsets. */
+  public static final ValueFamily<Long> LAST_RENAMING =
+      of("last-renaming", Codec.LONG, MergeRule.NOTE);
+
+  /** Only release 0.5.0 wrote this, to make a new version. */
+  static final ValueFamily<Long> KEPT_COMMITS =
       of("kept-commits", Codec.LONG, MergeRule.OF_ONE_HISTORY);
+
+  /** {@code PARTITION ID}: it cannot be restored, and its folder in the bucket is to be emptied. */
+  public static final ValueFamily<Boolean> ERASED =
+      of("erased/", Codec.MARK, MergeRule.OF_ONE_HISTORY);
 
   /** {@code NODE}: it has been unable to use the archive since its start, so others should lead. */
   public static final ValueFamily<Boolean> WITHOUT_ARCHIVE =
@@ -176,10 +184,8 @@ public final class ValueFamily<V> {
   public static final ValueFamily<Long> FIRST_VERSION =
       of("first-version", Codec.LONG, MergeRule.OF_ONE_HISTORY);
 
-  /**
-   * A deleted stream's first partition id: part of its history is only in the old cluster's folder.
-   */
-  public static final ValueFamily<Boolean> DELETED_UNCOPIED =
+  /** Only release 0.5.0 wrote these, for a restored stream that was deleted while it was copied. */
+  static final ValueFamily<Boolean> DELETED_UNCOPIED =
       of("deleted-uncopied/", Codec.MARK, MergeRule.OF_ONE_HISTORY);
 
   /** The backup from which the cluster was restored, as a {@code RestoredFrom}. */

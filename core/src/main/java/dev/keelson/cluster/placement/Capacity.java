@@ -26,19 +26,25 @@ public final class Capacity {
   private final IntPredicate isAvailable;
   private final int usablePercent;
   private final int displaced;
+  private final FreedRoom freed;
 
   /** Replicas that {@link #reserve} has promised, and that are not in the delta yet. */
   private final Int2IntCounterMap reserved = new Int2IntCounterMap(0);
 
   /** {@code isAvailable} tells which nodes to prefer as substitutes. */
   public Capacity(MetadataDelta delta, IntPredicate isAvailable) {
-    this(delta, isAvailable, 100, 0);
+    this(delta, isAvailable, 100, 0, new FreedRoom());
   }
 
   /** New replicas may fill only that share of each node, beside this much more metadata. */
   public Capacity(
-      MetadataDelta delta, IntPredicate isAvailable, int usablePercent, long addedBytes) {
-    displaced = Room.replicasDisplacedBy(delta.sizeBytes() + addedBytes);
+      MetadataDelta delta,
+      IntPredicate isAvailable,
+      int usablePercent,
+      long addedBytes,
+      FreedRoom freed) {
+    this.freed = freed;
+    displaced = Room.replicasDisplacedBy(delta.sizeBytes() + addedBytes - freed.metadataBytes());
     this.usablePercent = usablePercent;
     this.delta = delta;
     this.isAvailable = isAvailable;
@@ -53,7 +59,7 @@ public final class Capacity {
     long spare = 0;
     for (Node node : nodes()) {
       if (node.state() == State.DRAINING) {
-        spare -= delta.partitionsOn(node.id());
+        spare -= partitionsOn(node.id());
       } else {
         usable += Math.min(count, roomOn(node.id()));
         spare += roomOn(node.id());
@@ -71,7 +77,7 @@ public final class Capacity {
     long partitions = delta.partitionCount();
     long room = 0;
     for (Node node : nodes()) {
-      wanted += delta.partitionsOn(node.id()) - delta.committed().partitionsOn(node.id());
+      wanted += partitionsOn(node.id()) - delta.committed().partitionsOn(node.id());
       if (node.id() != id && node.state() == State.ACTIVE) {
         room += Math.min(node.maxReplicas() - displaced, partitions);
       }
@@ -135,7 +141,11 @@ public final class Capacity {
 
   private int roomOn(int id) {
     int usable = (int) ((long) node(id).maxReplicas() * usablePercent / 100);
-    return Math.max(0, usable - displaced - delta.partitionsOn(id) - reserved.get(id));
+    return Math.max(0, usable - displaced - partitionsOn(id) - reserved.get(id));
+  }
+
+  private int partitionsOn(int id) {
+    return delta.partitionsOn(id) - freed.replicasOn(id);
   }
 
   private List<Node> nodes() {

@@ -101,10 +101,10 @@ final class RecoveryPlanner {
       }
     }
     consider(CONTROLLER_PARTITION, null, 0);
-    for (Topic topic : metadata.topics()) {
+    for (Topic topic : metadata.allTopics()) {
       for (int partition = 0; partition < topic.partitions(); partition++) {
         if (scope.includes(topic.name(), partition)) {
-          consider(topic.partitionId(partition), topic.name(), partition);
+          consider(topic.partitionId(partition), topic.label(), partition);
         }
       }
     }
@@ -386,7 +386,7 @@ final class RecoveryPlanner {
 
   /** Keelson's own topics have no readers that keep an offset through a recovery. */
   private long resumeOffsetOf(Placement placement, List<LogSummary> logs) {
-    Topic topic = requireNonNull(metadata.topicOf(placement.partitionId()));
+    Topic topic = requireNonNull(metadata.ownerOf(placement.partitionId()));
     if (topic.settings().internal()) {
       return 0;
     }

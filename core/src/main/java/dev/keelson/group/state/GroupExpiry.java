@@ -113,6 +113,8 @@ public record GroupExpiry(
         boolean alone = next == null || !next.getKey().group().equals(key.group());
         yield alone && emptyMillis(key.group()) > GroupLimits.EMPTY_GROUP_MILLIS;
       }
+      case Offset offset when cluster.metadata().isHidden(offset.partitionId()) ->
+          state.table().fullness() >= FULLNESS_FOR_DELETED;
       case Offset offset ->
           cluster.metadata().isGone(offset.partitionId())
               ? !mayBeRestored(offset.partitionId(), walk)

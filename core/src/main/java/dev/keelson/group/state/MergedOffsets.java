@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,12 +30,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one coordinator's offsets with their partitions when a returning node's metadata is merged.
+ * Keeps one coordinator's offsets with their partitions when a returning node's metadata is merged,
+ * or a hidden stream is restored.
  *
- * <p>An offset is stored under its stream's name, but belongs to one partition, and a merge can
- * move a name from one stream to another. And if the recovery lacked the groups' own topic and
- * another was made, the merge adopts the first under a {@linkplain Topic#displacedName displaced
- * name}. The coordinator then reads its part of that topic, once, for the offsets that it lacks.
+ * <p>An offset is stored under its stream's name, but belongs to one partition, and those can move
+ * a name from one stream to another. And if the recovery lacked the groups' own topic and another
+ * was made, the merge adopts the first under a {@linkplain Topic#displacedName displaced name}. The
+ * coordinator then reads its part of that topic, once, for the offsets that it lacks.
  */
 public final class MergedOffsets {
   private static final long RETRY_NANOS = Nanos.seconds(1);
@@ -54,6 +56,7 @@ public final class MergedOffsets {
   private final Queue<Long> unread = new ArrayDeque<>();
 
   private @Nullable List<String> knownMerges;
+  private @Nullable Long knownRenaming;
 
   /** The groups up to this key have their offsets under the right names. */
   private @Nullable GroupRecordKey moved;
@@ -97,10 +100,13 @@ public final class MergedOffsets {
     Metadata metadata = cluster.metadata();
     List<String> merges = ValueFamily.MERGE_REPORTS.names(metadata);
     Topic own = metadata.topicOf(leadership.partitionId());
-    if (History.idOf(metadata) == 0 || merges.equals(knownMerges) || own == null) {
+    Long renaming = ValueFamily.LAST_RENAMING.get(metadata, ValueFamily.ONLY);
+    boolean hasNewMerge = History.idOf(metadata) != 0 && !merges.equals(knownMerges);
+    if ((!hasNewMerge && Objects.equals(renaming, knownRenaming)) || own == null) {
       return;
     }
     knownMerges = merges;
+    knownRenaming = renaming;
     moveToTheirNames();
     for (Topic displaced : metadata.displacedFrom(own.name())) {
       int index = own.partitionIds().indexOf(leadership.partitionId());
@@ -238,6 +244,7 @@ public final class MergedOffsets {
           GroupRecordKey key = rightKey(spare, offset);
           Offset later = state.table().offset(key);
           if (later == null || later.partitionId() != offset.partitionId()) {
+            spareNamesakes(key, offset.partitionId(), state, cluster.metadata());
             state.put(key, offset);
           }
           state.put(spare, null);

@@ -44,6 +44,7 @@ public final class Coverage {
   private static final int MAX_NAMES = 1_024;
 
   private static final int MAX_ADVISED = 3;
+  private static final int MAX_HIDDEN_PARTITIONS = 256;
 
   /** What a subscription would follow if it were made now, with the partitions' streams. */
   record Reach(boolean isWhole, NavigableMap<Long, String> partitions) {}
@@ -196,6 +197,25 @@ public final class Coverage {
       names.addAll(named);
     }
     return partitionsOf(streamsNamed(names));
+  }
+
+  /** Some of the hidden partitions that a filter would match if they were restored. */
+  Map<Long, String> hiddenPartitionsOf(TopicFilter filter) {
+    Set<String> names = topics.streamsFor(filter);
+    Metadata metadata = cluster.metadata();
+    Stream<Topic> streams =
+        names == null
+            ? metadata.hiddenTopicsNamed(null).stream()
+            : names.stream().flatMap(name -> metadata.hiddenTopicsNamed(name).stream());
+    var found = new TreeMap<Long, String>();
+    served(streams)
+        .limit(MAX_HIDDEN_PARTITIONS)
+        .filter(
+            each ->
+                found.size() + each.partitions() <= MAX_HIDDEN_PARTITIONS
+                    && rights.allowSomeKey(READ, each.name()))
+        .forEach(each -> each.partitionIds().forEach(id -> found.put(id, each.name())));
+    return found;
   }
 
   private static NavigableMap<Long, String> partitionsOf(Stream<Topic> streams) {

@@ -172,7 +172,9 @@ final class Outflow {
     }
     var cursor = (Reading.Cursor) item.tap().owner;
     StoredMessage stored = item.message();
-    if (!cursor.reads(item.tap()) || stored == null) {
+    if (!cursor.reads(item.tap())
+        || stored == null
+        || (!cursor.isLive() && stored.offset() >= cursor.sentBelow)) {
       drop(item);
       return true;
     }
@@ -318,8 +320,8 @@ final class Outflow {
             unacknowledged.remove(packetId);
           }
         };
-    boolean followsARelease = message.qos() > 0 && unacknowledged.freeAPlace();
-    if (message.qos() < 2 && awaitingSaveBytes == 0 && !followsARelease) {
+
+    if (message.qos() < 2 && awaitingSaveBytes == 0) {
       send.run();
       return;
     }
@@ -350,8 +352,7 @@ final class Outflow {
   void tick() {
     if (unacknowledged.hasLeftovers()) {
       own.catchUp();
-      unacknowledged.endThoseNotToRepeat(
-          retained::mayRepeat, sources.partitions().clock().earliestMillis());
+      unacknowledged.endThoseNotToRepeat(retained::mayRepeat);
     }
     retained.tick();
     keyOrder.forgetAcknowledged(unacknowledged);

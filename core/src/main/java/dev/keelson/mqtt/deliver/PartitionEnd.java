@@ -15,7 +15,7 @@ record PartitionEnd(long offset, Milestones milestones) {
   static void findOffset(Sources sources, long partitionId, Consumer<Optional<Long>> answer) {
     sources
         .partitions()
-        .read(
+        .readEvenIfHidden(
             partitionId,
             Long.MAX_VALUE,
             1,

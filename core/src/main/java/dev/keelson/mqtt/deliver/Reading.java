@@ -42,7 +42,7 @@ final class Reading {
     /** The name for which the filters were chosen. The metadata has the present one. */
     String stream;
 
-    /** False while the metadata lacks the partition, which may yet return. */
+    /** False while the partition is hidden, or the metadata lacks it. It may yet return. */
     private boolean isLive;
 
     /** Every message before this has been sent, or passed over. */
@@ -57,11 +57,10 @@ final class Reading {
     /** Whether it has ever been, so that its offset is a shared subscription's progress. */
     boolean wasAssigned;
 
-    /** Its stream is deleted, but it stays for the messages that are unacknowledged. */
-    boolean awaitsRestore;
-
-    /** While it awaits a restore, the time after which none can come. */
-    long restorableUntilMillis;
+    /**
+     * Whether it has deliveries at QoS 2 under way, which are finished even from a hidden stream.
+     */
+    boolean owesRepeats;
 
     /** The partition's history against which the offsets have been held, or 0. */
     long historyId;
@@ -80,7 +79,7 @@ final class Reading {
     }
 
     private boolean isOver() {
-      return !awaitsRestore && sources.settled().isGone(partitionId);
+      return sources.settled().isGone(partitionId);
     }
 
     boolean isDropped() {
@@ -116,9 +115,19 @@ final class Reading {
           .toList();
     }
 
+    boolean isLive() {
+      return isLive;
+    }
+
+    private boolean repeatsFromHidden() {
+      return owesRepeats
+          && readOffset < sentBelow
+          && sources.cluster().metadata().isHidden(partitionId);
+    }
+
     /** Returns whether it has begun to read. */
     boolean open() {
-      if (tap != null || !isAssigned || !isLive || filters.isEmpty()) {
+      if (tap != null || !isAssigned || !(isLive || repeatsFromHidden()) || filters.isEmpty()) {
         return false;
       }
       tap = sources.feeds().open(this, stream, partitionId, readOffset, historyId, filters, inbox);
@@ -267,6 +276,16 @@ final class Reading {
     Cursor cursor = cursorAt(partitionId, stream, offset);
     if (offset > cursor.readOffset) {
       cursor.starts.put(interest.text(), offset);
+    }
+  }
+
+  /** Makes room. After a restore, those partitions are read from their start. */
+  void forgetHidden() {
+    for (Cursor cursor : List.copyOf(cursors.values())) {
+      if (sources.cluster().metadata().isHidden(cursor.partitionId)) {
+        cursor.close();
+        cursors.remove(cursor.partitionId);
+      }
     }
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.logging.BoundedLog;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -187,8 +187,12 @@ public final class Subscriber {
     long firstNewId = sources.settled().mark().nextPartitionId();
     Map<Long, String> partitions = beginningsOf(interest, reachOf(interest));
     ReasonCode code = judge(interest, partitions, Map.of());
+    var surveyed = new TreeSet<>(partitions.keySet());
+    if (!has(interest.text())) {
+      surveyed.addAll(coverage.hiddenPartitionsOf(interest.filter()).keySet());
+    }
     findEnds(
-        code.isFailure() ? Set.of() : partitions.keySet(),
+        code.isFailure() ? Set.of() : surveyed,
         ends -> {
           if (code.isFailure()) {
             next.accept(code);
@@ -281,7 +285,7 @@ public final class Subscriber {
     boolean isNew = reading.interests.put(interest.text(), interest) == null;
     coverage.onSubscribed(interest, reach, isNew);
     if (isNew) {
-      bookmarks.onSubscribed(interest.text());
+      beginInHidden(reading, interest, ends);
     }
     // A partition that has appeared since the ends were asked for is newer than the subscription.
     partitions.forEach(
@@ -295,6 +299,16 @@ public final class Subscriber {
       memberFor(interest).onSubscribed(isNew, () -> then.accept(code));
     } else {
       then.accept(code);
+    }
+  }
+
+  /** Otherwise a restore would bring the subscription all that those streams had before it. */
+  private void beginInHidden(Reading reading, Interest interest, Map<Long, Long> ends) {
+    Map<Long, String> hidden = coverage.hiddenPartitionsOf(interest.filter());
+    hidden.keySet().retainAll(ends.keySet());
+    if (hasRoomFor(weight().plus(reading.weightWith(interest, hidden, ends)))) {
+      hidden.forEach(
+          (id, stream) -> reading.begin(interest, id, stream, requireNonNull(ends.get(id))));
     }
   }
 
@@ -356,7 +370,7 @@ public final class Subscriber {
     var codes = new ArrayList<ReasonCode>();
     for (String text : texts) {
       codes.add(has(text) ? ReasonCode.SUCCESS : NO_SUCH_SUBSCRIPTION);
-      bookmarks.onUnsubscribed(text);
+
       coverage.onUnsubscribed(text);
       if (own.interests.remove(text) != null) {
         outflow.retained.cancel(text);
@@ -393,6 +407,9 @@ public final class Subscriber {
       Map<Long, String> partitions = coverage.partitionsOf(reading.interests.values());
       partitions.keySet().removeIf(reading.cursors::containsKey);
       missing.put(reading, partitions);
+      if (!hasRoomFor(weight.plus(reading.weightWith(null, partitions, Map.of())))) {
+        reading.forgetHidden();
+      }
       weight = weight.plus(reading.weightWith(null, partitions, Map.of()));
       if (!hasRoomFor(weight)) {
         client.close(TOO_MANY);
@@ -402,16 +419,9 @@ public final class Subscriber {
     keyEnds.reset();
     own.catchUp();
     List.copyOf(own.cursors.values()).forEach(this::noteFateOf);
-    if (!own.interests.isEmpty() || !shares.isEmpty()) {
-      bookmarks.noteUnseen(nextPartitionId, metadata.nextPartitionId(), sources.settled()::isGone);
-    }
+
     missing.forEach(this::extend);
-    bookmarks.forgetThoseSeen(
-        id -> {
-          // One that has come back in the middle of this review is left to the next.
-          Placement placement = sources.cluster().metadata().placement(id);
-          return placement == null || placement.version() > metadata.version();
-        });
+
     reviewedVersion = metadata.contentVersion();
     metadataVersion = metadata.version();
     nextPartitionId = metadata.nextPartitionId();
@@ -427,7 +437,8 @@ public final class Subscriber {
             interests(),
             stream ->
                 stream.partitionId(0) >= nextPartitionId
-                    || bookmarks.awaits(stream.partitionId(0)));
+                    || bookmarks.has(stream.partitionId(0))
+                    || own.cursors.containsKey(stream.partitionId(0)));
     if (!client.areRightsKnown()) {
       return false;
     } else if (growth.opensAnOldStream()) {
@@ -453,17 +464,14 @@ public final class Subscriber {
     }
   }
 
+  /** What is under way must be repeated or skipped after a restore, and QoS 2 allows no repeat. */
   private void noteFateOf(Reading.Cursor cursor) {
-    cursor.awaitsRestore = false;
+    Unacknowledged unacknowledged = outflow.unacknowledged;
+    cursor.owesRepeats = unacknowledged.hasAnyAtQos2(cursor);
     if (sources.settled().isGone(cursor.partitionId)) {
-      cursor.restorableUntilMillis =
-          bookmarks.put(cursor, sources.partitions().clock().earliestMillis())
-              + sources.cluster().backup().restorableMillis();
-      cursor.awaitsRestore = outflow.unacknowledged.mayAwaitRestoreOf(cursor);
-    } else if (bookmarks.has(cursor.partitionId)
-        && sources.cluster().metadata().topicOf(cursor.partitionId) != null) {
-      long backAt = sources.settled().offsetOfRestore(cursor.partitionId);
-      bookmarks.resume(own, cursor.partitionId, cursor.stream, backAt);
+      bookmarks.put(
+          cursor.partitionId,
+          unacknowledged.usesQos2 ? cursor.sentBelow : unacknowledged.doneBelow(cursor));
     }
   }
 
@@ -472,10 +480,8 @@ public final class Subscriber {
     partitions.forEach(
         (id, stream) -> {
           long backAt = sources.settled().offsetOfRestore(id);
-          if (reading.equals(own)) {
-            bookmarks.resume(own, id, stream, backAt);
-          }
-          reading.cursorAt(id, stream, id >= nextPartitionId ? 0 : backAt);
+          long offset = id >= nextPartitionId ? 0 : backAt;
+          reading.cursorAt(id, stream, reading.equals(own) ? bookmarks.take(id, offset) : offset);
         });
     if (reading.equals(own)) {
       outflow.keyOrder.onAdded(List.copyOf(partitions.keySet()));

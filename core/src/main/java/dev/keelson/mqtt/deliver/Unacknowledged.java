@@ -71,9 +71,6 @@ final class Unacknowledged {
   private int lastPacketId;
   private int onThisConnection;
 
-  /** How many of an earlier connection's exchanges at QoS 2 await the restore of their streams. */
-  private int suspended;
-
   private long topicBytes;
 
   /** The history of the session's own partition, in which its packet ids were given out. */
@@ -93,8 +90,7 @@ final class Unacknowledged {
 
   /**
    * A client counts a message at QoS 2 against its capacity until the PUBREL, whichever connection
-   * brought it. There is always room for one: a repeat, or one for which a place is {@linkplain
-   * #freeAPlace freed}.
+   * brought it. There is always room for a repeat.
    */
   boolean hasRoom() {
     int kept = Math.min(leftoversAtQos2(), capacity() - 1);
@@ -103,8 +99,7 @@ final class Unacknowledged {
 
   /** Whether the client may have no place for a new message until a leftover has been repeated. */
   boolean needsARepeatFirst() {
-    int leftovers = leftoversAtQos2();
-    return leftovers >= capacity() && leftovers > suspended;
+    return leftoversAtQos2() >= capacity();
   }
 
   private int leftoversAtQos2() {
@@ -123,24 +118,10 @@ final class Unacknowledged {
 
   /**
    * How many one connection has under way. Unless the client has asked for just so many, they leave
-   * a place for other streams, in case they all come to be suspended.
+   * a place for other streams, in case the next connection cannot repeat them.
    */
   private int window() {
     return Math.min(MAX_WINDOW, clientsWindow == 0 ? capacity() - 1 : clientsWindow);
-  }
-
-  /** Ends the last suspended exchanges if they leave no place, and returns whether it did. */
-  boolean freeAPlace() {
-    if (suspended < capacity()) {
-      return false;
-    }
-    suspended = capacity() - 1;
-    suspendedOnes().skip(suspended).toList().forEach(each -> release(each.packetId));
-    return true;
-  }
-
-  private Stream<Sent> suspendedOnes() {
-    return leftAtQos2().filter(each -> each.cursor != null && each.cursor.awaitsRestore);
   }
 
   /** A recovery or a restore may have set the session back to before it used any packet id. */
@@ -206,9 +187,8 @@ final class Unacknowledged {
     return of(cursor).mapToLong(each -> each.offset).min().orElse(cursor.sentBelow);
   }
 
-  /** Whether messages of a deleted partition are to be sent again if it is restored. */
-  boolean mayAwaitRestoreOf(Reading.Cursor cursor) {
-    return byPacketId.size() <= MAX_KEPT / 4 && of(cursor).findAny().isPresent();
+  boolean hasAnyAtQos2(Reading.Cursor cursor) {
+    return of(cursor).anyMatch(each -> each.qos == 2);
   }
 
   /** A recovery may have put other messages in the places from this offset on. */
@@ -242,7 +222,7 @@ final class Unacknowledged {
         .anyMatch(
             each ->
                 each.cursor != null
-                    && !each.cursor.awaitsRestore
+                    && !each.cursor.isDropped()
                     && (each.filter == null || each.filter.equals(filter)));
   }
 
@@ -282,17 +262,13 @@ final class Unacknowledged {
    * Ends the exchanges whose messages are not going to be sent again: the client has them, or they
    * are gone, or are no longer its to read. At QoS 2 the client may be holding the packet id.
    */
-  void endThoseNotToRepeat(Predicate<Sent> isBeingSought, long nowMillis) {
+  void endThoseNotToRepeat(Predicate<Sent> isBeingSought) {
     for (Sent sent : List.copyOf(byPacketId.values())) {
       Reading.Cursor cursor = sent.cursor;
       boolean isAhead =
           cursor == null
               ? sent.retained != null && isBeingSought.test(sent)
-              : cursor.readOffset <= sent.offset
-                  && !cursor.isDropped()
-                  && !(cursor.awaitsRestore
-                      && sent.qos == 2
-                      && nowMillis >= cursor.restorableUntilMillis);
+              : cursor.readOffset <= sent.offset && !cursor.isDropped();
       if (sent.isOnThisConnection || isAhead) {
         continue;
       }
@@ -302,7 +278,6 @@ final class Unacknowledged {
         remove(sent.packetId);
       }
     }
-    suspended = (int) suspendedOnes().count();
   }
 
   /** Those of shared subscriptions are left out, since any member may get them again. */

@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
+import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
@@ -159,11 +160,12 @@ final class Feed {
                 readOn();
               });
         };
-    partitions.read(
+    partitions.readEvenIfHidden(
         partitionId,
         offset,
         READ_BYTES,
         waitNanos,
+        Isolation.MESSAGES,
         result -> {
           switch (result) {
             case ReadResult.Batches read -> stopTapsNotOf(read.history());

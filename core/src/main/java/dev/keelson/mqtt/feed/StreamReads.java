@@ -15,7 +15,7 @@ public record StreamReads(Loop loop, Partitions partitions, PageMaker pages) {
 
   /** Gives the end that the partition's leader confirms from now on, or -1. */
   public void findEnd(long partitionId, LongConsumer done) {
-    partitions.read(
+    partitions.readEvenIfHidden(
         partitionId,
         Long.MAX_VALUE,
         1,
@@ -30,11 +30,12 @@ public record StreamReads(Loop loop, Partitions partitions, PageMaker pages) {
   /** Gives some messages, and the offset after them. That is {@code offset} if the read failed. */
   public void read(
       String stream, long partitionId, long offset, ObjLongConsumer<List<StoredMessage>> done) {
-    partitions.read(
+    partitions.readEvenIfHidden(
         partitionId,
         offset,
         READ_BYTES,
         0,
+        Isolation.MESSAGES,
         result ->
             pages.make(
                 loop,

@@ -2,8 +2,8 @@ package dev.keelson.mqtt.state;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.PartitionFate;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
 
 /**
  * How far the metadata had got when it was last whole. It changes in place, so a shard could
@@ -31,10 +31,10 @@ public final class SettledMetadata {
     return mark;
   }
 
-  /** Whether the partition's stream now has another name, as after a merge. */
+  /** Whether the partition's stream is hidden, or has been restored under another name. */
   boolean hasLeft(long partitionId, String stream) {
-    return cluster.metadata().fateOf(partitionId) instanceof PartitionFate.Live live
-        && !live.stream().equals(stream);
+    Topic owner = cluster.metadata().ownerOf(partitionId);
+    return owner != null && (owner.isHidden() || !owner.name().equals(stream));
   }
 
   /**

@@ -51,7 +51,7 @@ public final class Archive {
 
   private final Map<Long, Boolean> searching = new ConcurrentHashMap<>();
   private final Map<Long, Boolean> inheriting = new ConcurrentHashMap<>();
-  private final Map<Long, Runnable> awaitingCopy = new ConcurrentHashMap<>();
+
   private final Map<Long, Untrim> untrims = new ConcurrentHashMap<>();
   private final Map<Long, CutMember> led = new ConcurrentHashMap<>();
   private volatile @Nullable Set<Long> groupsIfTransactional;
@@ -261,25 +261,6 @@ public final class Archive {
       inheriting.put(partitionId, true);
     } else if (!inheriting.isEmpty()) {
       inheriting.remove(partitionId);
-    }
-  }
-
-  public boolean isInheriting(long partitionId) {
-    return inheriting.containsKey(partitionId);
-  }
-
-  /**
-   * Runs {@code task} once, on the partition's loop, when this node leads the partition and it
-   * needs no other cluster's folder. A later task for the partition replaces it.
-   */
-  public void whenCopied(long partitionId, Runnable task) {
-    awaitingCopy.put(partitionId, task);
-  }
-
-  public void noteCopied(long partitionId) {
-    Runnable task = awaitingCopy.isEmpty() ? null : awaitingCopy.remove(partitionId);
-    if (task != null) {
-      task.run();
     }
   }
 

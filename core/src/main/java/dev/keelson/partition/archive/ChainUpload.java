@@ -5,7 +5,6 @@ import dev.keelson.archive.Sealed;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
-import dev.keelson.raft.Entry;
 import dev.keelson.schema.Encoder;
 import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
@@ -61,28 +60,7 @@ public final class ChainUpload {
   }
 
   public void start() {
-    archive.uploads.await(endOffset < state.get().endOffset() ? this::read : this::readUncommitted);
-  }
-
-  /** Only a {@link FinalPoint} gets so far. */
-  private void readUncommitted(UploadQueue.Turn turn) {
-    for (long index = state.get().appliedIndex() + 1;
-        endOffset < targetOffset && bytes < archive.client.settings().copyBytes();
-        index++) {
-      Entry entry = log.cached(index);
-      if (entry == null) {
-        turn.pass();
-        done.accept(new Failed());
-        return;
-      } else if (entry.kind() == Entry.Kind.DATA
-          && Payload.baseOffset(entry.payload()) + entry.records() > endOffset) {
-        add(
-            ByteBuffer.allocate(entry.payload().remaining())
-                .put(entry.payload().duplicate())
-                .flip());
-      }
-    }
-    send(turn);
+    archive.uploads.await(this::read);
   }
 
   private void read(UploadQueue.Turn turn) {

@@ -55,8 +55,9 @@ public record RestorePoint(
       return name.startsWith(SEED) || stamp.isAfter(name);
     }
 
-    LastEntry lastEntry() {
-      return new LastEntry(term, point.index);
+    /** Compares as Raft compares logs in an election. */
+    private boolean hasReached(Stored other) {
+      return term > other.term || (term == other.term && point.index >= other.point.index);
     }
 
     /** Whether it fits a cut that has this point of its partition, or has none. */
@@ -72,13 +73,10 @@ public record RestorePoint(
     put(bucket, folder + stamp.nameOfPoint(), stamp.term());
   }
 
-  /** Blocks. See {@link FinalPoint}. */
-  void putFinal(Bucket bucket, String folder, Stamp stamp) throws IOException {
-    bucket.put(folder + NONE_YET, List.of());
-    put(bucket, folder + FINAL + stamp, stamp.term());
-  }
-
-  /** Blocks. The given point, or else a {@link FinalPoint} that has got at least as far. */
+  /**
+   * Blocks. The given point, or else a <i>final point</i> that has got at least as far. Up to
+   * release 0.5.0, the replicas of a deleted stream wrote those as they left.
+   */
   public static Optional<Stored> orFinal(
       Optional<Stored> last, RecoveryPoint recovery, Bucket bucket, String folder)
       throws IOException {
@@ -86,7 +84,7 @@ public record RestorePoint(
     for (String name : bucket.listAll(folder, FINAL + Sealed.newestFirst(recovery.version()))) {
       Stored found = read(bucket, folder, name);
       if (found.term > recovery.restoredTerm()
-          && (best.isEmpty() || found.lastEntry().hasReached(best.get().lastEntry()))) {
+          && (best.isEmpty() || found.hasReached(best.get()))) {
         best = Optional.of(found);
       }
     }
@@ -143,16 +141,6 @@ public record RestorePoint(
       throws IOException {
     Optional<String> name = bucket.first(folder, Stamp.pointsOf(recovery.version()));
     return get(bucket, folder, name).filter(found -> found.term > recovery.restoredTerm());
-  }
-
-  /** Blocks. The newest point that a leader has written in any history, unless it is damaged. */
-  static Optional<Stored> newestOfAll(Bucket bucket, String folder) throws IOException {
-    try {
-      return get(
-          bucket, folder, bucket.first(folder, Stamp.POINT).filter(name -> !name.equals(NONE_YET)));
-    } catch (Bucket.BadObjectException _) {
-      return Optional.empty();
-    }
   }
 
   /**
@@ -327,6 +315,15 @@ public record RestorePoint(
   /** The same instant, with another start, which is below its end. */
   public RestorePoint startingAt(long offset) {
     return new RestorePoint(index, offset, endOffset, objects, chain.from(offset), state, needsCut);
+  }
+
+  /** Whether it has all of a stream that was hidden at that version, and no marker is to come. */
+  public boolean isFinalSince(long hiddenAt) {
+    PartitionState leaders = leadersState();
+    return leaders.sealedAt() == hiddenAt
+        && endOffset == leaders.endOffset()
+        && leaders.openTransactions().isEmpty()
+        && objects.inherited().isCopied();
   }
 
   /** The state as its leader had it. */

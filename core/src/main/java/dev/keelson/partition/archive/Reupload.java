@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks that the bucket has what a replica counts as archived, and uploads again what it lacks. A
  * replica checks at its start, and whenever the bucket has lost something. A leader also does in
- * each term and each day, and reports what it cannot mend. This runs on the partition's shard.
+ * each term, each day and before a voter is moved away, and reports what it cannot mend. This runs
+ * on the partition's shard.
  *
  * <p>The index does not change. Each missing object that a reader would look for is written under
  * its old name. If those that it stood for are missing too, its head lists new ones in their place.
@@ -46,8 +47,9 @@ public final class Reupload {
   private long retryAtNanos;
   private List<Hole> holes = List.of();
   private int checksWithoutChange;
-  private long ignoredOffset;
-  private boolean isHurried;
+  private long wantedMove;
+  private long checkedMove;
+  private boolean isLeaving;
   private boolean isBusy;
   private boolean isClosed;
   private @Nullable String reportedKey;
@@ -87,25 +89,26 @@ public final class Reupload {
     return isCompacted;
   }
 
-  /** Whether the log has nothing more that it could give the bucket. */
-  boolean hasDoneAllItCan() {
-    return !isBusy && (mayDropArchived() || checksWithoutChange > CHECKS_LEFT_TO_LEADER);
-  }
-
   /** Whether the last check still holds, and found no hole above the start. */
   public boolean isWhole() {
     return checkedLosses == client.losses()
         && (holes.isEmpty() || holes.getLast().endOffset() <= startOffset());
   }
 
-  /** Has it leave no hole to a leader. */
-  void hurry() {
-    isHurried = true;
+  /**
+   * Whether the bucket has been seen to be whole since this was first asked for the move of that
+   * version. The question has the next {@link #review} begin a check.
+   */
+  public boolean isWholeFor(long moveVersion) {
+    wantedMove = moveVersion;
+    return !hasObjectsFrom(startOffset(), state.get().archive())
+        || (checkedMove == moveVersion && isWhole());
   }
 
-  /** Says that the partition starts at this offset, though the state has not heard so. */
-  void ignoreBelow(long offset) {
-    ignoredOffset = offset;
+  /** A replica that is being moved away checks often, and leaves no hole to a leader. */
+  public void setLeaving(boolean leaves) {
+    checkAtNanos = leaves && !isLeaving ? loop.nanos() : checkAtNanos;
+    isLeaving = leaves;
   }
 
   /** Ends what is under way. */
@@ -123,8 +126,12 @@ public final class Reupload {
   public void review(long ledTerm, ArchiveIndex index) {
     term = ledTerm;
     long losses = client.losses();
-    boolean isNews = losses != checkedLosses || (term != FOLLOWING && term != checkedTerm);
-    boolean isRoutine = (term != FOLLOWING || !holes.isEmpty()) && loop.nanos() >= checkAtNanos;
+    long move = wantedMove;
+    boolean isNews =
+        losses != checkedLosses
+            || (term != FOLLOWING && (term != checkedTerm || move != checkedMove));
+    boolean isRoutine =
+        (term != FOLLOWING || isLeaving || !holes.isEmpty()) && loop.nanos() >= checkAtNanos;
     if (isBusy || loop.nanos() < retryAtNanos || !(isNews || isRoutine)) {
       return;
     }
@@ -135,6 +142,7 @@ public final class Reupload {
         found -> {
           checkedLosses = losses;
           checkedTerm = ledTerm;
+          checkedMove = ledTerm == FOLLOWING ? 0 : move;
           long end = isCompacted ? heldOffset() : Long.MAX_VALUE;
           onHoles(
               found.stream()
@@ -178,11 +186,11 @@ public final class Reupload {
     // Followers that would mend the same hole do not begin together.
     checkAtNanos =
         loop.nanos()
-            + (holes.isEmpty()
+            + (holes.isEmpty() && !isLeaving
                 ? INTERVALS_PER_DAY * intervalNanos
                 : loop.random().nextLong(intervalNanos / 6, intervalNanos / 2));
     if (isMending()
-        && (term != FOLLOWING || isHurried || checksWithoutChange >= CHECKS_LEFT_TO_LEADER)) {
+        && (term != FOLLOWING || isLeaving || checksWithoutChange >= CHECKS_LEFT_TO_LEADER)) {
       mendFrom(0, index);
     } else {
       report(holes);
@@ -282,7 +290,7 @@ public final class Reupload {
   }
 
   private long startOffset() {
-    return Math.max(state.get().startOffset(), ignoredOffset);
+    return state.get().startOffset();
   }
 
   private long heldOffset() {

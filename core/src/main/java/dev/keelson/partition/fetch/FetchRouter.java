@@ -49,25 +49,39 @@ public final class FetchRouter {
 
   private static final long FREE_LINK_BYTES = 64 << 10;
 
+  /** {@code evenIfHidden} is for an asker that knows that the partition is. */
   public record Request(
-      long partitionId, long offset, int maxBytes, long waitNanos, Isolation isolation) {
-    /** The usual isolation is left out. */
+      long partitionId,
+      long offset,
+      int maxBytes,
+      long waitNanos,
+      Isolation isolation,
+      boolean evenIfHidden) {
+    /** The last two fields are left out while they have their usual values. */
     static Request decode(ByteBuffer in) {
+      long partitionId = in.getLong();
+      long offset = in.getLong();
+      int maxBytes = in.getInt();
+      long waitNanos = in.getLong();
+      var rest = new Decoder(in);
+      Isolation isolation =
+          in.hasRemaining() ? rest.constant(Isolation.values()) : Isolation.MESSAGES;
       return new Request(
-          in.getLong(),
-          in.getLong(),
-          in.getInt(),
-          in.getLong(),
-          in.hasRemaining() ? new Decoder(in).constant(Isolation.values()) : Isolation.MESSAGES);
+          partitionId,
+          offset,
+          maxBytes,
+          waitNanos,
+          isolation,
+          rest.rest().hasRemaining() && rest.flag());
     }
 
     ByteBuffer encode() {
-      var out = ByteBuffer.allocate(29).putLong(partitionId).putLong(offset);
+      var out = ByteBuffer.allocate(30).putLong(partitionId).putLong(offset);
       out.putInt(Math.min(maxBytes, MAX_REMOTE_BYTES)).putLong(waitNanos);
-      return (isolation == Isolation.MESSAGES
-              ? out
-              : out.put(new Encoder().constant(isolation).written()))
-          .flip();
+      if (evenIfHidden || isolation != Isolation.MESSAGES) {
+        out.put(new Encoder().constant(isolation).written());
+      }
+      return (evenIfHidden ? out.put(new Encoder().flag(true).written()) : out).flip();
     }
   }
 
@@ -338,13 +352,16 @@ public final class FetchRouter {
     return leader < 0 || (isCutOff && !links.isUp(leader)) ? links.self() : leader;
   }
 
-  private @Nullable PartitionReader readerOf(long partitionId) {
+  /** A node that asks for a hidden partition may take it for that of a newer stream of its name. */
+  private @Nullable PartitionReader readerOf(long partitionId, boolean evenIfHidden) {
     LeaderHandle leadership = leaderships.apply(partitionId);
-    return leadership == null ? null : leadership.reader();
+    return leadership == null || (!evenIfHidden && directory.isHidden(partitionId))
+        ? null
+        : leadership.reader();
   }
 
   private void findLocally(Search search, Consumer<OptionalLong> done) {
-    PartitionReader reader = readerOf(search.partitionId);
+    PartitionReader reader = readerOf(search.partitionId, false);
     if (reader == null) {
       done.accept(OptionalLong.empty());
     } else {
@@ -380,7 +397,7 @@ public final class FetchRouter {
   }
 
   private void fetchLocally(Request request, Consumer<ReadResult> done) {
-    PartitionReader reader = readerOf(request.partitionId);
+    PartitionReader reader = readerOf(request.partitionId, request.evenIfHidden);
     if (reader == null) {
       done.accept(new Unavailable());
     } else if (isAtEnd(reader, request) && request.waitNanos > 0) {

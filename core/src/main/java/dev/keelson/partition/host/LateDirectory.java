@@ -1,6 +1,5 @@
 package dev.keelson.partition.host;
 
-import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaManager.Versions;
 import dev.keelson.partition.milestone.Milestone;
@@ -116,7 +115,12 @@ final class LateDirectory implements Directory {
   }
 
   @Override
-  public DeletedReplicas.@Nullable Slot deletedSlotIn(long partitionId) {
-    return real == null ? null : real.deletedSlotIn(partitionId);
+  public boolean isHidden(long partitionId) {
+    return real != null && real.isHidden(partitionId);
+  }
+
+  @Override
+  public boolean mayHaveBeenDeletedUnsaved(long partitionId, long generation) {
+    return real != null && real.mayHaveBeenDeletedUnsaved(partitionId, generation);
   }
 }

@@ -304,7 +304,25 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
       long waitNanos,
       Isolation isolation,
       Consumer<ReadResult> done) {
-    var request = new FetchRouter.Request(partitionId, offset, maxBytes, waitNanos, isolation);
+    fetch(
+        new FetchRouter.Request(partitionId, offset, maxBytes, waitNanos, isolation, false), done);
+  }
+
+  @Override
+  public void readEvenIfHidden(
+      long partitionId,
+      long offset,
+      int maxBytes,
+      long waitNanos,
+      Isolation isolation,
+      Consumer<ReadResult> done) {
+    fetch(
+        new FetchRouter.Request(
+            partitionId, offset, maxBytes, waitNanos, isolation, directory.isHidden(partitionId)),
+        done);
+  }
+
+  private void fetch(FetchRouter.Request request, Consumer<ReadResult> done) {
     control.runOrFail(() -> fetchRouters.get().fetch(request, isCutOff(), done));
   }
 
@@ -507,10 +525,5 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
         .flatMap(shard -> shard.activeReplicas().stream())
         .map(Replica::partitionId)
         .toList();
-  }
-
-  @Override
-  public boolean hasReplica(long partitionId) {
-    return leaderships.has(partitionId);
   }
 }

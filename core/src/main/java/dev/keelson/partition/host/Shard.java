@@ -35,7 +35,9 @@ import dev.keelson.partition.replica.MessageAges;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.replica.Seal;
 import dev.keelson.partition.replica.Tiering;
+import dev.keelson.partition.replica.UnsavedLog;
 import dev.keelson.partition.replication.CopyMemory;
 import dev.keelson.partition.replication.DamageRepair;
 import dev.keelson.partition.replication.Replication;
@@ -267,11 +269,13 @@ final class Shard {
     if (replica.log().generation() < assignment.recovery().version()) {
       replica.keepThroughRecovery(assignment, generation, hosted::reportSetAside);
     }
-    if (hosted.tiering != null) {
-      hosted.tiering.noteSuccessor(replica.log().generation() != generation);
-    }
+
     if (replica.log().generation() == generation) {
+      boolean wasHidden = replica.isHidden();
       replica.assign(assignment);
+      if (wasHidden != replica.isHidden()) {
+        hosted.renewReaders();
+      }
       hosted.appender.onAssigned();
       hosted.reviewLinks();
     }
@@ -294,8 +298,11 @@ final class Shard {
             return;
           }
           Hosted hosted = byPartition.get(partitionId);
-          if (hosted == null || hosted.replica.log().generation() == assigned) {
+          if (hosted == null) {
             deletions.put(partitionId, new ReplicaManager.Deletion(0, true));
+          } else if (hosted.replica.log().generation() == assigned) {
+            deletions.put(
+                partitionId, new ReplicaManager.Deletion(knownEndOf(hosted.replica), true));
           } else if (hosted.replica.log().generation() <= version) {
             boolean goes = hosted.mayBeDeleted(recoveries);
             deletions.put(
@@ -494,6 +501,10 @@ final class Shard {
     private final LeaderAppender appender;
     private final Cleanup cleanup;
     private final @Nullable Tiering tiering;
+    private final Seal seal;
+
+    /** Null until the replica has lost its slot. */
+    private @Nullable UnsavedLog unsaved;
 
     private final Leaderships.Known known;
 
@@ -511,6 +522,7 @@ final class Shard {
     private int[] linkedNodes = NO_NODES;
     private long linkChangeSeen = latestLinkChange;
     private int unansweredSetAsides;
+    private boolean isRenewing;
     private boolean settleDue;
     private boolean notifyDue;
     private int busyTicksLeft;
@@ -527,6 +539,7 @@ final class Shard {
       appender =
           new LeaderAppender(loop, node.clock, node.store, links.self(), replica, producers, this);
       cleanup = new Cleanup(forCleanup, replica);
+      seal = new Seal(replica, node.directory);
       tiering = node.archive == null ? null : new Tiering(loop, links, node.archive, replica);
 
       known = node.leaderships.add(log.id());
@@ -543,7 +556,8 @@ final class Shard {
           && replica.raft().isQuiet()
           && !replica.isInDoubt()
           && appender.isQuiet()
-          && (!replica.raft().isLeader() || Reconfiguration.isSettled(replica, links));
+          && (!replica.raft().isLeader()
+              || (seal.isSettled() && Reconfiguration.isSettled(replica, links)));
     }
 
     @Override
@@ -605,10 +619,14 @@ final class Shard {
         reviewLinks();
       }
       replica.raft().tick();
+      if (replica.raft().isLeader()) {
+        seal.review();
+      }
       replica.skipGivenUpOffsets();
       appender.tick();
       busyTicksLeft = Math.max(0, busyTicksLeft - 1);
       if (replica.raft().isLeader()) {
+
         // A busy leader stays awake, and Raft measures its followers only this often anyway.
         if (busyTicksLeft == 0
             || mayNeedBalancing
@@ -652,6 +670,16 @@ final class Shard {
       if (tiering != null) {
         tiering.review();
       }
+      if (unsaved != null) {
+        unsaved.review();
+      }
+    }
+
+    /** Its stream has lost or got a name, so readers must look it up again. */
+    void renewReaders() {
+      isRenewing = leadership != null;
+      endLeadership();
+      onChanged();
     }
 
     private void reportBehind() {
@@ -667,7 +695,12 @@ final class Shard {
     void reconfigure(boolean reportDue) {
       Assignment assignment = replica.assignment();
       if (replica.raft().isLeader()
-          && Reconfiguration.advance(replica, links, producers.moving()::fitOn, introductions)
+          && Reconfiguration.advance(
+              replica,
+              links,
+              producers.moving()::fitOn,
+              introductions,
+              () -> tiering == null || tiering.canDoWithoutLeavingLogs())
           && assignment != null
           && reportDue) {
         node.directory.settled(replica.partitionId(), assignment.version());
@@ -702,16 +735,16 @@ final class Shard {
     }
 
     boolean mayBeDeleted(LongFunction<RecoveryPoint> recoveries) {
+      if (unsaved == null && node.archive != null) {
+        unsaved =
+            new UnsavedLog(
+                replica, links, node.directory, node.archive.client().settings().graceNanos());
+      }
+      RecoveryPoint own = recoveries.apply(replica.partitionId());
       return unansweredSetAsides == 0
           && replica.mayBeDeleted(
-              recoveries.apply(replica.partitionId()),
-              recoveries.apply(ReplicaManager.CONTROLLER_PARTITION),
-              this::reportSetAside)
-          && (tiering == null
-              || tiering.mayBeDeleted(
-                  () -> node.directory.versionsOf(replica.partitionId()) == null,
-                  node.directory.deletedSlotIn(replica.partitionId()),
-                  this::reportSetAside));
+              own, recoveries.apply(ReplicaManager.CONTROLLER_PARTITION), this::reportSetAside)
+          && (unsaved == null || unsaved.mayGo(own, this::reportSetAside));
     }
 
     void delete() {
@@ -785,12 +818,13 @@ final class Shard {
                 endings);
         if (handedLeadership) {
           balancer.onHandedHere(replica.partitionId());
-        } else {
+        } else if (!isRenewing) {
           emit(NodeEvent.Kind.ELECTED);
         }
         node.leaderships.set(known, leadership);
         node.onLeadership.accept(leadership);
       }
+      isRenewing = false;
       handedLeadership &= leadership == null && (raft.isLeader() || raft.isCandidate());
       appender.drain();
     }

@@ -11,6 +11,8 @@ import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;
 import java.util.Comparator;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,15 +49,24 @@ public final class Reconfiguration {
     this.awaitsVoters = replica.awaitsVoters();
   }
 
-  /** Takes the next step, if there is one. Returns whether a move has been completed. */
+  /**
+   * Takes the next step, if there is one. Returns whether a move has been completed.
+   *
+   * @param areLogsSpare whether the replicas that are moved away have nothing that the bucket needs
+   */
   public static boolean advance(
-      Replica replica, LoopLinks links, RoomCheck room, Introductions introductions) {
+      Replica replica,
+      LoopLinks links,
+      RoomCheck room,
+      Introductions introductions,
+      BooleanSupplier areLogsSpare) {
     Assignment assignment = replica.assignment();
     // A leader whose metadata is behind must not undo the changes that an earlier leader made.
     return assignment != null
         && replica.raft().canChangeMembership()
         && assignment.version() >= replica.raft().membership().version()
-        && new Reconfiguration(replica, assignment, links).advance(room, introductions);
+        && new Reconfiguration(replica, assignment, links)
+            .advance(room, introductions, areLogsSpare);
   }
 
   /** Whether the leader has no slot, and the next step is to remove it. */
@@ -88,8 +99,10 @@ public final class Reconfiguration {
         && new Reconfiguration(replica, assignment, links).allSlotsVote();
   }
 
-  private boolean advance(RoomCheck room, Introductions introductions) {
-    Membership next = nextStep(room);
+  private boolean advance(
+      RoomCheck room, Introductions introductions, BooleanSupplier areLogsSpare) {
+    Membership next =
+        nextStep(room, voter -> !leavesWithItsLog(voter) || areLogsSpare.getAsBoolean());
     boolean arrived =
         assignment.moving()
             && !now.swapping()
@@ -105,12 +118,19 @@ public final class Reconfiguration {
     return next == null && arrived;
   }
 
-  private @Nullable Membership nextStep(RoomCheck room) {
+  /** A node that is down, or has lost its disk, can give the bucket nothing. */
+  private boolean leavesWithItsLog(long voter) {
+    int node = nodeOf(voter);
+    return assignment.isLeaving(node)
+        && (node == links.self() || (links.isUp(node) && !replica.hasLostItsDisk(voter)));
+  }
+
+  private @Nullable Membership nextStep(RoomCheck room, LongPredicate mayLeave) {
     if (now.swapping()) {
       return endSwap();
     }
     for (long learner : now.learners()) {
-      Membership next = hasSlot(learner) ? promote(learner) : now.without(learner);
+      Membership next = hasSlot(learner) ? promote(learner, mayLeave) : now.without(learner);
       if (next != null) {
         return next;
       }
@@ -127,7 +147,8 @@ public final class Reconfiguration {
       if (voter != raft.self()
           && !hasSlot(voter)
           && (allSlotsVote() || isReplacedAndSpare(voter))
-          && now.without(voter).isMajority(this::isCaughtUp)) {
+          && now.without(voter).isMajority(this::isCaughtUp)
+          && mayLeave.test(voter)) {
         return now.without(voter);
       }
     }
@@ -152,7 +173,7 @@ public final class Reconfiguration {
     return !hasSlot(voter) && nodeOf(voter) != links.self() && !links.isUp(nodeOf(voter));
   }
 
-  private @Nullable Membership promote(long learner) {
+  private @Nullable Membership promote(long learner, LongPredicate mayLeave) {
     if (!isCaughtUp(learner)) {
       return null;
     }
@@ -168,7 +189,7 @@ public final class Reconfiguration {
     }
     // The leader goes last, as it must hand over before its swap can end.
     return now.voters().stream()
-        .filter(voter -> !hasSlot(voter) && canBeSpared(voter))
+        .filter(voter -> !hasSlot(voter) && canBeSpared(voter) && mayLeave.test(voter))
         .min(Comparator.comparing(voter -> voter == raft.self()))
         .map(voter -> now.withSwap(voter, learner))
         .orElse(null);

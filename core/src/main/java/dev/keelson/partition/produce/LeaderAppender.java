@@ -113,7 +113,7 @@ public final class LeaderAppender {
   /** By whether they are for self-named producers. Few partitions ever have one. */
   private final Map<Boolean, ProducerRecall> recalls = new HashMap<>(0);
 
-  /** The metadata no longer has this when the stream is deleted. */
+  /** See {@code Directory.placeOf}. It is kept here, because a deletion takes the stream's name. */
   private long place;
 
   public LeaderAppender(
@@ -152,6 +152,7 @@ public final class LeaderAppender {
   boolean canTake() {
     return replica.raft().isAccepting()
         && !replica.awaitsRecovery()
+        && !replica.awaitsUnsealing()
         && (!replica.state().isForgetting() || replica.raft().isEstablished())
         && replica.raft().stuckNanos() < TAKE_WHILE_STUCK_NANOS
         && store.roomBytes() > 0
@@ -226,6 +227,8 @@ public final class LeaderAppender {
     if (publish.epoch != PendingProduce.ANY_EPOCH
         && publish.epoch != replica.state().logEpoch().number()) {
       publish.refuse(Reason.NO_LEADER);
+    } else if (publish.kind == Entry.Kind.COMMAND && replica.isHidden()) {
+      publish.refuse(Reason.NO_LEADER);
     } else if (publish.kind == Entry.Kind.COMMAND) {
       long offset =
           PartitionCommand.decode(publish.payload()) instanceof PartitionCommand.Trim trim
@@ -255,6 +258,10 @@ public final class LeaderAppender {
    * which the same number stands for a new message.
    */
   private boolean appendOrAnswer(PendingProduce publish, boolean confirmed) {
+    if (replica.isHidden() && !Payload.isMarker(publish.payload())) {
+      publish.refuse(Reason.NO_LEADER); // The sender's metadata will soon say why.
+      return true;
+    }
     if (confirmed
         && Payload.isQuestion(publish.payload())
         && !barEarlierAttempts(publish.payload())) {
@@ -723,13 +730,19 @@ public final class LeaderAppender {
   }
 
   public void onAssigned() {
+    bequeathIfNameless();
     place = place == 0 ? producers.placeOf(replica) : place;
   }
 
-  public void close() {
+  private void bequeathIfNameless() {
     if (place != 0 && producers.placeOf(replica) == 0) {
       producers.bequeath(replica, place);
+      place = 0;
     }
+  }
+
+  public void close() {
+    bequeathIfNameless();
     giveUpAfter(0);
     sendAllBack(-1);
   }

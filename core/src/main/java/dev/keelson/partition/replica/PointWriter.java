@@ -51,7 +51,7 @@ final class PointWriter implements CutMember {
   private static final long UNCHANGED = Long.MIN_VALUE;
 
   /** A point is due when these have changed. */
-  private record Extent(long startOffset, long endOffset, boolean isBackedUp) {}
+  private record Extent(long startOffset, long endOffset, boolean isBackedUp, long sealedAt) {}
 
   private record Capture(
       Extent extent,
@@ -265,12 +265,16 @@ final class PointWriter implements CutMember {
 
   private boolean isCurrent(Extent now) {
     return written == null
-        ? now.endOffset == 0 && !archive.client().wasUsedByCopy()
+        ? now.endOffset == 0 && now.sealedAt == 0 && !archive.client().wasUsedByCopy()
         : now.equals(written.extent);
   }
 
   private Extent extentBy(CleanupPolicy policy) {
-    return new Extent(replica.startOffset(), replica.state().endOffset(), policy.isBackedUp());
+    return new Extent(
+        replica.startOffset(),
+        replica.state().endOffset(),
+        policy.isBackedUp(),
+        replica.state().sealedAt());
   }
 
   private void capture(Extent now) {
@@ -319,10 +323,12 @@ final class PointWriter implements CutMember {
     part = part instanceof UnderWay ? new Lost() : part;
   }
 
+  /** A hidden stream may soon have to give up its replicas, so it does not wait. */
   private boolean isDue() {
     double share = isTakingOver ? PATIENCE_OF_NEW_LEADER * patience : patience;
     return changedAtNanos != UNCHANGED
-        && loop.nanos() - changedAtNanos >= (long) (share * (double) settings.intervalNanos());
+        && (replica.state().sealedAt() != 0
+            || loop.nanos() - changedAtNanos >= (long) (share * (double) settings.intervalNanos()));
   }
 
   /**
@@ -335,7 +341,12 @@ final class PointWriter implements CutMember {
     } else if (awaitedOffset() == 0 || !now.isBackedUp) {
       long archivedOffset =
           Math.min(endOffset, Math.max(now.startOffset, replica.state().unarchivedOffset()));
-      var extent = new Extent(Math.min(now.startOffset, endOffset), endOffset, now.isBackedUp);
+      var extent =
+          new Extent(
+              Math.min(now.startOffset, endOffset),
+              endOffset,
+              now.isBackedUp,
+              captured.extent.sealedAt);
       write(captured, extent, Chain.startingAt(archivedOffset, true));
     }
   }

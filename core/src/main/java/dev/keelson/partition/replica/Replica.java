@@ -2,7 +2,6 @@ package dev.keelson.partition.replica;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
-import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
@@ -126,6 +125,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   // These follow from other objects. Each message asks for them, and would find those cold.
   private boolean isTrusted;
   private boolean awaitsVoters;
+  private boolean isHidden;
   private long resumeOffset = Long.MAX_VALUE;
 
   private long trimmedInTerm = -1;
@@ -299,6 +299,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   public void assign(Assignment next) {
     listener.onActivity();
     assignment = next;
+    isHidden = next.hiddenAt() != 0;
     RecoveryPoint recovery = next.recovery();
     raft.campaignAbove(recovery.term());
     state.setResumeOffset(recovery.resumeOffset());
@@ -311,7 +312,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         && recovery.isHeldBy(log)) {
       raft.forceSoleVoter(recovery.version());
     }
-    resumeOffset = recovery.resumeOffset();
+    resumeOffset = Math.max(recovery.resumeOffset(), next.resumption().offset());
     awaitsVoters = hasTooFewVoters();
     log.retain(next.policy().retentionMillis(), next.policy().retentionBytes());
     log.compact(compactionFor(next.policy()));
@@ -384,17 +385,21 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     if (log.generation() < own.version()) {
       return givenUp.areSetAside(own, givenUp.keptIndex(own, false), retry);
     }
-    DeletedReplicas.Slot last = directory.deletedSlotIn(partitionId);
-    long notedVersion =
-        last != null && last.generation() == log.generation() ? last.version() : log.generation();
-    long heardVersion = assignment == null ? notedVersion : assignment.version();
+    long heardVersion = assignment == null ? log.generation() : assignment.version();
     return heardVersion >= controllers.version()
         || givenUp.areSetAside(controllers, RecoveryPoint.NOTHING, retry);
   }
 
-  /** If not, this begins to set the log aside, under no recovery's version. */
-  boolean isSetAsideWhole(Runnable retry) {
-    return givenUp.areSetAside(RecoveryPoint.NONE, RecoveryPoint.NOTHING, retry);
+  /** Whether its stream has been deleted, by this node's metadata. It then takes only markers. */
+  public boolean isHidden() {
+    return isHidden;
+  }
+
+  /**
+   * Whether its leader takes nothing until it has lifted the {@link Seal}, or has heard why not.
+   */
+  public boolean awaitsUnsealing() {
+    return !isHidden && state.logSealedAt() != 0;
   }
 
   /**
@@ -419,7 +424,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return awaitsVoters || state.logEndOffset() < resumeOffset;
   }
 
-  /** Fills the offsets that a recovery has given up with empty batches, which readers pass over. */
+  /**
+   * Fills with empty batches the offsets that a recovery has given up, or that a namesake has used.
+   */
   public void skipGivenUpOffsets() {
     while (resumeOffset > 0
         && assignment != null
@@ -838,7 +845,10 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public ByteBuffer leaderEntryPayload() {
-    int lowest = assignment == null ? 0 : assignment.recovery().epoch();
+    int lowest =
+        assignment == null
+            ? 0
+            : Math.max(assignment.recovery().epoch(), assignment.resumption().epoch());
     if (!mayKeepItsEpoch) {
       lowest = Math.max(lowest, state.logEpoch().number() + 1);
     }

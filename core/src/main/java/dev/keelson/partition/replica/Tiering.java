@@ -5,25 +5,20 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.ArchivedObject;
-import dev.keelson.archive.DeletedReplicas;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.CleanupPolicy;
-import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.archive.Archive;
-import dev.keelson.partition.archive.FinalPoint;
 import dev.keelson.partition.archive.RestorePoint;
 import dev.keelson.partition.archive.Reupload;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Entry;
-import dev.keelson.raft.Membership;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.LocalRetention;
 import dev.keelson.store.StoredLog;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +67,6 @@ public final class Tiering {
   /** Each point starts one period at most, so an idle partition makes no requests. */
   private PointWriter.@Nullable Written countedPoint;
 
-  private @Nullable FinalPoint finalPoint;
-  private boolean hasSuccessor;
   private boolean isSeeding;
   private boolean hasSoughtSeed;
   private boolean isUntrimming;
@@ -115,10 +108,7 @@ public final class Tiering {
   /** Called a few times a second, even while the replica sleeps, and once when it is deleted. */
   public void review() {
     noteEndOfTerm();
-    if (finalPoint != null && !replica.isFenced()) {
-      finalPoint.cancel(); // The replica is gone, or a recovery has given it a slot again.
-      finalPoint = null;
-    }
+
     Assignment assignment = replica.assignment();
     if (assignment == null || replica.isDeleted() || replica.isFenced()) {
       keepReupload(false, false);
@@ -132,8 +122,7 @@ public final class Tiering {
     LocalRetention local = localRetention(policy);
     boolean isTrusted = archive.client().isTrusted();
     keepReupload(
-        local != null || replica.state().archive().endOffset() > replica.state().startOffset(),
-        policy.compacts() || hasCompactedMessages());
+        local != null || hasArchivedMessages(), policy.compacts() || hasCompactedMessages());
     replica.setArchiveInDoubt(
         local != null && reupload != null && !(isTrusted && reupload.isWhole()));
     replica.relyOnArchive(
@@ -153,11 +142,7 @@ public final class Tiering {
       unsavedMillis = Math.max(ageMillis, Nanos.toMillis(settings.maxBehindNanos()) + 1);
     }
     reportBacklog(replica.raft().isLeader() ? Math.max(waitedMillis, unsavedMillis) : -1);
-    boolean isUncopied = replica.awaitsSeed() || isInheriting();
-    archive.setInheriting(replica.partitionId(), isUncopied);
-    if (!isUncopied && replica.raft().isLeader()) {
-      archive.noteCopied(replica.partitionId());
-    }
+    archive.setInheriting(replica.partitionId(), replica.awaitsSeed() || isInheriting());
     long history = assignment.recovery().version();
     archive.setSearching(
         replica.partitionId(), replica.raft().isLeader() && mayHaveGivenUpObjects(history));
@@ -184,87 +169,23 @@ public final class Tiering {
   }
 
   /**
-   * Whether the log of a replica that has lost its slot may go. If its stream has been deleted, or
-   * it may have what the bucket has lost, this first begins a {@link FinalPoint}, and {@code retry}
-   * runs after that.
-   *
-   * @param slot stands in for the assignment, if the node has restarted since the deletion
+   * Whether the leader may remove a voter that is being moved away, whose log may have the only
+   * copy of what the bucket has lost. It may if the bucket is whole, or if the leader stays and has
+   * it all.
    */
-  public boolean mayBeDeleted(
-      BooleanSupplier isStreamDeleted, DeletedReplicas.@Nullable Slot slot, Runnable retry) {
-    if (finalPoint != null) {
-      return finalPoint.isDone();
+  public boolean canDoWithoutLeavingLogs() {
+    Assignment assignment = requireNonNull(replica.assignment());
+    if (reupload == null) {
+      return !hasArchivedMessages();
     }
-    boolean isMoved = !isStreamDeleted.getAsBoolean();
-    boolean knowsOfHole = reupload != null && reupload.isMending();
-    BooleanSupplier mustGiveUp =
-        () ->
-            !(isMoved || isStreamDeleted.getAsBoolean())
-                || (hasSuccessor && !knowsOfHole && finalPoint != null && finalPoint.cannotLook())
-                || links.health().report().isFull();
-    Assignment assignment = replica.assignment();
-    boolean needsPoint = !isMoved && (assignment == null || assignment.policy().isBackedUp());
-    if (needsPoint && replica.isFenced()) {
-      // It may have what a recovery gave up, which returns if the deletion is undone.
-      return replica.isSetAsideWhole(retry);
-    }
-    // To mend takes only the log and the state, so it needs no assignment and outlives a restart.
-    FinalPoint.Source source =
-        isMoved ? asSource(RecoveryPoint.NONE, true, List.of()) : asSource(slot);
-    if (source == null
-        || !(needsPoint || knowsOfHole || hasArchivedMessages())
-        || replica.isFenced()
-        || replica.state().logEndOffset() == 0
-        || log.lacksRetainedData()
-        || log.endOffset() < replica.state().endOffset()
-        || mustGiveUp.getAsBoolean()) {
-      return true;
-    }
-    boolean wasLeader = replica.raft().isLeader();
-    replica.fence();
-    finalPoint = new FinalPoint(loop, archive, source, mustGiveUp, retry);
-    if (needsPoint) {
-      finalPoint.start(wasLeader);
-    } else {
-      finalPoint.onlyMend();
-    }
-    return false;
-  }
-
-  /** Says whether this node has a newer slot in the partition, which waits for this log to go. */
-  public void noteSuccessor(boolean exists) {
-    hasSuccessor = exists;
+    return reupload.isCompacted()
+        || reupload.isWholeFor(assignment.version())
+        || (!assignment.isLeaving(links.self())
+            && log.startOffset() <= replica.state().startOffset());
   }
 
   private boolean hasArchivedMessages() {
-    return !hasCompactedMessages() && replica.state().archive().endOffset() > log.startOffset();
-  }
-
-  private FinalPoint.@Nullable Source asSource(DeletedReplicas.@Nullable Slot slot) {
-    Assignment assignment = replica.assignment();
-    if (assignment != null) {
-      return asSource(
-          assignment.recovery(), assignment.policy().local() != null, assignment.initialVoters());
-    }
-    return slot == null || slot.generation() != log.generation()
-        ? null
-        : asSource(
-            RecoveryPoint.ofBackup(slot.history(), slot.restoredTerm()),
-            slot.isTiered(),
-            slot.initialVoters());
-  }
-
-  private FinalPoint.Source asSource(
-      RecoveryPoint recovery, boolean isTiered, List<Long> initialVoters) {
-    Membership known = replica.raft().membership();
-    return new FinalPoint.Source(
-        log,
-        replica.state(),
-        recovery,
-        replica.member(),
-        known.voters().isEmpty() ? Membership.initial(initialVoters) : known,
-        replica.startOffset(),
-        isTiered && !hasCompactedMessages());
+    return replica.state().archive().endOffset() > replica.state().startOffset();
   }
 
   private void noteEndOfTerm() {
@@ -313,6 +234,9 @@ public final class Tiering {
     if (points != null && offered != null && offered.name().history() == history) {
       index = index.confirm(offered.name().nonce());
     }
+    // A replica with no leader may have missed a trim, and would upload deleted records.
+    reupload.setLeaving(
+        replica.leaderNode() >= 0 && requireNonNull(replica.assignment()).isLeaving(links.self()));
     reupload.review(points == null ? Reupload.FOLLOWING : replica.raft().term(), index);
   }
 
@@ -359,7 +283,7 @@ public final class Tiering {
 
   /**
    * A full disk would refuse publishes, so it gives up the older half of what is archived. Only
-   * whole segments go, so if that has not helped, it gives up all.
+   * whole segments go, so if that has not helped, it gives up all. So does a hidden stream at once.
    */
   private LocalRetention toKeep(@Nullable LocalRetention local) {
     if (local == null) {
@@ -370,7 +294,7 @@ public final class Tiering {
       return local;
     }
     boolean staysFull = loop.nanos() - hadRoomAtNanos > PATIENCE_WITH_FULL_DISK_NANOS;
-    return local.atMost(staysFull ? 0 : log.sizeBytes() / 2);
+    return local.atMost(staysFull || replica.isHidden() ? 0 : log.sizeBytes() / 2);
   }
 
   private boolean mayPropose() {

@@ -83,12 +83,19 @@ public sealed interface PartitionCommand {
   /** Has no effect. With it, release 0.5.0 noted how far it had appended a returned stream. */
   record Appended(long returnedPartitionId, long offset) implements PartitionCommand {}
 
+  /**
+   * From here on only transactions' markers are stored, since the stream was hidden at this version
+   * of the metadata. Version 0 lifts that. It needs feature level 7.
+   */
+  record Seal(long hiddenAt) implements PartitionCommand {}
+
   default ByteBuffer encode() {
     return switch (this) {
       case Appended(long id, long offset) ->
           encode(28, new Encoder().number(id).number(offset).end());
       case Passed(Milestone milestone) -> encode(35, milestone.write(new Encoder()));
       case RaiseFence(long fence) -> encode(30, new Encoder().number(fence).end());
+      case Seal(long hiddenAt) -> encode(40, new Encoder().number(hiddenAt).end());
       case Trim(long offset) -> encode(0, offset);
       case ForgetProducers(int kept) -> encode(1, kept);
       case Compact(long offset) -> encode(2, offset);
@@ -145,6 +152,7 @@ public sealed interface PartitionCommand {
           case 21 -> in.end(new Untrim(in.number()));
           case 30 -> in.end(new RaiseFence(in.number()));
           case 35 -> new Passed(Milestone.read(in));
+          case 40 -> in.end(new Seal(in.number()));
           default -> throw new TooNewException("partition command " + kind);
         };
     Decoder.require(!in.rest().hasRemaining(), "a command is too long");

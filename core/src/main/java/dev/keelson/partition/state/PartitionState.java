@@ -61,6 +61,7 @@ public final class PartitionState {
   private static final int FENCES = 20;
   private static final int EARLIER_SPREADS = 21;
   private static final int MILESTONES = 25;
+  private static final int SEAL = 30;
 
   private static final List<Integer> UNSPREAD = List.of(1);
 
@@ -116,6 +117,8 @@ public final class PartitionState {
 
   private record Admits(long index, long sinceVersion) implements Summary {}
 
+  private record Sealed(long index, long hiddenAt) implements Summary {}
+
   /** Where a producer stands after its newest uncommitted batch, which is at {@code index}. */
   private record Ahead(long index, Producer producer, boolean isNew) {}
 
@@ -156,6 +159,8 @@ public final class PartitionState {
   private long resumeOffset;
 
   private long logAdmitsSince;
+  private long sealedAt;
+  private long logSealedAt;
   private Fences fences = Fences.NONE;
   private Fences logFences = Fences.NONE;
   private Milestones milestones = Milestones.NONE;
@@ -323,6 +328,16 @@ public final class PartitionState {
   /** Those of the whole log, committed or not. */
   public Milestones logMilestones() {
     return logMilestones;
+  }
+
+  /** The last committed {@link PartitionCommand.Seal}, or 0. */
+  public long sealedAt() {
+    return sealedAt;
+  }
+
+  /** As {@link #sealedAt}, committed or not. */
+  public long logSealedAt() {
+    return logSealedAt;
   }
 
   /** The digest of the whole log, committed or not. */
@@ -533,6 +548,7 @@ public final class PartitionState {
       case PartitionCommand.RaiseFence(long fence) -> new Raised(index, logFences.with(fence));
       case PartitionCommand.Passed(var milestone) ->
           new Passed(index, logMilestones.with(milestone, logEndOffset));
+      case PartitionCommand.Seal(long hiddenAt) -> new Sealed(index, hiddenAt);
       case PartitionCommand.AdmitSince(long version) -> new Admits(index, version);
       case PartitionCommand.ForgetProducer(long key) -> new ForgotOne(index, key);
       case PartitionCommand.ProducersOf(int user) -> new Declared(index, user);
@@ -579,6 +595,7 @@ public final class PartitionState {
       case EpochStarted opened -> logEpoch = opened.epoch;
       case Raised raised -> logFences = raised.fences;
       case Passed passed -> logMilestones = passed.milestones;
+      case Sealed sealed -> logSealedAt = sealed.hiddenAt;
       case Admits admits -> logAdmitsSince = admits.sinceVersion;
       case Forgot _, ForgotIdle _ -> {
         forgettingIndex = summary.index();
@@ -602,6 +619,7 @@ public final class PartitionState {
     newProducers = 0;
     logEndOffset = endOffset;
     logAdmitsSince = admitsSince;
+    logSealedAt = sealedAt;
     logFences = fences;
     logMilestones = milestones;
     uncommittedBytes = 0;
@@ -712,6 +730,8 @@ public final class PartitionState {
     // A backup has the tombstones of all the values in it, and they have yet to be purged again.
     cleanup = new CleanupOffsets(startOffset, Math.min(cleanup.compactBelow(), offset), 0);
     archive = objects.receivedAt(serviceMillis);
+    sealedAt = 0;
+    logSealedAt = 0;
 
     if (transactions != null && !keepsOpenOnes) {
       forgetTransactionsBelow(offset);
@@ -747,6 +767,10 @@ public final class PartitionState {
         }
         case Admits admits -> {
           admitsSince = admits.sinceVersion;
+          allowSections();
+        }
+        case Sealed sealed -> {
+          sealedAt = sealed.hiddenAt;
           allowSections();
         }
         case Forgot forgot -> producers().keepNewest(forgot.kept);
@@ -1020,7 +1044,8 @@ public final class PartitionState {
       List<Integer> earlier = spreads.subList(0, Math.max(1, spreads.size() - 1));
       sections.ignorable(
           EARLIER_SPREADS, earlier, UNSPREAD, all -> sections.list(all, sections::number));
-      sections.tagged(MILESTONES, milestones, Milestones.NONE, all -> all.write(sections)).end();
+      sections.tagged(MILESTONES, milestones, Milestones.NONE, all -> all.write(sections));
+      sections.tagged(SEAL, sealedAt, 0L, sections::number).end();
     }
     int offsets = (hasSections ? 8 : 0) + (isCompacted() ? 40 : 16);
     int rest = epochs.encodedBytes() + producers().encodedBytes() + sections.written().remaining();
@@ -1082,6 +1107,7 @@ public final class PartitionState {
       state.spreads = spread == 1 ? UNSPREAD : followedBy(earlier, spread);
       state.milestones =
           sections.tagged(MILESTONES, () -> Milestones.read(sections), Milestones.NONE);
+      state.sealedAt = sections.tagged(SEAL, sections::number, 0L);
       sections.end();
       in.position(in.limit() - sections.rest().remaining());
     }

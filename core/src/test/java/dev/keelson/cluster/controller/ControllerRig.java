@@ -2,7 +2,6 @@ package dev.keelson.cluster.controller;
 
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
-import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
@@ -86,8 +85,7 @@ public final class ControllerRig {
   /** Decides the requests in one delta. */
   public List<ControllerReply> decide(ControllerRequest... requests) {
     var delta = new MetadataDelta(metadata(), cache.version() + 1);
-    var decider =
-        new ControllerLogic(delta, placer, _ -> true, _ -> 1, random, new AuditRecorder(delta, 0));
+    var decider = new ControllerLogic(delta, placer, (_, _) -> false, _ -> true, _ -> 1, random, 0);
     decider.begin(_ -> true);
     List<ControllerReply> replies =
         Stream.of(requests)

@@ -2,12 +2,9 @@ package dev.keelson.partition.archive;
 
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.TieredStream.NAME;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
-import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -33,38 +30,25 @@ class LeavingReplicaTest {
   }
 
   @Test
-  void aDeletedStreamLeavesAFullDiskThoughItsLastMessageFoundNoVotes() {
+  void aDeletedStreamLeavesAFullDiskThoughItHasNoMajority() {
     var stream = SoundBackupTest.atProductionPace();
     Simulation cluster = stream.cluster;
     saveOn(stream, 2, 3);
     SimNode leader = stream.leader();
-    SimNode absent = cluster.followersOf(NAME).getFirst();
-    absent.crash();
+    cluster.followersOf(NAME).getFirst().crash();
     cluster.publish(leader, NAME, "unacknowledged");
     cluster.runFor(seconds(5));
     cluster.submit(new Command.DeleteTopics(List.of(stream.topicId())));
     cluster.runFor(seconds(30));
-    absent.start();
-    cluster.runFor(seconds(30));
-    assertThat(cluster.metadata().topic(NAME)).isNull();
 
     leader.disk().setCapacityBytes(leader.disk().usedBytes());
-    cluster.runFor(seconds(60));
+    cluster.runFor(seconds(110));
 
-    assertThat(Operator.setAsideOn(leader))
-        .as("the deleted messages on the full disk")
-        .containsExactly("unacknowledged");
-    assertThat(leader.disk().contents())
-        .as("files that hide deleted messages before their first offset")
-        .noneSatisfy(
-            (name, contents) -> {
-              assertThat(name).contains(".set-aside-");
-              assertThat(ISO_8859_1.decode(contents).toString()).contains(stream.texts.getLast());
-            });
+    assertThat(leader.log(stream.partitionId)).isNull();
+    assertThat(leader.disk().contents().keySet()).noneMatch(name -> name.contains(".set-aside-"));
   }
 
   @Test
-  @KnownBug(id = "UH2", failsWith = "all that was saved")
   void aNodeIsNotRemovedWithTheOnlyCopyOfADeletedStream() {
     var stream =
         new TieredStream(Simulation.setup(4).archive(bucket -> bucket.graceNanos = seconds(3_600)));

@@ -542,7 +542,6 @@ class LostBucketTest {
   }
 
   @Test
-  @KnownBug(id = "TV6", failsWith = "the lost object")
   void aReplicaThatIsMovedAwayMendsAHoleThoughTheBucketFailsForTheWholeGrace() {
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(300);

@@ -11,6 +11,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.PausedCleanup;
+import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -66,7 +67,7 @@ class RecoveredBackupTest {
 
   @Test
   void whatWasDroppedDoesNotReturnAgainAfterADeletionIsUndone() {
-    var stream = new TieredStream(3);
+    var stream = RestoreTest.withLongGrace();
     Simulation cluster = stream.cluster;
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(1);
@@ -203,6 +204,35 @@ class RecoveredBackupTest {
   }
 
   @Test
+  void aRestoreThatARecoveryLacksIsMergedAndTheGraceWaitsMeanwhile() {
+    var stream = RestoreTest.withLongGrace();
+    Simulation cluster = stream.cluster;
+    stream.publish(1);
+    DeletedStreamTest.delete(stream);
+    cluster.runFor(seconds(2));
+    cluster.node(3).crash();
+    stream.bucket.failures = 1;
+    RestoreTest.undelete(stream, NAME);
+    cluster.runFor(seconds(3));
+    stream.publish(1);
+    cluster.node(1).crash();
+    cluster.node(2).crash();
+    cluster.node(3).start();
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recoverWithoutResuming(cluster.node(3), Scope.ALL);
+    cluster.runFor(seconds(200));
+    assertThat(cluster.node(3).metadata().hiddenTopics()).hasSize(1);
+
+    stream.bucket.heal();
+    cluster.nodes().forEach(SimNode::start);
+    operator.awaitWhole();
+    cluster.runFor(seconds(60));
+
+    assertThat(operator.readWithReturned(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
   void aReturnedStreamKeepsNoMoreOnItsNodesThanItsOrigin() {
     var stream = new TieredStream(3);
     recoverAfter(stream.cluster, () -> stream.publish(300));
@@ -216,7 +246,7 @@ class RecoveredBackupTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"delete", "compact"})
-  void whatOnlyAFinalPointNamesComesBackIfARecoveryFollowsTheRestore(String policy) {
+  void whatWasSavedBeforeADeletionComesBackIfARecoveryFollowsTheRestore(String policy) {
     var stream = RestoreTest.withLongGrace();
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.set(TopicSetting.CLEANUP_POLICY, policy);
@@ -226,6 +256,7 @@ class RecoveredBackupTest {
             () -> {
               put(stream, "last", "saved");
               stream.cluster.submit(new Command.DeleteTopics(List.of(stream.topicId())));
+              stream.cluster.runFor(seconds(1));
               RestoreTest.undelete(stream, NAME);
               stream.bucket.failures = 1;
               stream.cluster.after(seconds(4), stream.bucket::heal);
@@ -276,7 +307,7 @@ class RecoveredBackupTest {
   }
 
   @Test
-  void anEarlierRecoveryOfTheControllerDoesNotKeepARestartedReplicaFromItsFinalPoint() {
+  void aRestartedReplicaKeepsADeletedStreamAfterAnEarlierRecoveryOfTheController() {
     var stream = SoundBackupTest.atProductionPace();
     Simulation cluster = stream.cluster;
     cluster.submit(

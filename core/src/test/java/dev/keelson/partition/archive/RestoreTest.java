@@ -481,28 +481,27 @@ class RestoreTest {
     assertThat(next.readAll(NAME)).isEqualTo(stream.texts);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theBackupIsNeededWhileAStreamThatWasDeletedUncopiedCanComeBack(boolean comesBack) {
+  @Test
+  void theBackupIsNeededUntilADeletedStreamHasBeenCopiedToo() {
     var stream = withLongGrace().withHistory(100);
+    var id = stream.topicId();
+    String oldFolder = "%016x/".formatted(stream.cluster.metadata().clusterId());
     Simulation next = emptyNodesAfter(stream.cluster);
     next.bucket().hidden.add(stream.keys().getFirst());
     next.restore();
     next.runFor(seconds(3));
-    next.submit(
-        new Command.DeleteTopics(List.of(requireNonNull(next.metadata().topic(NAME)).id())));
-    next.bucket().hidden.clear();
-    next.runFor(seconds(10));
+    next.submit(new Command.DeleteTopics(List.of(id)));
     next.nodes().forEach(SimNode::restart);
     next.runFor(seconds(10));
-
     assertThat(needsBackup(next)).isTrue();
 
-    if (comesBack) {
-      next.restore((restores, reply) -> restores.restoreDeleted(Actor.KEELSON, NAME, NAME, reply));
-    }
-    next.runFor(seconds(comesBack ? 15 : 200));
+    next.bucket().hidden.clear();
+    next.runFor(seconds(15));
     assertThat(needsBackup(next)).isFalse();
+
+    next.bucket().objects.subMap(oldFolder, oldFolder + "~").clear();
+    next.restore((restores, reply) -> restores.restoreDeleted(Actor.KEELSON, NAME, NAME, reply));
+    assertThat(next.readAll(NAME)).isEqualTo(stream.texts);
   }
 
   @ParameterizedTest

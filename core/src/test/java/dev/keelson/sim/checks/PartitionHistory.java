@@ -81,6 +81,9 @@ public final class PartitionHistory {
    */
   public boolean nameIsFree;
 
+  /** The same, for a topic that was hidden, whose partitions go on taking all but messages. */
+  public boolean isSealed;
+
   /** Whether a fault that no node can detect may give a leader that lacks committed entries. */
   public boolean mayLoseCommits;
 
@@ -164,7 +167,7 @@ public final class PartitionHistory {
 
   /** Whether a deletion, a restore or a recovery of the controller may have freed the name. */
   private boolean isNamesakeOn(SimNode node) {
-    Topic topic = node.metadata().topicOf(partitionId);
+    Topic topic = node.metadata().ownerOf(partitionId);
     return topic != null && node.metadata().mayHaveUsed(topic.name());
   }
 
@@ -211,9 +214,15 @@ public final class PartitionHistory {
     }
   }
 
+  private static boolean isMessage(Entry entry) {
+    return entry.kind() == Entry.Kind.DATA
+        && Payload.hasRecords(entry.payload())
+        && !Payload.isMarker(entry.payload());
+  }
+
   private WrittenEntry originate(WrittenEntry written, Entry entry, SimNode node) {
     remember(written);
-    written.isAfterNameWasFreed = nameIsFree;
+    written.isAfterNameWasFreed = nameIsFree || (isSealed && isMessage(entry));
     written.writtenNanos = node.simulation.nanos();
     answers.written(written);
     WrittenEntry previous = written.previous();
@@ -260,13 +269,13 @@ public final class PartitionHistory {
 
   /** No simulated client writes there, but its compaction is checked all the same. */
   private boolean isCoordinatorsState(SimNode node) {
-    Topic topic = node.metadata().topicOf(partitionId);
+    Topic topic = node.metadata().ownerOf(partitionId);
     return topic != null && List.of(Topic.MQTT, Topic.TRANSACTIONS).contains(topic.name());
   }
 
   /** A returned stream holds copies of publishes, and an append takes those to their origin. */
   private boolean mayBeACopy(Entry entry, SimNode leader) {
-    Topic topic = leader.metadata().topicOf(partitionId);
+    Topic topic = leader.metadata().ownerOf(partitionId);
     long id = SimBatches.idOf(entry.payload());
     if (topic != null && topic.settings().returnedFrom() != null) {
       history.returnedPublishes.add(id);
@@ -307,6 +316,7 @@ public final class PartitionHistory {
     }
     restoredInTerm = point.term();
     nameIsFree = false;
+    isSealed = false;
     membershipChanges.clear();
     durable.clear();
     RestorePoint seed =
@@ -319,9 +329,7 @@ public final class PartitionHistory {
       giveUpLastCommitted();
     }
     if (seed != null) {
-      if (node.simulation.bucket().hasFinalPoint(partitionId)) {
-        commitTailOf(seed);
-      }
+
       if (lastCommitted().index != seed.index() - 1
           || lastCommitted().endOffset != seed.endOffset()) {
         throw COMMITTED_NEVER_CHANGES.broken(
@@ -343,7 +351,8 @@ public final class PartitionHistory {
     lastCommitted().isRestored = true;
     termsLed.removeIf(led -> led.getFirst() > lastCommitted().term);
     answers.forgetEpochsAfter(lastCommitted().term);
-    Topic topic = Objects.requireNonNull(node.metadata().topicOf(partitionId));
+    Topic topic = Objects.requireNonNull(node.metadata().ownerOf(partitionId));
+    settings.trimAskedFor(point.firstOffset()); // Lower offsets were a namesake's.
     if (!topic.settings().internal()) {
       settings.seen(
           node.metadata().version(), topic.settings().cleanupPolicy(), node.simulation.nanos());
@@ -509,17 +518,6 @@ public final class PartitionHistory {
       highestCommittedIndex = Math.max(highestCommittedIndex, next.index);
       answers.committed(next);
       compaction.committed(next);
-    }
-  }
-
-  /** Like an election, a restore commits the entries that were undecided at a stream's deletion. */
-  private void commitTailOf(RestorePoint seed) {
-    long index = seed.index() - 1;
-    WrittenEntry last = index < byIndex.size() ? byIndex.get((int) index) : null;
-    for (; last != null && index > lastCommitted().index; last = last.rival) {
-      if (last.includes(lastCommitted()) && last.endOffset == seed.endOffset()) {
-        recordCommitted(last);
-      }
     }
   }
 

@@ -57,6 +57,7 @@ public final class SimAdmin {
   private final Map<Long, String> topicByPartition = new HashMap<>();
   private final Set<String> neverCreated = new HashSet<>();
   private final Set<String> condemned = new HashSet<>();
+  private final Set<Long> mayBeRestored = new HashSet<>();
   private final Set<Integer> dismissed = new HashSet<>();
 
   /** The nodes that the controller may take for dead. Below level 3, a removal says so. */
@@ -107,9 +108,9 @@ public final class SimAdmin {
     return condemned.contains(topic);
   }
 
-  /** Whether the metadata lacks the partition, though it is newer than the partition's creation. */
+  /** Whether the partition is gone or hidden, in metadata that is newer than its creation. */
   public boolean isDeleted(long partitionId, Metadata metadata) {
-    return metadata.placement(partitionId) == null
+    return metadata.topicOf(partitionId) == null
         && metadata.version()
             >= createdBy.getOrDefault(topicByPartition.get(partitionId), Long.MAX_VALUE);
   }
@@ -160,7 +161,11 @@ public final class SimAdmin {
     } else if (topics.size() > 1 && dice.chance(0.25)) {
       Topic topic = dice.pick(topics);
       condemned.add(topic.name());
-      submit(via, new Command.DeleteTopics(List.of(topic.id())), _ -> {});
+      boolean erases = simulation.hasArchive() && dice.chance(0.25);
+      submit(via, new Command.DeleteTopics(List.of(topic.id()), erases), _ -> {});
+      if (simulation.hasArchive()) {
+        simulation.after(dice.scaled(millis(5), millis(3_000)), this::restoreOrEraseAny);
+      }
     } else if (settings.changesNodes() && dice.chance(0.5)) {
       placeByHand(via, dice.pick(topics));
     } else if (settings.compacts() && dice.chance(0.15)) {
@@ -180,6 +185,23 @@ public final class SimAdmin {
         simulation.after(millis(10 * count), () -> submit(via, put, _ -> {}));
       }
     }
+  }
+
+  private void restoreOrEraseAny() {
+    SimNode via = anyNode();
+    if (stopped || !via.isRunning() || via.metadata().hiddenTopics().isEmpty()) {
+      return;
+    }
+    Topic topic = dice.pick(List.copyOf(via.metadata().hiddenTopics()));
+    if (dice.chance(0.2)) {
+      submit(via, new Command.EraseHidden(topic.id(), topic.hiddenAt()), _ -> {});
+      return;
+    }
+    for (long partitionId : topic.partitionIds()) {
+      mayBeRestored.add(partitionId);
+      simulation.history.of(partitionId).isSealed = false;
+    }
+    submit(via, new Command.RestoreHidden(topic.id(), topic.hiddenAt(), topic.name()), _ -> {});
   }
 
   private void createTopic(SimNode via) {
@@ -283,14 +305,14 @@ public final class SimAdmin {
             metadata.clusterId(),
             metadata.featureLevel(),
             List.copyOf(metadata.nodes()),
-            List.copyOf(metadata.topics()),
+            metadata.allTopics(),
             metadata.placements(),
             HeldNames.all(metadata),
             metadata.values(""));
     if (digestByVersion.computeIfAbsent(metadata.version(), _ -> digest) != digest) {
       throw METADATA_AGREES.broken(node + " differs at version " + metadata.version());
     }
-    for (Topic topic : metadata.topics()) {
+    for (Topic topic : metadata.allTopics()) {
       if (neverCreated.contains(topic.name())) {
         throw METADATA_AGREES.broken(topic.name() + " was refused, but exists");
       }
@@ -320,7 +342,13 @@ public final class SimAdmin {
         (partitionId, name) -> {
           if (isDeleted(partitionId, metadata) && !HeldNames.include(name, metadata)) {
             PartitionHistory history = simulation.history.of(partitionId);
-            history.nameIsFree |= !hasRemovedVoter(history, metadata);
+            if (metadata.placement(partitionId) == null) {
+              // A hidden stream goes without waiting for its replicas, which may still elect and
+              // upload.
+              history.nameIsFree |= !simulation.hasArchive() && !hasRemovedVoter(history, metadata);
+            }
+            history.isSealed |=
+                !hasRemovedVoter(history, metadata) && !mayBeRestored.contains(partitionId);
           }
         });
   }

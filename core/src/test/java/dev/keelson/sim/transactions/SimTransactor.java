@@ -228,6 +228,10 @@ final class SimTransactor {
   }
 
   private void onReply(TransactionReply reply, Runnable again, Consumer<TransactionReply> done) {
+    if (reply.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION && simulation.hidesStreams) {
+      simulation.after(millis(10), again); // As Kafka's clients do.
+      return;
+    }
     switch (reply.error()) {
       case NONE -> done.accept(reply);
       case CONCURRENT_TRANSACTIONS, COORDINATOR_LOAD_IN_PROGRESS -> {

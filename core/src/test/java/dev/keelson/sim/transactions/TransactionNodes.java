@@ -224,6 +224,8 @@ public final class TransactionNodes {
      */
     public void fetchOffset(String group, String topic, Consumer<Optional<Long>> done) {
       var asked = new OffsetFetchRequestTopic().setName(topic).setPartitionIndexes(List.of(0));
+      // A consumer forgets what it was told of a stream while that was deleted.
+      List<Long> before = versionsSinceWhichNodesHave(topic);
       var fetch =
           new OffsetFetchRequestData()
               .setGroupId(group)
@@ -239,7 +241,21 @@ public final class TransactionNodes {
                   response
                       .map(each -> each.topics().getFirst().partitions().getFirst())
                       .filter(each -> each.errorCode() == 0)
-                      .map(each -> each.committedOffset())));
+                      .map(each -> each.committedOffset())
+                      .filter(
+                          offset ->
+                              offset >= 0
+                                  || !simulation.hidesStreams
+                                  || (!before.contains(-1L)
+                                      && before.equals(versionsSinceWhichNodesHave(topic))))));
+    }
+
+    private List<Long> versionsSinceWhichNodesHave(String topic) {
+      return simulation.nodes().stream()
+          .filter(SimNode::isRunning)
+          .map(SimNode::metadata)
+          .map(each -> each.topic(topic) == null ? -1 : each.deletionsVersion())
+          .toList();
     }
 
     private <R extends ApiMessage> void callGroup(

@@ -21,7 +21,11 @@ public final class RestoreAnswer {
       @Nullable String metadataAsOf,
       @Nullable String transactionsAsOf,
       @Nullable List<String> outsideCut,
+      @Nullable String mayLack,
       List<RestoreResult.End> partitions) {}
+
+  private static final String MAY_LACK =
+      "Its replicas were gone, so it was restored from the archive alone. It may lack its last messages and its last changes of settings or partitions. A transaction that was open in it may be aborted there, though it committed elsewhere. MQTT's sessions may miss what they had yet to get.";
 
   record Unexpired(boolean done, List<Long> startOffsets) {}
 
@@ -53,6 +57,7 @@ public final class RestoreAnswer {
                 timeOf(backup == null ? 0 : backup.metadataMillis()),
                 timeOf(backup == null ? 0 : backup.transactionsMillis()),
                 backup == null || backup.outsideCut().isEmpty() ? null : backup.outsideCut(),
+                backup == null && !ends.isEmpty() ? MAY_LACK : null,
                 ends);
         exchange.offLoop(() -> Response.json(restored), exchange::reply);
       }

@@ -6,6 +6,7 @@ import static org.apache.kafka.common.acl.AclOperation.CREATE;
 import static org.apache.kafka.common.acl.AclOperation.DELETE;
 import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
@@ -16,6 +17,7 @@ import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.http.etag.EntityTag;
@@ -28,6 +30,7 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
+import dev.keelson.schema.Feature;
 import dev.keelson.status.StatusCollector;
 import dev.keelson.status.Words;
 import dev.keelson.status.streams.StreamList;
@@ -140,7 +143,8 @@ public final class StreamRoutes {
         Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), ifMatch(this::alter)),
         Route.of("PUT /v1/streams/*/partitions", Route.onStream(ALTER), ifMatch(this::grow)),
         Route.of("DELETE /v1/streams/*/pins", Route.onCluster(ALTER), ifMatch(this::unpin)),
-        Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), ifMatch(this::delete)));
+        Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), ifMatch(this::delete))
+            .taking("erase"));
   }
 
   /** A tag may come from a node whose metadata is newer. */
@@ -356,10 +360,34 @@ public final class StreamRoutes {
       confirmDeletion(exchange, name, Verdict.NOT_FOUND);
     } else {
       requireChangeable(exchange, topic);
+      boolean erases = exchange.request().flag("erase");
+      if (erases) {
+        exchange.require(new Permission.OnCluster(ALTER));
+      }
       commands.submit(
           exchange,
-          new Command.DeleteTopics(List.of(topic.id())),
-          verdict -> confirmDeletion(exchange, name, verdict));
+          new Command.DeleteTopics(List.of(topic.id()), erases),
+          verdict -> {
+            if (erases && verdict == Verdict.DONE) {
+              markAsErased(topic);
+            }
+            confirmDeletion(exchange, name, verdict);
+          });
+    }
+  }
+
+  /** A controller of release 0.5.0 only deletes the stream. */
+  private void markAsErased(Topic topic) {
+    Metadata metadata = cluster.metadata();
+    if (!metadata.isOn(Feature.HIDDEN_STREAMS)
+        && ValueFamily.ARCHIVE.has(metadata, ValueFamily.ONLY)) {
+      topic.partitionIds().stream()
+          .filter(id -> !ValueFamily.ERASED.has(metadata, id))
+          .map(
+              id ->
+                  new Command.PutValue(
+                      ValueFamily.ERASED.key(id), ValueFamily.ERASED.encode(true), true))
+          .forEach(mark -> cluster.submit(Actor.KEELSON, mark, _ -> {}));
     }
   }
 

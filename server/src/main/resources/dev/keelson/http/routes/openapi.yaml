@@ -188,11 +188,17 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteStream
-      parameters: [{$ref: "#/components/parameters/ifMatch"}]
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+        - name: erase
+          in: query
+          description: Leave nothing to restore, on the nodes or in the archive. It also needs ALTER on the cluster.
+          schema: {type: boolean, default: false}
       summary: Delete a stream and its messages
       description: >-
         It is done, and the name can be used again, once every node that held the stream or holds
         consumer groups has saved the deletion. Ask again to see whether it is still pending.
+        With an archive, the stream can be restored until its grace ends.
       x-needs: DELETE on the stream
       responses:
         "202":
@@ -562,7 +568,7 @@ paths:
       - $ref: "#/components/parameters/name"
     post:
       operationId: undeleteStream
-      summary: Bring back the last deleted stream of this name from the archive
+      summary: Bring back the last deleted stream of this name
       description: Repeat the request for as long as the answer is 202.
       x-needs: ALTER on the cluster
       parameters:
@@ -572,9 +578,47 @@ paths:
           description: The stream is back.
           content:
             application/json:
-              schema: {type: object, properties: {done: {type: boolean}, partitions: *restoredEnds}}
+              schema:
+                type: object
+                properties:
+                  done: {type: boolean}
+                  mayLack: {type: string, description: "Given only if its replicas were gone, and so it may not be whole. Otherwise there are no partitions either."}
+                  partitions: *restoredEnds
         "202": *restoring
         default: {$ref: "#/components/responses/Problem"}
+
+  /v1/deleted-streams:
+    get:
+      operationId: listDeletedStreams
+      summary: The deleted streams that still have their replicas, the oldest first
+      x-needs: ALTER on the cluster
+      responses:
+        "200":
+          description: Each can be restored exactly.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  streams:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        name: {type: string}
+                        partitions: {type: integer}
+                        deletedAt: {type: string, format: date-time}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/deleted-streams/{id}:
+    parameters:
+      - {name: id, in: path, required: true, description: From the list of deleted streams., schema: {type: string}}
+    delete:
+      operationId: eraseDeletedStream
+      summary: End a deleted stream's grace now, so that it cannot be restored
+      x-needs: ALTER on the cluster
+      responses: *done
 
   /v1/streams/{name}/unexpire:
     parameters:

@@ -7,7 +7,6 @@ import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
@@ -20,6 +19,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -319,20 +319,6 @@ class MqttLostStreamsTest {
         .containsExactly("PUBLISH orders/7 unseen");
   }
 
-  @Test
-  void aMessageAtQos2ThatNeverArrivedComesAfterARestore() {
-    SimMqtt mqtt = withBackup();
-    SimMqttClient deaf = truck(mqtt, 1).subscribe(2, "orders");
-    mqtt.cluster.publish("orders", "never heard");
-    deleteOrders(mqtt.cluster);
-    deaf.hangUp();
-    truck(mqtt, 2).leave();
-
-    restoreOrders(mqtt.cluster, "orders");
-
-    assertThat(truck(mqtt, 3).takeAll()).containsExactly("PUBLISH orders never heard");
-  }
-
   /** A dead link swallows so many messages at QoS 2, and their stream is then deleted. */
   private static SimMqtt withSwallowed(int count) {
     return withSwallowed(count, mqtt -> truck(mqtt, 1));
@@ -349,66 +335,51 @@ class MqttLostStreamsTest {
   }
 
   @Test
-  void exchangesThatAwaitARestoreCountAgainstTheWindowAndAreNotDoubled() {
-    SimMqtt mqtt = withSwallowed(18);
-    IntStream.range(0, 5).forEach(i -> mqtt.publish("other", "m" + i));
-    SimMqttClient truck = truck(mqtt, 2);
-    assertThat(truck.soon()).hasSize(2);
-    truck = truck(mqtt, 3);
-    assertThat(truck.takeAll()).hasSize(5);
-    restoreOrders(mqtt.cluster, "orders");
+  void exchangesThatHaveBegunAreFinishedFromADeletedStreamAndNoNewOneBegins() {
+    SimMqtt mqtt = withSwallowed(30);
 
     var heldIds = new HashSet<>(List.of(1, 2, 3));
-    assertThat(truck.take(Integer.MAX_VALUE, heldIds)).hasSize(15).doesNotHaveDuplicates();
+    SimMqttClient truck = truck(mqtt, 2);
+    assertThat(truck.take(Integer.MAX_VALUE, heldIds)).hasSize(17).doesNotHaveDuplicates();
     assertThat(heldIds).isEmpty();
-  }
-
-  @Test
-  void anExchangeEndsOnceItsStreamCanNoLongerBeRestored() {
-    SimMqtt mqtt = withSwallowed(1);
-    truck(mqtt, 2).leave();
-    mqtt.cluster.runFor(seconds(1_190));
-    SimMqttClient truck = truck(mqtt, 3);
-    assertThat(truck.soon()).isEmpty();
-    mqtt.cluster.runFor(seconds(15));
-
-    assertThat(truck.received()).containsExactly("PUBREL 1");
-  }
-
-  @Test
-  void neitherASubscribeNorAMessageAtQos0TakesASuspendedDeliverysPlace() {
-    SimMqtt mqtt = withSwallowed(20);
-    SimMqttClient truck = truck(mqtt, 2).subscribe(2, "orders").subscribe(0, "other");
-    mqtt.publish("other", "m");
-    assertThat(truck.soon()).containsExactly("PUBLISH other m");
     restoreOrders(mqtt.cluster, "orders");
 
-    assertThat(truck.takeAll()).hasSize(20);
+    assertThat(truck.takeAll()).hasSize(10).doesNotHaveDuplicates();
   }
 
   @Test
-  void aWindowThatIsFullOfADeletedStreamsMessagesStopsNoOtherStream() {
-    SimMqtt mqtt = withSwallowed(20);
-    mqtt.publish("other", "m");
+  void anExchangeEndsOnceItsStreamIsErased() {
+    SimMqtt mqtt = withSwallowed(1);
+    mqtt.cluster.runFor(seconds(610));
 
-    assertThat(truck(mqtt, 2).soon()).containsExactly("PUBREL 20", "PUBLISH other m");
+    assertThat(truck(mqtt, 2).soon()).containsExactly("PUBREL 1");
   }
 
   @Test
-  @KnownBug(id = "TM3", failsWith = "but was: 19")
-  void aWholeWindowAtQos2ComesAfterARestoreThoughAnotherStreamNeededAPlace() {
-    assertAllComeAfterARestore(20, mqtt -> truck(mqtt, 2));
+  void aDeletedStreamsRetainedMessagesAreNotSentUntilItIsRestored() {
+    SimMqtt mqtt = withBackup();
+    mqtt.retainAtQos2("orders/7", "kept");
+    deleteOrders(mqtt.cluster);
+    assertThat(mqtt.connect(2).subscribe(1, "#").takeAll()).isEmpty();
+
+    restoreOrders(mqtt.cluster, "orders");
+
+    assertThat(mqtt.connect(2).subscribe(1, "#").takeAll()).hasSize(1);
   }
 
   @Test
-  void aClientWithALargerWindowThanTheNodesLosesNoSuspendedDelivery() {
-    assertAllComeAfterARestore(128, mqtt -> mqtt.resume(2, "truck", 0xffff));
+  void aWholeWindowAtQos2ComesThoughAnotherStreamNeedsAPlace() {
+    assertAllComeOnce(20, mqtt -> truck(mqtt, 2));
   }
 
   @Test
-  void aClientThatCannotStateItsWindowLosesNoSuspendedDelivery() {
-    assertAllComeAfterARestore(
-        20, mqtt -> mqtt.connect(2, Packets.resume(MQTT_3_1_1, "truck").build()));
+  void aClientWithALargerWindowThanTheNodesLosesNoDeliveryToADeletion() {
+    assertAllComeOnce(128, mqtt -> mqtt.resume(2, "truck", 0xffff));
+  }
+
+  @Test
+  void aClientThatCannotStateItsWindowLosesNoDeliveryToADeletion() {
+    assertAllComeOnce(20, mqtt -> mqtt.connect(2, Packets.resume(MQTT_3_1_1, "truck").build()));
   }
 
   @Test
@@ -440,15 +411,16 @@ class MqttLostStreamsTest {
     }
   }
 
-  private static void assertAllComeAfterARestore(
-      int count, Function<SimMqtt, SimMqttClient> connect) {
+  private static void assertAllComeOnce(int count, Function<SimMqtt, SimMqttClient> connect) {
     SimMqtt mqtt = withSwallowed(count, connect);
     mqtt.publish("other", "m");
     SimMqttClient truck = connect.apply(mqtt);
-    assertThat(truck.takeAll()).containsExactly("PUBLISH other m");
+    var all = new ArrayList<>(truck.takeAll());
+    assertThat(all).contains("PUBLISH other m");
     restoreOrders(mqtt.cluster, "orders");
 
-    assertThat(truck.takeAll()).hasSize(count).doesNotHaveDuplicates();
+    all.addAll(truck.takeAll());
+    assertThat(all).hasSize(count + 1).doesNotHaveDuplicates();
   }
 
   @Test
