@@ -137,6 +137,26 @@ class TransactionApisTest {
   }
 
   @Test
+  void kafkajsGatewayShowsACommittedReaderNeitherAbortedNorOpenMessages() {
+    produce(12, "aborted");
+    end(5, false);
+    produce(12, "committed");
+    end(5, true);
+    produce(12, "open");
+    var gateway = new Client(cluster.followersOf(ORDERS).getFirst());
+
+    var fetched =
+        (FetchResponseData)
+            gateway.ask(11, KafkaRequests.fetch(ORDERS, 0).setIsolationLevel((byte) 1)).data();
+
+    var part = fetched.responses().getFirst().partitions().getFirst();
+    assertThat(KafkaRequests.values(part.records()))
+        .contains("committed")
+        .doesNotContain("aborted", "open");
+    assertThat(List.of(part.lastStableOffset(), part.highWatermark())).containsExactly(4L, 5L);
+  }
+
+  @Test
   void listOffsetsShowsACommittedReaderNothingOfAnOpenTransaction() {
     produce(12, "open");
 

@@ -1,5 +1,6 @@
 package dev.keelson.clients;
 
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.clients.StockClient.Member;
@@ -57,6 +58,36 @@ class StockClientsIT {
   @Test
   void kafkajs() throws Exception {
     readsThroughRebalanceAndCoordinatorsDeath(ScriptedClient.KAFKAJS, "kafkajs");
+  }
+
+  @Test
+  void kafkajsLosesNothingWhileEachNodeIsStoppedAndKilled() throws Exception {
+    createTopic("restarts");
+    var command = List.of("node", "tools/src/test/kafkajs/sender.js", servers, "restarts", "4");
+    List<String> sent;
+    try (var sender = new Program(command)) {
+      for (LocalNode node : cluster.nodes()) {
+        for (Runnable end : List.<Runnable>of(node::stop, node::kill)) {
+          long before = commitsOf(sender);
+          await("more commits", () -> commitsOf(sender) > before + 40);
+          end.run();
+          cluster.startAll();
+        }
+      }
+      sender.stop();
+      sent = sender.lines().stream().filter(line -> line.startsWith("sent ")).toList();
+    }
+
+    List<String> values = sent.stream().map(line -> line.substring("sent ".length())).toList();
+    try (Member reader = ScriptedClient.KAFKAJS.join(servers, "restarts", "restarts")) {
+      await("all that was sent", () -> new HashSet<>(reader.read()).containsAll(values));
+      assertThat(reader.read().stream().filter(value -> !value.startsWith("plain")))
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  private static long commitsOf(Program sender) {
+    return sender.lines().stream().filter(line -> line.startsWith("sent transactional")).count();
   }
 
   /** The topic and the group share {@code name}. */

@@ -109,16 +109,12 @@ public final class Dialect {
     return named(softwareName);
   }
 
-  /** A program may replace librdkafka's name, and leave a version such as 1.7.0-rdkafka-2.0.2. */
-  public static Dialect of(String softwareName, String softwareVersion) {
-    return named(softwareVersion.contains("rdkafka-") ? "librdkafka" : softwareName)
-        .at(softwareVersion);
-  }
-
-  /** By all that an ApiVersions request shows. */
-  public static Dialect ofHandshake(int version, String softwareName, String softwareVersion) {
-    Dialect named = of(softwareName, softwareVersion);
-    return named.equals(UNNAMED) && version != HANDSHAKE_OF_KAFKAJS ? OTHER_UNNAMED : named;
+  /** By all that an ApiVersions request shows. A program may replace librdkafka's name, and leave a version such as 1.7.0-rdkafka-2.0.2. */
+  public static Dialect of(int version, String softwareName, String softwareVersion) {
+    Dialect named = named(softwareVersion.contains("rdkafka-") ? "librdkafka" : softwareName);
+    return named.equals(UNNAMED) && version != HANDSHAKE_OF_KAFKAJS
+        ? OTHER_UNNAMED
+        : named.at(softwareVersion);
   }
 
   /**

@@ -202,6 +202,6 @@ public final class ClientContext {
   /** A client awaits the answer to its first ApiVersions before it sends anything else. */
   void introduce(int version, String softwareName, String softwareVersion, long nowNanos) {
     handshakeNanos = hasAskedForVersions() ? handshakeNanos : nowNanos;
-    dialect = Dialect.ofHandshake(version, softwareName, softwareVersion);
+    dialect = Dialect.of(version, softwareName, softwareVersion);
   }
 }

@@ -1,5 +1,7 @@
 package dev.keelson.kafka.routing;
 
+import java.util.EnumSet;
+import java.util.List;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -30,6 +32,7 @@ public final class ForwardedReader implements PartitionReader {
   private long endOffset;
   private long confirmedTicket = -1;
   private boolean isAwaitingMore;
+  private boolean isStableOffsetKnown;
   private boolean isOver;
 
   public ForwardedReader(Loop loop, Partitions partitions, long partitionId) {
@@ -68,6 +71,11 @@ public final class ForwardedReader implements PartitionReader {
   @Override
   public long stableOffset() {
     return stableOffset;
+  }
+
+  @Override
+  public boolean isStableOffsetKnown() {
+    return isStableOffsetKnown;
   }
 
   @Override
@@ -111,9 +119,6 @@ public final class ForwardedReader implements PartitionReader {
             }
             case ReadResult.OutOfRange range -> {
               noteEnds(range.startOffset(), range.endOffset());
-              if (isolation != Isolation.STORED && offset == Long.MAX_VALUE) {
-                noteStable(range.endOffset());
-              }
               done.accept(result);
             }
             case ReadResult.Unavailable _ ->
@@ -133,18 +138,33 @@ public final class ForwardedReader implements PartitionReader {
     endOffset = Math.max(endOffset, offset);
   }
 
-  /** Asks the leader once for the start, the stable offset and the end. */
+  /** Asks the leader once for the start and the end, and for the stable offset if it knows that. */
   void askForEnds(Consumer<Boolean> done) {
-    var failures = new MutableInteger();
-    var answers = new Countdown(() -> done.accept(failures.get() == 0));
-    for (Isolation isolation : new Isolation[] {Isolation.COMMITTED, Isolation.STORED}) {
+    var told = EnumSet.noneOf(Isolation.class);
+    var answers =
+        new Countdown(
+            () -> {
+              isStableOffsetKnown = told.contains(Isolation.COMMITTED);
+              if (told.contains(Isolation.STORED)) {
+                done.accept(true);
+              } else {
+                loop.schedule(BEFORE_RETRY_NANOS, () -> done.accept(false));
+              }
+            });
+    for (Isolation isolation : List.of(Isolation.COMMITTED, Isolation.STORED)) {
       answers.begin();
-      read(
+      partitions.read(
+          partitionId,
           Long.MAX_VALUE,
           1,
+          0,
           isolation,
           result -> {
-            failures.addAndGet(result instanceof ReadResult.OutOfRange ? 0 : 1);
+            if (result instanceof ReadResult.OutOfRange(long start, long end, _)) {
+              told.add(isolation);
+              noteEnds(start, end);
+              noteStable(isolation == Isolation.COMMITTED ? end : 0);
+            }
             answers.end();
           });
     }
