@@ -1,12 +1,12 @@
 package dev.keelson.clients;
 
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.clients.StockClient.Member;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import dev.keelson.node.ManyThreads;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;

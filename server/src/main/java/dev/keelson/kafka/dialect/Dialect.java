@@ -109,7 +109,10 @@ public final class Dialect {
     return named(softwareName);
   }
 
-  /** By all that an ApiVersions request shows. A program may replace librdkafka's name, and leave a version such as 1.7.0-rdkafka-2.0.2. */
+  /**
+   * By all that an ApiVersions request shows. A program may replace librdkafka's name, and leave a
+   * version such as 1.7.0-rdkafka-2.0.2.
+   */
   public static Dialect of(int version, String softwareName, String softwareVersion) {
     Dialect named = named(softwareVersion.contains("rdkafka-") ? "librdkafka" : softwareName);
     return named.equals(UNNAMED) && version != HANDSHAKE_OF_KAFKAJS

@@ -1,7 +1,5 @@
 package dev.keelson.kafka.routing;
 
-import java.util.EnumSet;
-import java.util.List;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -9,8 +7,9 @@ import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
