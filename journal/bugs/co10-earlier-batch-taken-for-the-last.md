@@ -13,3 +13,5 @@
 **What is left.** Batches that were compacted below level 6 get their marks only when their producer writes again. No later pass can mend that: once the last batch is gone, the log is the same as if it had never been sent, and the retry is then a new message that must be stored. A Kafka client that is told to start from 0 does so by itself, and sends what it still holds as new.
 
 **Test.** `ForgottenProducerTest.earlierBatchIsNotTakenForTheLastOnceCompactionHasRemovedThat`.
+
+**In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). The text above describes 0.5.0.

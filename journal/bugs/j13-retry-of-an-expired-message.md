@@ -14,3 +14,5 @@
 The last batch is not covered if it is compressed or cut differently. A snapshot leaves the checksums out if they would take it past 8 MiB: at 65,000 busy producers, or 186,000 idle ones.
 
 **Test.** `KeyedPublishTest.aRetryIsADuplicateThoughItsOriginalHasExpired`, with the batch that first failed, and with one that has another key in between. `aRetryOfAnExpiredBatchIsADuplicateThoughEveryNodeHasRestarted`. The one after that is expected to fail.
+
+**In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). The text above describes 0.5.0.

@@ -13,3 +13,5 @@
 To ask every partition in the first case was built and undone. It passed the test, but every device that reconnects then asks every partition. With one of them down, two such publishes took 1.05 s in the simulator (`aDeviceWithOneKeyDoesNotWaitForAnotherKeysPartition`), and still had to be stored unchecked.
 
 **Test.** `KeyedPublishTest.aReusedNumberIsRefusedWhateverItsKeyByANodeThatSeesALaterOne`. `aNumberThatIsReusedWithAKeyOfAnotherPartitionIsRefused` is expected to fail.
+
+**In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). The text above describes 0.5.0.

@@ -9,3 +9,5 @@
 **Fix.** None for the rest. A fetch cannot lead a client to a lower offset, and the returning messages must keep theirs for their own readers. If the returning stream jumped beyond the stand-in, the reader would get new messages, but would miss the returned ones with no error at all.
 
 **Test.** `NamesakeTest.readerOfAStandInGoesOnInTheStreamThatGotItsNameBack` is expected to fail.
+
+**In 0.6.0.** The mechanism was removed: see [nothing is merged](../nothing-is-merged.md). The text above describes 0.5.0.

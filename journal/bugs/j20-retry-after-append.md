@@ -19,3 +19,5 @@
 | Over 120 ranges, or a lost ledger | Not tried. |
 
 **Test.** `PublishAfterLossTest.deviceThatRetriesAfterTheAppendIsToldOfDuplicatesAndGoesOn`. `ReturnedMessagesTest.retryThatComesAfterAnAppendIsStoredOnce` is expected to fail.
+
+**In 0.6.0.** The mechanism was removed: see [nothing is merged](../nothing-is-merged.md). The text above describes 0.5.0.

@@ -14,3 +14,5 @@
 Only a search of the whole log tells them apart. Every long-lived producer that is new to a partition would wait for that, for longer than it lets a message wait. An index of dropped producers would end this and J44, and is not built.
 
 **Test.** `ForgottenProducerTest.leaderWhoseClockIsDaysBehindFindsAnIdleProducersRetry`. `idleProducersRetryIsFoundThoughAllClocksGoBackByDays` has every clock go back. `retryUnderAppendTimeIsFoundThoughItsClockIsADayAhead` shows what is left.
+
+**In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). The text above describes 0.5.0.

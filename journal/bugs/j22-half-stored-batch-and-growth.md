@@ -20,3 +20,5 @@ A second design needs only one more partition: a message goes back if its new pa
 The first is held off by `aBatchThatWasFinishedAfterAGrowthIsStoredOnceThoughItIsSentAgainAfterARestore`, and the second by the test after it.
 
 **Test.** `KeyedPublishTest.aBatchThatIsSavedInPartKeepsItsOrderThoughPartitionsAreAdded` is expected to fail.
+
+**In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). The text above describes 0.5.0.

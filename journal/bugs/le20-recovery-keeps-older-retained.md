@@ -16,3 +16,5 @@ To retain the message there anyway was tried, and brought back a value that a cl
 **What is left.** A message that its stream never lost is in no returned stream. [TO3](to3-returned-copy-replaces-newer.md) has the design that would reach it.
 
 **Test.** `MqttMergeTest.retainedMessageThatARecoveryGaveUpReturnsWithItsDisks` and `retainedMessageThatReturnsUndoesNoNewerValueOrRemoval`. `topicsFirstRetainedMessage…` is expected to fail.
+
+**In 0.6.0.** The mechanism was removed: see [nothing is merged](../nothing-is-merged.md). The text above describes 0.5.0.

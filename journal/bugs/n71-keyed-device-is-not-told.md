@@ -20,3 +20,5 @@ To refuse every device's first publish after a restore would need no count. But 
 To count from 0 there would tell every device that has ever rested for a day of a loss.
 
 **Tests.** `KeyedPublishTest.aDeviceWhoseLastMessageWasRestoredIsToldOfEarlierOnesThatWereNot` and `aResendOfAnExpiredMessageDoesNotSendItsDevicePastLostOnes`. `aDeviceIsToldOfLostMessagesThoughOthersHadLeftMemory` is expected to fail.
+
+**In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). The text above describes 0.5.0.

@@ -18,3 +18,5 @@ A partition remembers every spread that it has had, and the stream gets them all
 A spread that only one partition knows comes back only once that partition has a leader.
 
 **Tests.** `KeyedPublishTest.numberedPublishesGoOnAfterARecoveryHasLostAddedPartitions`. `numberedPublishesGoOnOnceLostPartitionsAreAddedAgain` shows the remedy during the pause.
+
+**In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). The text above describes 0.5.0.

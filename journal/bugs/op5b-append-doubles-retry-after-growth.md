@@ -13,3 +13,5 @@
 **What is left.** An older stream's IDs cannot change, since its partitions know devices by them. Number and content alone would drop another device's equal message.
 
 **Test.** `PublishAfterLossTest.appendLeavesOutKeyedRetriesFromAfterPartitionsWereAdded`. `appendLeavesOutRetriesFromAfterAGrowthInAStreamOfLevel5` is expected to fail.
+
+**In 0.6.0.** The mechanism was removed: see [nothing is merged](../nothing-is-merged.md). The text above describes 0.5.0.

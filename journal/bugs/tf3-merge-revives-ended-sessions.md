@@ -13,3 +13,5 @@ No fix is possible in bounded room. Those nodes may return at any time, and unti
 To adopt nothing after cleanup is resumed would lose the sessions of all clients that have not come since. `sessionThatEndedLongBeforeTheMergeDoesNotReturn` is expected to fail.
 
 **Test.** `MqttMergeTest.sessionThatItsClientHasEndedSinceTheRecoveryDoesNotReturn`.
+
+**In 0.6.0.** The mechanism was removed: see [nothing is merged](../nothing-is-merged.md). The text above describes 0.5.0.

@@ -15,3 +15,5 @@ Where a partition has dropped devices and messages, a number that really is reus
 **What is left.** After a recovery or a restore, a number that a partition lacks is either forgotten or lost, and the log is the same. A lost one must be stored. A device whose very last message is gone is forgotten, as the guarantees say.
 
 **Test.** `KeyedPublishTest.aRetainedMessageIsNotStoredAgainThoughCompactionHasRemovedALaterOne` and the three after it. The fifth shows what is left.
+
+**In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). The text above describes 0.5.0.

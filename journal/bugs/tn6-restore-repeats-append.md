@@ -14,3 +14,5 @@ An earlier attempt left out the batches that the stream had got since its recove
 **Cost.** One more entry for each chunk. A message that was left out because another partition had its retry is not looked at again, even if the restore lost that retry.
 
 **Test.** `RecoveredBackupTest.anAppendThatIsOrderedAgainAfterARestoreAddsNothingTwice`, and `anAppendThatIsOrderedAgainAddsNothingTwiceAtLevelFive`, a known bug.
+
+**In 0.6.0.** The mechanism was removed: see [nothing is merged](../nothing-is-merged.md). The text above describes 0.5.0.

@@ -17,3 +17,5 @@ That passed all of `MqttMergeTest`'s ordinary tests, and those of this bug and o
 To finish it, that stream must be internal, be deleted once every keeper has saved what it took, and wait for a feature level. This is the fix to pursue.
 
 **Test.** `MqttMergeTest.retainedMessageThatReturnsUndoesNoNewerValueOrRemoval`.
+
+**In 0.6.0.** The mechanism was removed: see [nothing is merged](../nothing-is-merged.md). The text above describes 0.5.0.

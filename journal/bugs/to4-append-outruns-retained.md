@@ -12,3 +12,5 @@
 To return `__mqtt`'s own records makes the append irrelevant, but is unfinished: see [TO3](to3-returned-copy-replaces-newer.md).
 
 **Test.** `MqttMergeTest.retainedMessageReturnsThoughItIsAppendedWhileItsKeeperIsDown` is expected to fail.
+
+**In 0.6.0.** The mechanism was removed: see [nothing is merged](../nothing-is-merged.md). The text above describes 0.5.0.

@@ -13,3 +13,5 @@
 **What is left.** In a stream of several partitions from below level 6, the old producer cannot be told from the batch, as in [OP5b](op5b-append-doubles-retry-after-growth.md).
 
 **Test.** `MqttMergeTest.aRepeatAtQos2IsThereOnceAfterTheAppendThoughAnEarlierMessageWasLostToo`. `aRepeatAtQos2IsThereOnceAfterAnAppendToTwoPartitionsAtLevelFive` is expected to fail.
+
+**In 0.6.0.** The mechanism was removed: see [nothing is merged](../nothing-is-merged.md). The text above describes 0.5.0.

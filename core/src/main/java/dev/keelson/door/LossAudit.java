@@ -1,6 +1,7 @@
 package dev.keelson.door;
 
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.state.ProducerQuestion;
 import dev.keelson.record.Home;
 import java.util.HashMap;
 import java.util.List;
@@ -11,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds whether a recovery or a restore took messages from below a producer's highest number. No
  * partition sees such a hole, since each has only some of the numbers. But each knows how many it
- * has at most, so a sum that falls short proves one.
+ * has at most, so a sum that falls short proves one. Only the sum of what each has at least proves
+ * that there is none.
  */
 final class LossAudit {
   private final Survey survey;
-  private final Map<Home, Integer> countByHome = new HashMap<>();
+  private final Map<Home, Integer> mostByHome = new HashMap<>();
+  private final Map<Home, Integer> leastByHome = new HashMap<>();
   private int countedBelow;
   private int keptFromRequest;
   private boolean hasWrittenSince;
@@ -38,21 +41,32 @@ final class LossAudit {
     List<Home> highest = List.of(survey.highest());
     Runnable decide =
         () -> {
-          if (hasWrittenSince || (survey.followsOn() && total() >= survey.highestKnown())) {
+          if (hasWrittenSince
+              || (survey.followsOn() && sumOf(leastByHome) >= survey.highestKnown())) {
             done.accept(null);
           } else {
             run(ifAnswered(() -> countFrom(sequence, done), done));
           }
         };
     Runnable askSince = () -> askIfWrittenSince(highest, ifAnswered(decide, done));
-    survey.askCounts(highest, countByHome::put, ifAnswered(askSince, done));
+    survey.askCounts(
+        ProducerQuestion.LEAST_MESSAGES, highest, leastByHome::put, ifAnswered(askSince, done));
   }
 
   /** The counts are younger than the highest number, so writes in between cannot fake a hole. */
   private void count(Consumer<@Nullable Outcome> done) {
     countedBelow = survey.highestNext();
-    Runnable then = () -> askIfWrittenSince(hasHole() ? survey.allHomes() : List.of(), done);
-    survey.askCounts(survey.allHomes(), countByHome::put, ifAnswered(then, done));
+    List<Home> homes = survey.allHomes();
+    Runnable askSince = () -> askIfWrittenSince(mayHaveHole() ? homes : List.of(), done);
+    Runnable askLeast =
+        () ->
+            survey.askCounts(
+                ProducerQuestion.LEAST_MESSAGES,
+                homes,
+                leastByHome::put,
+                ifAnswered(askSince, done));
+    survey.askCounts(
+        ProducerQuestion.MOST_MESSAGES, homes, mostByHome::put, ifAnswered(askLeast, done));
   }
 
   private void countFrom(int sequence, Consumer<@Nullable Outcome> done) {
@@ -78,8 +92,12 @@ final class LossAudit {
     };
   }
 
+  boolean mayHaveHole() {
+    return sumOf(leastByHome) < countedBelow;
+  }
+
   boolean hasHole() {
-    return total() < countedBelow;
+    return sumOf(mostByHome) < countedBelow;
   }
 
   /**
@@ -91,10 +109,21 @@ final class LossAudit {
   boolean hasUntoldHoleBelow(int number, int savedFromThere) {
     return hasHole()
         && !hasWrittenSince
-        && total() - Math.max(savedFromThere, keptFromRequest) < number;
+        && sumOf(mostByHome) - Math.max(savedFromThere, keptFromRequest) < number;
   }
 
-  private long total() {
-    return countByHome.values().stream().mapToLong(Integer::longValue).sum();
+  /**
+   * As {@link #hasUntoldHoleBelow}, if there is no proof either way. A partition may have only a
+   * bound of its count, or compaction may hide how much of that is from this number on.
+   */
+  boolean mayHaveUntoldHoleBelow(int number) {
+    return mayHaveHole()
+        && !hasWrittenSince
+        && survey.lowestPossibleHole() < number
+        && (sumOf(leastByHome) < sumOf(mostByHome) || survey.compacts());
+  }
+
+  private static long sumOf(Map<Home, Integer> counts) {
+    return counts.values().stream().mapToLong(Integer::longValue).sum();
   }
 }

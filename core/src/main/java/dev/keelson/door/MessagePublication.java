@@ -44,7 +44,7 @@ public abstract class MessagePublication extends Publication {
 
   private static final Refusal STALE =
       OfferedBatch.tryAgain(
-          "Not stored: this node has yet to hear of partitions that were added, or a recovery has lost them and they must be added again.");
+          "Not stored: this node has yet to hear of partitions that were added, or a recovery has lost them. In that case start the lost nodes, or run 'keelson recover --resume-cleanup'.");
   private static final Refusal UNTOLD =
       OfferedBatch.tryAgain("Not stored: a partition could not say which numbers are saved.");
   private static final Refusal UNFINISHED =
@@ -232,7 +232,7 @@ public abstract class MessagePublication extends Publication {
 
   /** Takes the first of the steps that is due. */
   private void plan() {
-    boolean isAuditDue = !isAudited && !mayRenumber() && survey().isAuditDue();
+    boolean isAuditDue = !isAudited && !mayRenumber() && survey().isAuditDue(unsent);
     Piece unfit = null;
     for (Piece piece : unsent) {
       Refusal refusal = unsent.size() > 1 || survey().isSpread() ? piece.foreseenRefusal() : null;
@@ -253,10 +253,10 @@ public abstract class MessagePublication extends Publication {
       askHomes();
     } else if (!survey().followsOn()) {
       lookForGap();
-    } else if (isAuditDue && unsent.stream().noneMatch(Piece::isQuestion)) {
-      lookForHole();
     } else if (mayReuse(unsent.getFirst()) && unsent.stream().noneMatch(Piece::isQuestion)) {
       lookForReuse(unsent.getFirst());
+    } else if (isAuditDue && unsent.stream().noneMatch(Piece::isQuestion)) {
+      lookForHole();
     } else {
       send(unsent.size() == 1 ? unsent : nextWave(unfit));
     }
@@ -284,12 +284,18 @@ public abstract class MessagePublication extends Publication {
         .ask(survey().allHomes(), survey()::followsOn, ifAnswered(STALE, () -> ifGap(makeSure)));
   }
 
-  /** Whether there is a sign of a later number than the piece's first, and none of a loss. */
+  /**
+   * Whether there is a sign that the piece's first number is not new. After a loss, a number that
+   * its home lacks is a lost one and must be stored, unless that home may have forgotten it.
+   */
   private boolean mayReuse(Piece piece) {
-    return (survey().highestKnown() > numbering.sequence() + piece.firstIndex()
-            || (survey().mayHaveForgottenAny() && survey().mayBeResending()))
-        && survey().isSpread()
-        && !(hasLookedForReuse || stored > 0 || mayRenumber() || mayHaveHoles());
+    if (!survey().isSpread() || hasLookedForReuse || stored > 0 || mayRenumber()) {
+      return false;
+    } else if (mayHaveHoles()) {
+      return survey().mayHaveForgotten(piece.home()) && survey().mayBeResending();
+    }
+    return survey().highestKnown() > numbering.sequence() + piece.firstIndex()
+        || (survey().mayHaveForgottenAny() && survey().mayBeResending());
   }
 
   /**
@@ -303,28 +309,41 @@ public abstract class MessagePublication extends Publication {
     int number = numbering.sequence() + piece.firstIndex();
     Runnable judge =
         () -> {
-          if (number < survey().expected() && !survey().isUsed(piece.home(), number)) {
+          if (!survey().wasSaved(number) || survey().isUsed(piece.home(), number)) {
+            plan();
+          } else if (mayHaveHoles()) {
+            end(new Outcome.Used(firstNumberThatMayBeLost()));
+          } else {
             int next = survey().highestNext();
             endWithNextOfStream(
                 survey().mayHaveForgottenAny()
                     ? new Outcome.Used(next)
                     : new Outcome.Reused(number, next));
-          } else {
-            plan();
           }
         };
     Runnable askAgain = () -> survey().ask(List.of(piece.home()), () -> false, orPlan(judge));
     Runnable makeSure = () -> survey().askIfNoneIsMissing(orPlan(askAgain));
-    // Only a number that may be new is stored without every home's answer.
+    // Only a number that cannot be a forgotten one is stored without every home's answer.
     Consumer<@Nullable Outcome> then =
         failure -> {
-          boolean mayBeNew = !survey().hasForgottenAny() && survey().highestNext() <= number;
-          (mayBeNew ? orPlan(makeSure) : ifAnswered(STALE, makeSure)).accept(failure);
+          boolean isNew =
+              !survey().hasForgottenAny()
+                  && !survey().mayHaveForgotten(piece.home())
+                  && survey().highestNext() <= number;
+          (isNew ? orPlan(makeSure) : ifAnswered(STALE, makeSure)).accept(failure);
         };
     // Only the home with the highest number is sure to vouch for a forgotten one.
     BooleanSupplier isEnough =
         () -> survey().highestNext() > number && !survey().mayHaveForgottenAny();
     survey().ask(survey().allHomes(), isEnough, then);
+  }
+
+  /** The producer must not be sent past a message that can still be stored. */
+  private int firstNumberThatMayBeLost() {
+    return unsent.stream()
+        .filter(piece -> !survey().mayHaveForgotten(piece.home()))
+        .flatMapToInt(Piece::numbers)
+        .reduce(Math.min(numbering.sequence() + messages, survey().highestNext()), Math::min);
   }
 
   private Consumer<@Nullable Outcome> orPlan(Runnable ifAnswered) {
@@ -334,8 +353,8 @@ public abstract class MessagePublication extends Publication {
   private void tellOfGap() {
     int expected = survey().expected();
     audit(
-        hasHole -> {
-          int hole = hasHole ? survey().lowestPossibleHole() : expected;
+        audit -> {
+          int hole = audit.mayHaveHole() ? survey().lowestPossibleHole() : expected;
           end(new Outcome.OutOfSequence(Math.min(expected, hole)));
         });
   }
@@ -348,10 +367,17 @@ public abstract class MessagePublication extends Publication {
     ProducerProgress progress = requireNonNull(survey().progress());
     Runnable then =
         () -> {
-          if (audit.hasUntoldHoleBelow(numbering.sequence(), saved.cardinality())) {
-            progress.noteToldToResendFrom(survey().lowestPossibleHole());
+          int first = numbering.sequence();
+          boolean isInDoubt = audit.mayHaveUntoldHoleBelow(first) && !progress.hasGoneBack();
+          // Only a write to a cut home ends a doubt for good, and many producers never use one.
+          if (audit.hasUntoldHoleBelow(first, saved.cardinality())
+              || (isInDoubt
+                  && (survey().isKnownInACutHome() || survey().writesToACutHome(unsent)))) {
+            progress.noteToldToResendFrom(survey().lowestPossibleHole(), first);
             end(new Outcome.OutOfSequence(survey().lowestPossibleHole()));
             return;
+          } else if (isInDoubt) {
+            progress.putOffAudit();
           } else if (!audit.hasUntoldHoleBelow(Integer.MAX_VALUE, 0)) {
             progress.noteAudited();
           }
@@ -360,13 +386,13 @@ public abstract class MessagePublication extends Publication {
     audit.runUnlessSettled(numbering.sequence(), ifAnswered(STALE, then));
   }
 
-  /** Tells {@code then} whether a loss is proven to have left a hole in the producer's numbers. */
-  private void audit(Consumer<Boolean> then) {
+  /** In a stream that has had no loss, the audit asks nothing and finds no hole. */
+  private void audit(Consumer<LossAudit> then) {
+    var audit = new LossAudit(survey());
     if (mayHaveHoles()) {
-      var audit = new LossAudit(survey());
-      audit.run(ifAnswered(STALE, () -> then.accept(audit.hasHole())));
+      audit.run(ifAnswered(STALE, () -> then.accept(audit)));
     } else {
-      then.accept(false);
+      then.accept(audit);
     }
   }
 
@@ -516,7 +542,7 @@ public abstract class MessagePublication extends Publication {
         endWithNextOfStream(outcome);
       } else if (mayHaveHoles()) {
         awaitSurvey();
-        audit(hasHole -> goOnAfterLoss(answered, hasHole));
+        audit(audit -> goOnAfterLoss(answered, audit));
       } else {
         refuse(UNTOLD); // The loss came during this request, which has not kept its messages.
       }
@@ -539,7 +565,7 @@ public abstract class MessagePublication extends Publication {
   }
 
   /** Some originals were not found. That must not send the producer past messages that are lost. */
-  private void goOnAfterLoss(List<Piece> answered, boolean hasHole) {
+  private void goOnAfterLoss(List<Piece> answered, LossAudit audit) {
     boolean isNews = false;
     for (Piece piece : answered) {
       for (int number : piece.absentNumbers().toArray()) {
@@ -547,12 +573,12 @@ public abstract class MessagePublication extends Publication {
       }
     }
     if (isNews) {
-      survey().setMayFillHoles(hasHole);
+      survey().setMayFillHoles(audit.hasHole());
       build();
       return;
     }
     int next = survey().highestNext();
-    if (hasHole) {
+    if (audit.mayHaveHole()) {
       next = Math.min(next, Math.max(survey().lowestPossibleHole(), firstUnused(answered)));
     }
     unsent = unsent.stream().filter(piece -> !piece.isQuestion()).toList();

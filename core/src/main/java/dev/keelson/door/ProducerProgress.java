@@ -57,7 +57,13 @@ final class ProducerProgress {
   /** From which number a {@link LossAudit} has had the producer send again, or -1. */
   private volatile int toldToResendFrom = -1;
 
+  /** The first number of the request that was answered so, or -1. */
+  private volatile int toldAt = -1;
+
+  private volatile boolean hasGoneBack;
+  private volatile boolean isAuditPutOff;
   private volatile boolean mayBeForgotten;
+  private volatile boolean mayBeForgottenInAClosedHome;
   private volatile long storedUntilNanos = Long.MIN_VALUE;
   private volatile boolean isAudited;
   private volatile @Nullable Boolean isAfterLoss;
@@ -78,6 +84,8 @@ final class ProducerProgress {
   boolean passesAuditAt(int sequence) {
     if (sequence <= toldToResendFrom) {
       noteAudited();
+    } else if (sequence < toldAt) {
+      hasGoneBack = true;
     }
     return isAudited;
   }
@@ -96,8 +104,23 @@ final class ProducerProgress {
     isAudited = true;
   }
 
-  void noteToldToResendFrom(int number) {
+  void noteToldToResendFrom(int number, int atSequence) {
     toldToResendFrom = number;
+    toldAt = atSequence;
+  }
+
+  /** Whether it has sent earlier numbers since it was told, if not the first through this node. */
+  boolean hasGoneBack() {
+    return hasGoneBack;
+  }
+
+  /** Whether the next audit waits until the producer writes to a partition that was cut. */
+  boolean isAuditPutOff() {
+    return isAuditPutOff;
+  }
+
+  void putOffAudit() {
+    isAuditPutOff = true;
   }
 
   /** Every lower number is saved. */
@@ -117,6 +140,14 @@ final class ProducerProgress {
 
   void noteMayBeForgotten() {
     mayBeForgotten = true;
+  }
+
+  boolean mayBeForgottenInAClosedHome() {
+    return mayBeForgottenInAClosedHome;
+  }
+
+  void noteMayBeForgottenInAClosedHome() {
+    mayBeForgottenInAClosedHome = true;
   }
 
   /** If so, the producer is beyond all its old numbers. A duplicate does not show that. */

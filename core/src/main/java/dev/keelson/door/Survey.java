@@ -8,7 +8,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.state.Payload;
-import dev.keelson.partition.state.SpreadNumbers;
+import dev.keelson.partition.state.ProducerQuestion;
 import dev.keelson.quota.QuotaMeter;
 import dev.keelson.record.Home;
 import java.nio.ByteBuffer;
@@ -25,9 +25,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +43,9 @@ import org.jspecify.annotations.Nullable;
  * each home that has passed it is searched, and a lost message goes to the latest that has not.
  */
 final class Survey {
-  private static final ByteBuffer WHERE_IS_IT = question(SpreadNumbers.WHERE);
-  private static final ByteBuffer WHERE_IS_IT_IF_NONE_IS_MISSING = question((short) 0);
-  private static final ByteBuffer HOW_MANY = question(SpreadNumbers.HOW_MANY);
+  private static final ByteBuffer WHERE_IS_IT = ProducerQuestion.NEXT.encode();
+  private static final ByteBuffer WHERE_IS_IT_IF_NONE_IS_MISSING =
+      ProducerQuestion.NEXT_IF_NONE_IS_MISSING.encode();
   private static final Outcome FENCED = new Outcome.Refused(Outcome.Reason.FENCED);
   private static final List<Integer> ONLY_THE_FIRST = List.of(1);
 
@@ -66,7 +63,9 @@ final class Survey {
   private final Map<Home, Integer> nextByHome = new HashMap<>();
   private final Set<Home> unasked = new LinkedHashSet<>();
   private final Set<Home> doubtedHomes = new HashSet<>();
+  private final Set<Home> forgetfulHomes = new HashSet<>();
   private boolean hasForgottenAny;
+  private boolean isLastBatchUnfinished;
   private int savedBelow;
   private int highestNext;
   private Home highest;
@@ -109,18 +108,6 @@ final class Survey {
       progress = null;
     }
     mayHaveHoles = progress != null && progress.isAfterLoss(this::mayHaveLostAny);
-  }
-
-  /** A batch without records, and beyond all numbers. The answer is the number that is expected. */
-  private static ByteBuffer question(short epoch) {
-    return question(epoch, Integer.MAX_VALUE);
-  }
-
-  private static ByteBuffer question(short epoch, int number) {
-    return MemoryRecords.withIdempotentRecords(
-            Compression.NONE, 0, epoch, number, new SimpleRecord(0, new byte[0]))
-        .buffer()
-        .limit(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
   }
 
   /** See {@link BatchSender#spread}. */
@@ -231,10 +218,15 @@ final class Survey {
   }
 
   /** Whether this node has yet to make sure that the producer knows of what it has lost. */
-  boolean isAuditDue() {
+  boolean isAuditDue(List<Piece> pieces) {
     return mayHaveHoles
         && !requireNonNull(progress).passesAuditAt(numbering.sequence())
-        && numbering.sequence() > 0;
+        && numbering.sequence() > 0
+        && (!progress.isAuditPutOff() || writesToACutHome(pieces));
+  }
+
+  boolean writesToACutHome(List<Piece> pieces) {
+    return !lastCutOf(pieces.stream().map(Piece::home).toList()).isEmpty();
   }
 
   /** Whether the numbers are spread, and the request began after a loss in one of their homes. */
@@ -269,6 +261,10 @@ final class Survey {
   private boolean takePosition(Home home, Outcome answer) {
     if (answer instanceof Outcome.Used(int next) && isSpread()) {
       requireNonNull(progress).noteMayBeForgotten();
+      forgetfulHomes.add(home);
+      if (unasked.contains(home) && home.spread() < spread()) {
+        requireNonNull(progress).noteMayBeForgottenInAClosedHome();
+      }
       hasForgottenAny |= next > 0;
       note(home, next);
       return true;
@@ -281,6 +277,12 @@ final class Survey {
     return progress != null && progress.mayBeForgotten();
   }
 
+  /** Whether this home, or an earlier one of the producer's keys, may have forgotten numbers. */
+  boolean mayHaveForgotten(Home home) {
+    return forgetfulHomes.contains(home)
+        || (progress != null && progress.mayBeForgottenInAClosedHome());
+  }
+
   /** Whether the numbers are spread, and this node cannot tell that they are new. */
   boolean mayBeResending() {
     return progress != null && !progress.hasStoredLately(door.control.nanos());
@@ -291,19 +293,22 @@ final class Survey {
     return hasForgottenAny;
   }
 
-  /** Asks how many of the producer's messages each home has at most. */
+  /** Asks how many of the producer's messages each home has, at most or at least. */
   void askCounts(
-      List<Home> homes, BiConsumer<Home, Integer> counts, Consumer<@Nullable Outcome> done) {
-    new Round(homes, HOW_MANY, numbersTo(counts), () -> false, done).askMore();
+      ProducerQuestion bound,
+      List<Home> homes,
+      BiConsumer<Home, Integer> counts,
+      Consumer<@Nullable Outcome> done) {
+    new Round(homes, bound.encode(), numbersTo(counts), () -> false, done).askMore();
   }
 
-  /** Asks how many messages from this number on each home has at least. An old node gives none. */
+  /** Asks how many messages from this number on each home has at least. */
   void askCountsFrom(
       int number, BiConsumer<Home, Integer> counts, Consumer<@Nullable Outcome> done) {
     List<Home> homes = allHomes().stream().filter(home -> isUsed(home, number)).toList();
     BiPredicate<Home, Outcome> take =
         numbersTo(counts).or((_, answer) -> answer instanceof Outcome.Used);
-    new Round(homes, question(SpreadNumbers.HOW_MANY_FROM, number), take, () -> false, done)
+    new Round(homes, ProducerQuestion.MESSAGES_FROM.encode(number), take, () -> false, done)
         .askMore();
   }
 
@@ -342,7 +347,8 @@ final class Survey {
     Consumer<@Nullable Outcome> judge =
         failure -> {
           // The rest of a batch is either still on its way, or was acknowledged and then lost.
-          boolean isRestLost = FENCED.equals(failure) && isUnheardSinceALoss();
+          isLastBatchUnfinished = FENCED.equals(failure);
+          boolean isRestLost = isLastBatchUnfinished && isUnheardSinceALoss();
           if (isRestLost) {
             doubt(highest);
           }
@@ -369,10 +375,22 @@ final class Survey {
 
   /** What the producer has written since an earlier loss says nothing of the last one. */
   private List<Home> usedAndLastCutOf(List<Home> homes) {
+    return lastCutOf(homes).stream().filter(home -> isUsed(home, 0)).toList();
+  }
+
+  /** Those of the homes that the last recovery or restore has cut. */
+  List<Home> lastCutOf(List<Home> homes) {
     long last = allHomes().stream().mapToLong(this::cutVersionOf).max().orElseThrow();
-    return homes.stream()
-        .filter(home -> isUsed(home, 0) && wasCut(home) && cutVersionOf(home) == last)
-        .toList();
+    return homes.stream().filter(home -> wasCut(home) && cutVersionOf(home) == last).toList();
+  }
+
+  /** Whether a home that the last loss has cut knows the producer, once all have answered. */
+  boolean isKnownInACutHome() {
+    return !usedAndLastCutOf(allHomes()).isEmpty();
+  }
+
+  boolean compacts() {
+    return topic.settings().compacts();
   }
 
   private long cutVersionOf(Home home) {
@@ -407,6 +425,14 @@ final class Survey {
     if (progress != null) {
       progress.forget();
     }
+  }
+
+  /**
+   * Whether the producer has had an answer for this number, once {@link #askIfNoneIsMissing} has
+   * its own. After a loss, the message need not be saved any more.
+   */
+  boolean wasSaved(int number) {
+    return !isLastBatchUnfinished && number < (mayHaveHoles ? highestNext : expected());
   }
 
   /** What a gap's refusal may call saved, once {@link #askIfNoneIsMissing} has its answer. */

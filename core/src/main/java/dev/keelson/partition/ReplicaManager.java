@@ -35,6 +35,9 @@ public interface ReplicaManager {
 
     boolean isOn(Feature feature);
 
+    /** Whether the partition's stream was made below feature level 6. */
+    boolean predatesLevelSix(long partitionId);
+
     /** The version of this node's metadata. */
     long version();
 

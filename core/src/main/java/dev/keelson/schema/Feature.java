@@ -7,6 +7,7 @@ package dev.keelson.schema;
 public enum Feature {
 
   // Level 7, since 0.6.0.
+  PRODUCER_RESTARTS(7, "a device is told if an old compacted stream cannot judge its number"),
   FORWARDED_TRIMS(7, "kafkajs deletes records through any node"),
   LATE_WRITES(7, "a late write of kafkajs cannot be committed with its next transaction"),
   HIDDEN_STREAMS(7, "with an archive, a deleted stream keeps its replicas until its grace ends"),

@@ -1,5 +1,6 @@
 package dev.keelson.door;
 
+import dev.keelson.cluster.Stories;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -47,6 +48,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeyedPublishTest {
   private static final String[] SCANS =
       IntStream.range(0, 40).mapToObj(i -> "parcel-" + i % 20 + "=" + i).toArray(String[]::new);
+  private static final List<SettingEdit> EAGER_COMPACTION =
+      List.of(
+          SettingEdit.set(TopicSetting.CLEANUP_POLICY, "compact"),
+          SettingEdit.set(TopicSetting.SEGMENT_MS, 100),
+          SettingEdit.set(TopicSetting.MIN_CLEANABLE_DIRTY_RATIO, 0));
 
   private final String[] sentBeforeRestore = SCANS.clone();
   private KeyedStream stream = new KeyedStream(1, 3, 6, true);
@@ -116,8 +122,7 @@ class KeyedPublishTest {
   }
 
   @Test
-  @KnownBug(id = "J13", failsWith = "the answer to a true retry")
-  void aRetryOfAnEarlierBatchIsADuplicateThoughItsOriginalHasExpired() {
+  void aRetryOfAnEarlierBatchWhoseOriginalHasExpiredIsRefusedAndNotStoredAgain() {
     String[] batch = {"parcel-7=left", "parcel-7=arrived"};
     stream.connect(1).publish(0, batch);
     stream.connect(1).publish(2, "parcel-7=signed");
@@ -126,7 +131,8 @@ class KeyedPublishTest {
 
     assertThat(stream.connect(2).publish(0, batch))
         .as("the answer to a true retry")
-        .isInstanceOf(Duplicate.class);
+        .isEqualTo(new Outcome.Used(3));
+    assertThat(stream.connect(2).publish(3, "parcel-7=next")).isEqualTo(new Saved(3));
   }
 
   @Test
@@ -393,7 +399,6 @@ class KeyedPublishTest {
   }
 
   @Test
-  @KnownBug(id = "N71", failsWith = "the answer to the next number")
   void aDeviceIsToldOfLostMessagesThoughOthersHadLeftMemory() {
     int homeOfLast = Home.of("parcel-19".getBytes(UTF_8), 3).partition();
     restoreWithOnePartitionBehind((homeOfLast + 1) % 3, this::dropADeviceFromMemory);
@@ -401,6 +406,74 @@ class KeyedPublishTest {
     assertThat(stream.connect(2).publish(40, "parcel-7=next"))
         .as("the answer to the next number")
         .isInstanceOf(OutOfSequence.class);
+  }
+
+  @ParameterizedTest(name = "partition {0} is behind")
+  @ValueSource(ints = {-1, 0, 1, 2})
+  void aDeviceThatIsToldToResendForLackOfExactCountsGetsOnThroughAnyNodes(int behind) {
+    restoreWithOnePartitionBehind(behind, this::dropADeviceFromMemory);
+    String[] all = Stream.concat(Stream.of(SCANS), Stream.of("parcel-7=40")).toArray(String[]::new);
+
+    for (int next = 40, requests = 0; next < all.length; requests++) {
+      Object answer = stream.connect(1 + requests % 3).publish(next, all[next]);
+      next = answer instanceof OutOfSequence(int expected) ? expected : next + 1;
+      assertThat(answer).isInstanceOfAny(Saved.class, Duplicate.class, OutOfSequence.class);
+      assertThat(requests).isLessThan(200);
+    }
+
+    var read = new ArrayList<>(stream.readAll());
+    Stream.of(SCANS).forEach(read::remove); // The van's.
+    assertThat(read).containsExactlyInAnyOrder(all);
+  }
+
+  @Test
+  void aDeviceWithOneKeyOrANewOneIsNotToldToResendThoughOthersHadLeftMemory() {
+    Arrays.setAll(sentBeforeRestore, i -> "parcel-0=" + i);
+    restoreWithOnePartitionBehind(-1, this::dropADeviceFromMemory);
+
+    assertThat(stream.connect(2).publish(40, "parcel-7=next")).isInstanceOf(Saved.class);
+    var answers = new ArrayList<>();
+    for (int i = 0; i < SCANS.length; i++) {
+      stream
+          .connect(1 + i % 3)
+          .send(Numbering.of("user", "bike", i), List.of(SCANS[i]), answers::add);
+      stream.cluster.runFor(millis(200));
+    }
+    assertThat(answers).hasSize(SCANS.length).allMatch(Saved.class::isInstance);
+  }
+
+  @Test
+  void aDeviceThatResendsOnlySomeLostMessagesToACompactedStreamIsSentFurtherBack() {
+    int homeOfLast = Home.of("parcel-19".getBytes(UTF_8), 3).partition();
+    restoreWithOnePartitionBehind((homeOfLast + 1) % 3);
+    List<String> kept = stream.readAll();
+    int[] lost = IntStream.range(0, 40).filter(i -> !kept.contains(SCANS[i])).toArray();
+    stream.cluster.submit(new Command.AlterSettings(stream.topic().id(), EAGER_COMPACTION));
+    List<String> newer =
+        kept.stream().filter(scan -> List.of(SCANS).indexOf(scan) > lost[1]).toList();
+    stream.connect(1).send(Numbering.of("user", "van", 0), newer, _ -> {});
+    stream.cluster.runFor(seconds(15));
+
+    assertThat(stream.connect(2).publish(lost[1], SCANS[lost[1]]))
+        .isInstanceOf(OutOfSequence.class);
+  }
+
+  @Test
+  void aForgottenRetryWaitsWhileThePartitionWithItsLaterMessagesIsDown() {
+    var apart = List.of(List.of(1), List.of(2), List.of(3));
+    var scans = new Command.NewTopic("scans", 3, 1, TopicSettings.DEFAULT, apart);
+    stream = new KeyedStream(Simulation.ofNodes(3).withTopics(List.of(scans)));
+    stream.connect(1).publish(0, keyIn(0, 0) + "=a", keyIn(2, 0) + "=b");
+    stream.cluster.trimBefore(stream.topic().partitionId(0), 1);
+    dropADeviceFromMemory();
+    stream.cluster.node(3).crash();
+    stream.cluster.runFor(seconds(3));
+
+    assertThat(stream.connect(2).publish(0, keyIn(0, 0) + "=a")).isInstanceOf(Refusal.class);
+
+    stream.cluster.node(3).start();
+    stream.cluster.runFor(seconds(10));
+    assertThat(stream.connect(2).publish(0, keyIn(0, 0) + "=a")).isEqualTo(new Outcome.Used(2));
   }
 
   @Test
@@ -462,7 +535,6 @@ class KeyedPublishTest {
   }
 
   @Test
-  @KnownBug(id = "TL1", failsWith = "the partition after the retry")
   void aMessageThatWasCompactedAwayIsNotStoredAgainInAStreamThatWasRecovered() {
     compactAwayTheSecondOfAPartitionAndDropItsDevice();
     Simulation cluster = stream.cluster;
@@ -478,15 +550,52 @@ class KeyedPublishTest {
     assertThat(stream.read(1))
         .as("the partition after the retry")
         .doesNotContain(keyIn(1, 1) + "=old");
+    assertThat(stream.connect(2).publish(2, keyIn(1, 1) + "=old")).isEqualTo(new Outcome.Used(3));
+    assertThat(stream.connect(2).publish(4, keyIn(1, 1) + "=next")).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void aDeviceThatAnOldCompactedStreamCannotJudgeHasItsRetriesRecognizedUntilItBeginsAgain() {
+    compactAtLevelFiveAndDropTheDevice(1, "kept=0", "replaced=1");
+    assertThat(stream.connect(2).publish(0, "kept=0")).isInstanceOf(Duplicate.class);
+    assertThat(stream.connect(2).publish(2, "next=2")).isEqualTo(new OutOfSequence(0));
+
+    stream.cluster.nodes().forEach(SimNode::restart);
+    stream.cluster.awaitReady().runFor(seconds(5));
+
+    assertThat(stream.connect(3).publish(0, "next=2")).isEqualTo(new Saved(3));
+    assertThat(stream.connect(1).publish(0, "next=2")).isEqualTo(new Duplicate(3));
+    assertThat(stream.connect(1).publish(1, "last=3")).isEqualTo(new Saved(4));
+  }
+
+  @Test
+  void aKeyedRetryIsNotStoredAgainThoughItsOriginalWasCompactedAwayAtLevelFive() {
+    compactAtLevelFiveAndDropTheDevice(
+        3, keyIn(0, 0) + "=kept", keyIn(0, 1) + "=old", keyIn(2, 0) + "=later");
+
+    assertThat(stream.connect(2).publish(1, keyIn(0, 1) + "=old")).isEqualTo(new Outcome.Used(3));
+  }
+
+  /** Another device replaces the second message, which is in partition 0. */
+  private void compactAtLevelFiveAndDropTheDevice(int partitions, String... texts) {
+    var settings = TopicSettings.DEFAULT.with(EAGER_COMPACTION);
+    var scans = new Command.NewTopic("scans", partitions, 3, settings);
+    Simulation cluster = Simulation.ofNodes(3).withTopics(List.of(scans));
+    stream = new KeyedStream(cluster);
+    Stories.unlinkProducerKeys(cluster, "scans");
+    cluster.runFor(seconds(1));
+    long partitionId = stream.topic().partitionId(0);
+    cluster.nodes().forEach(node -> requireNonNull(node.log(partitionId)).compactAsAtLevelFive());
+    IntStream.range(0, texts.length).forEach(i -> stream.connect(1).publish(i, texts[i]));
+    String newer = KeyedStream.keyOf(texts[1]) + "=new";
+    stream.connect(1).send(Numbering.of("user", "van", 0), List.of(newer), _ -> {});
+    cluster.runFor(seconds(15));
+    assertThat(stream.read(0)).containsExactly(texts[0], newer);
+    dropAllFromMemoryIn(0);
   }
 
   private void compactAwayTheSecondOfAPartitionAndDropItsDevice() {
-    var eager =
-        List.of(
-            SettingEdit.set(TopicSetting.CLEANUP_POLICY, "compact"),
-            SettingEdit.set(TopicSetting.SEGMENT_MS, 100),
-            SettingEdit.set(TopicSetting.MIN_CLEANABLE_DIRTY_RATIO, 0));
-    var scans = new Command.NewTopic("scans", 3, 3, TopicSettings.DEFAULT.with(eager));
+    var scans = new Command.NewTopic("scans", 3, 3, TopicSettings.DEFAULT.with(EAGER_COMPACTION));
     Simulation cluster = Simulation.ofNodes(3).withTopics(List.of(scans));
     stream = new KeyedStream(cluster);
     List<String> texts =
@@ -497,7 +606,12 @@ class KeyedPublishTest {
     cluster.runFor(seconds(15));
     assertThat(stream.read(1)).hasSize(2);
 
-    long partitionId = stream.topic().partitionId(1);
+    dropAllFromMemoryIn(1);
+  }
+
+  private void dropAllFromMemoryIn(int partition) {
+    Simulation cluster = stream.cluster;
+    long partitionId = stream.topic().partitionId(partition);
     SimNode leader = requireNonNull(cluster.currentLeaderOf(partitionId));
     var replica =
         requireNonNull(((ReplicaHost) leader.core().replicaManager()).replica(partitionId));
@@ -720,11 +834,13 @@ class KeyedPublishTest {
   }
 
   @Test
-  @KnownBug(id = "N72", failsWith = "yet to hear of partitions")
-  void numberedPublishesGoOnWhileLostPartitionsMayYetReturn() {
+  void numberedPublishesWaitAndSayWhyWhileLostPartitionsMayYetReturn() {
     loseAnAddedPartitionInARecoveryOfTheController(3, false);
 
-    assertThat(stream.connect(3).publish(0, SCANS[0])).isInstanceOf(Outcome.class);
+    assertThat(stream.connect(3).publish(0, SCANS[0]))
+        .isInstanceOf(Refusal.class)
+        .asString()
+        .contains("--resume-cleanup");
   }
 
   @ParameterizedTest(name = "cleanup resumes: {0}")

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 public final class ReturnedNotices {
   /** The answer to a command or a request that earlier releases had. */
   public static final String APPEND_IS_GONE =
-      "Keelson no longer appends a returned stream. Read it, publish again what is still wanted, and delete it. 'Messages that come back' in docs/recovery.md has the commands.";
+      "Keelson no longer appends a returned stream. Read it, publish again what is still wanted, and delete it, as 'Messages that come back' in docs/recovery.md shows";
 
   private ReturnedNotices() {}
 
@@ -49,7 +49,7 @@ public final class ReturnedNotices {
       return "lost messages of a deleted stream are in %1$s: drop them with 'keelson stream delete %1$s'"
           .formatted(returned.name());
     } else if (ReturnedStreams.hasUnfinishedAppend(returned, metadata)) {
-      return "an earlier release began to append %1$s to %2$s, and this one does not finish that: publish again what is still wanted (from offset %3$s, in the order of the partitions), and then run 'keelson stream delete %1$s'"
+      return "an earlier release began to append %1$s to %2$s, and this one does not finish that: publish again what is still wanted (from offset %3$s, in the order of the partitions; the first of those may be there already), and then run 'keelson stream delete %1$s'"
           .formatted(
               returned.name(),
               origin.name(),

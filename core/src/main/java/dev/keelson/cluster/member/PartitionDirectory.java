@@ -151,6 +151,12 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   }
 
   @Override
+  public boolean predatesLevelSix(long partitionId) {
+    Topic topic = cluster.metadata().topicOf(partitionId);
+    return topic != null && !topic.linksProducerKeys();
+  }
+
+  @Override
   public long version() {
     return cluster.metadata().version();
   }

@@ -39,6 +39,11 @@ final class LateDirectory implements Directory {
   }
 
   @Override
+  public boolean predatesLevelSix(long partitionId) {
+    return real != null && real.predatesLevelSix(partitionId);
+  }
+
+  @Override
   public long version() {
     return real == null ? 0 : real.version();
   }

@@ -18,8 +18,8 @@ import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.ProducerQuestion;
 import dev.keelson.partition.state.ProducerTrail;
-import dev.keelson.partition.state.SpreadNumbers;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.raft.Entry;
@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -281,7 +282,11 @@ public final class LeaderAppender {
       }
       return confirmed;
     }
-    SequenceCheck check = replica.state().checkSequence(publish.payload(), finding.lastBatch());
+    boolean mustRestart = finding.cannotJudge(replica, publish.payload());
+    SequenceCheck check =
+        mustRestart
+            ? new SequenceCheck.Early(0)
+            : replica.state().checkSequence(publish.payload(), finding.lastBatch());
     if (check instanceof SequenceCheck.Early
         && finding.lastBatch() == null
         && inherits(publish.payload())) {
@@ -306,13 +311,15 @@ public final class LeaderAppender {
       case SequenceCheck.Repeat repeat ->
           awaitOriginal(publish, new Outcome.Duplicate(repeat.offset()));
       case SequenceCheck.Fenced _ -> publish.refuse(Reason.FENCED);
+      case SequenceCheck.Early _ when mustRestart ->
+          restartAfter(PartitionCommand.RestartProducer::new, publish);
       case SequenceCheck.Early _
           when finding.lastBatch() == null && othersMayKnow(publish.payload()) ->
-          forgetEverywhere(publish);
+          restartAfter(PartitionCommand.ForgetProducer::new, publish);
       case SequenceCheck.Early(int expected) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
       case SequenceCheck.Overlap(int expected)
-          when SpreadNumbers.asksWhere(publish.payload())
+          when ProducerQuestion.in(publish.payload()) == ProducerQuestion.NEXT
               && finding.mayLackLaterBatches(replica, publish.payload()) ->
           await(last, publish, new Outcome.Used(expected));
       case SequenceCheck.Overlap(int expected)
@@ -425,7 +432,8 @@ public final class LeaderAppender {
             : ProducerTrail.endingWith(recalled);
     if (trail == null) {
       publish.refuse(Reason.OVERLOADED); // It has just left memory. The next attempt recalls it.
-    } else if (Payload.hasRecords(payload) || SpreadNumbers.asksHowManyFrom(payload)) {
+    } else if (Payload.hasRecords(payload)
+        || ProducerQuestion.in(payload) == ProducerQuestion.MESSAGES_FROM) {
       onHolding();
       compared.add(publish);
       RetryComparison.start(producers.scans(), replica, publish, trail, ifEqual);
@@ -444,12 +452,12 @@ public final class LeaderAppender {
    * The producer will number its new messages from 0, and a later leader that still knew it would
    * take them for duplicates.
    */
-  private void forgetEverywhere(PendingProduce publish) {
+  private void restartAfter(LongFunction<PartitionCommand> commandForKey, PendingProduce publish) {
     if (listener.isOutOfSpace(publish.payload().remaining())) {
       publish.refuse(Reason.DISK_FULL);
       return;
     }
-    var command = new PartitionCommand.ForgetProducer(Payload.producerKey(publish.payload()));
+    PartitionCommand command = commandForKey.apply(Payload.producerKey(publish.payload()));
     long index = replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
     await(index, publish, new Outcome.OutOfSequence(0));
   }

@@ -1,10 +1,12 @@
 package dev.keelson.partition.produce;
 
-import dev.keelson.partition.ProducerLimits;
+import dev.keelson.partition.Partitions;
 import dev.keelson.partition.archive.TieredLog;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.ProducerTrail;
+import dev.keelson.schema.Feature;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
@@ -21,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All who are waiting share one pass over the log below the offset at which their kind was
  * dropped. A Kafka client's retry has the timestamps of its original, so that pass begins at its
- * time. A self-named producer can be anywhere, so the first such pass also fills a {@link
- * KeyFilter}, which spares later newcomers the wait.
+ * time. A self-named producer can be anywhere, as can any under LogAppendTime, so the first such
+ * pass also fills a {@link KeyFilter}, which spares later newcomers the wait.
  */
 final class ProducerRecall implements LogScans.Scan {
   private static final int MAX_QUESTIONS = 1_024;
@@ -40,14 +42,41 @@ final class ProducerRecall implements LogScans.Scan {
 
     /** Whether a self-named producer's last batch may have left both memory and the log. */
     boolean mayLackLaterBatches(Replica replica, ByteBuffer payload) {
+      if (lastBatch != null) {
+        return Payload.isSuperseded(lastBatch) || mayLackItsMark(lastBatch, replica);
+      }
       PartitionState state = replica.state();
+      return state.producersForgottenBelow().of(true) > 0
+          && state.isOfNewProducer(payload)
+          && (state.startOffset() > 0
+              || (state.cleanup().compactBelow() > 0
+                  && state.mayHaveDroppedDevice(Payload.producerKey(payload))));
+    }
+
+    /**
+     * Whether a device's batch is beyond the one that was found, and may still be a retry. The
+     * device is then told that it is forgotten. A Kafka client is not, since it would only send the
+     * batch again as its first.
+     */
+    boolean cannotJudge(Replica replica, ByteBuffer payload) {
       return lastBatch != null
-          ? Payload.isSuperseded(lastBatch)
-          : state.producersForgottenBelow().of(true) > 0
-              && state.isOfNewProducer(payload)
-              && (state.startOffset() > 0 || state.cleanup().compactBelow() > 0);
+          && Payload.isSelfNamed(payload)
+          && Payload.spread(payload) <= 1
+          && !Payload.isQuestion(payload)
+          && Payload.sequence(payload) >= ProducerTrail.endingWith(lastBatch).next()
+          && mayLackItsMark(lastBatch, replica)
+          && replica.isOn(Feature.PRODUCER_RESTARTS);
+    }
+
+    /** Below level 6, compaction removed a producer's later batches and marked no earlier one. */
+    private static boolean mayLackItsMark(ByteBuffer stored, Replica replica) {
+      return Payload.baseOffset(stored) < replica.state().cleanup().compactBelow()
+          && replica.predatesLevelSix();
     }
   }
+
+  /** The time of a batch that is looked for in the whole log. */
+  private static final long ANY_TIME = Long.MIN_VALUE;
 
   private record Question(long key, long timeMillis, boolean looksBack, boolean isSpread) {}
 
@@ -64,11 +93,12 @@ final class ProducerRecall implements LogScans.Scan {
   private final Set<Question> sought = new LinkedHashSet<>();
   private final Map<Long, Finding> soFar = new HashMap<>();
   private long cursor;
+  private boolean fillsFilter;
 
   /** Where the last whole pass ended. */
   private long answeredBelow;
 
-  /** The filter has every self-named producer with a batch below this offset. */
+  /** The filter has every producer of this kind with a batch below this offset. */
   private long filteredBelow;
 
   ProducerRecall(
@@ -99,17 +129,13 @@ final class ProducerRecall implements LogScans.Scan {
     return hasExpired ? Finding.NOTHING : finding;
   }
 
+  /** A batch that its leader stamped is stored under a time that its retry does not tell. */
   private Question questionOf(ByteBuffer payload) {
     long key = Payload.producerKey(payload);
-    // A batch that its leader stamped is stored under the leader's time, which may be earlier.
-    long skewMillis = Payload.wantsAppendTime(payload) ? ProducerLimits.KEPT_MILLIS / 2 : 0;
-    return isForSelfNamed
-        ? new Question(key, 0, false, Payload.spread(payload) > 1)
+    return isForSelfNamed || Payload.wantsAppendTime(payload)
+        ? new Question(key, ANY_TIME, false, Payload.spread(payload) > 1)
         : new Question(
-            key,
-            Payload.firstTimeMillis(payload) - skewMillis,
-            Payload.sequence(payload) != 0,
-            false);
+            key, Payload.firstTimeMillis(payload), Payload.sequence(payload) != 0, false);
   }
 
   private void beginPass() {
@@ -119,7 +145,8 @@ final class ProducerRecall implements LogScans.Scan {
     waiting.stream().filter(this::isOpen).forEach(sought::add);
     waiting.clear();
     sought.forEach(question -> soFar.put(question.key, Finding.NOTHING));
-    if (isForSelfNamed && !sought.isEmpty()) {
+    fillsFilter = sought.stream().anyMatch(question -> question.timeMillis == ANY_TIME);
+    if (fillsFilter) {
       boolean mayBeEarlier =
           soFar.keySet().stream().anyMatch(key -> filter.mayHave(replica.partitionId(), key));
       readFrom(mayBeEarlier ? 0 : filteredBelow);
@@ -158,12 +185,12 @@ final class ProducerRecall implements LogScans.Scan {
       soFar.computeIfPresent(key, (_, _) -> new Finding(Payload.headerOf(stored)));
       if (isForSelfNamed && Payload.isSuperseded(stored)) {
         noteSuperseded(stored);
-      } else if (isForSelfNamed && Payload.isSelfNamed(stored)) {
+      } else if (fillsFilter && isOfThisKind(stored)) {
         filter.add(replica.partitionId(), key);
       }
       cursor = Payload.baseOffset(stored) + Payload.records(stored);
     }
-    if (isForSelfNamed) {
+    if (fillsFilter) {
       filteredBelow = Math.max(filteredBelow, cursor);
     }
     if (payloads.isEmpty() && cursor >= start()) {
@@ -181,10 +208,15 @@ final class ProducerRecall implements LogScans.Scan {
     long id = Payload.producerId(stored);
     for (long key : new long[] {id, id | Long.MIN_VALUE}) {
       filter.add(replica.partitionId(), key);
-      if (sought.contains(new Question(key, 0, false, true))) {
+      if (sought.contains(new Question(key, ANY_TIME, false, true))) {
         soFar.put(key, new Finding(Payload.headerOf(stored)));
       }
     }
+  }
+
+  private boolean isOfThisKind(ByteBuffer stored) {
+    return Payload.producerKey(stored) != Partitions.NO_PRODUCER
+        && Payload.isSelfNamed(stored) == isForSelfNamed;
   }
 
   private void goOn() {

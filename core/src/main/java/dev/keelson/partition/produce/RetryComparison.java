@@ -3,8 +3,8 @@ package dev.keelson.partition.produce;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.ProducerQuestion;
 import dev.keelson.partition.state.ProducerTrail;
-import dev.keelson.partition.state.SpreadNumbers;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.record.decode.RecordReader;
 import java.io.IOException;
@@ -61,7 +61,7 @@ final class RetryComparison extends Comparison {
     if (Payload.spread(sent) > 1
         && (trail.firstOffset() < 0
             || Payload.firstNumber(sent) != Payload.sequence(sent)
-            || SpreadNumbers.asksHowManyFrom(sent))) {
+            || ProducerQuestion.in(sent) == ProducerQuestion.MESSAGES_FROM)) {
       scans.request(new SpreadComparison(scans, replica, publish, trail, ifEqual));
       return;
     }

@@ -4,8 +4,8 @@ import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.ProducerQuestion;
 import dev.keelson.partition.state.ProducerTrail;
-import dev.keelson.partition.state.SpreadNumbers;
 import dev.keelson.record.decode.RecordReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,7 +18,7 @@ import org.agrona.collections.IntArrayList;
  * As {@link RetryComparison}, for a producer whose numbers in this partition have gaps. A number
  * then says nothing of its offset, so the log is read backwards from the producer's last batch, in
  * stretches that double, until the first number has been passed. The same search answers {@link
- * SpreadNumbers#HOW_MANY_FROM}.
+ * ProducerQuestion#MESSAGES_FROM}.
  */
 final class SpreadComparison extends Comparison {
   /** The digests of the sent messages whose originals have yet to be found, by number. */
@@ -43,7 +43,7 @@ final class SpreadComparison extends Comparison {
       ProducerTrail trail,
       Outcome ifEqual) {
     super(scans, replica, publish, trail, ifEqual);
-    onlyCounts = SpreadNumbers.asksHowManyFrom(publish.payload());
+    onlyCounts = ProducerQuestion.in(publish.payload()) == ProducerQuestion.MESSAGES_FROM;
     first = Payload.firstNumber(publish.payload());
     ProducerTrail.Batch last = trail.latest().getFirst();
     from = last.offset();

@@ -275,6 +275,10 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return milestone;
   }
 
+  public boolean predatesLevelSix() {
+    return directory.predatesLevelSix(partitionId());
+  }
+
   public long metadataVersion() {
     return directory.version();
   }

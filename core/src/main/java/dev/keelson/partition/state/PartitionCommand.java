@@ -89,8 +89,15 @@ public sealed interface PartitionCommand {
    */
   record Seal(long hiddenAt) implements PartitionCommand {}
 
+  /**
+   * This self-named producer's next number is 0, whatever the log has of it, unless it is in
+   * memory. It needs feature level 7.
+   */
+  record RestartProducer(long key) implements PartitionCommand {}
+
   default ByteBuffer encode() {
     return switch (this) {
+      case RestartProducer(long key) -> encode(45, new Encoder().bits(key).end());
       case Appended(long id, long offset) ->
           encode(28, new Encoder().number(id).number(offset).end());
       case Passed(Milestone milestone) -> encode(35, milestone.write(new Encoder()));
@@ -153,6 +160,7 @@ public sealed interface PartitionCommand {
           case 30 -> in.end(new RaiseFence(in.number()));
           case 35 -> new Passed(Milestone.read(in));
           case 40 -> in.end(new Seal(in.number()));
+          case 45 -> in.end(new RestartProducer(in.bits()));
           default -> throw new TooNewException("partition command " + kind);
         };
     Decoder.require(!in.rest().hasRemaining(), "a command is too long");

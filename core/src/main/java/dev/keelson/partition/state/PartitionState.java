@@ -105,6 +105,8 @@ public final class PartitionState {
 
   private record ForgotOne(long index, long key) implements Summary {}
 
+  private record Restarted(long index, long key) implements Summary {}
+
   private record Declared(long index, int user) implements Summary {}
 
   private record Indexed(long index, UnaryOperator<ArchiveIndex> change) implements Summary {}
@@ -551,6 +553,7 @@ public final class PartitionState {
       case PartitionCommand.Seal(long hiddenAt) -> new Sealed(index, hiddenAt);
       case PartitionCommand.AdmitSince(long version) -> new Admits(index, version);
       case PartitionCommand.ForgetProducer(long key) -> new ForgotOne(index, key);
+      case PartitionCommand.RestartProducer(long key) -> new Restarted(index, key);
       case PartitionCommand.ProducersOf(int user) -> new Declared(index, user);
       case PartitionCommand.KeysSpread(int partitions) ->
           new Spread(index, followedBy(logSpreads, partitions));
@@ -603,7 +606,7 @@ public final class PartitionState {
       }
       case ForgotOne forgot -> forgettingIndex = forgot.index;
       case Spread raised -> logSpreads = raised.spreads;
-      case Allowed _, Untrimmed _, Ignored _, Declared _, Indexed _ -> {}
+      case Allowed _, Untrimmed _, Ignored _, Restarted _, Declared _, Indexed _ -> {}
     }
   }
 
@@ -776,6 +779,7 @@ public final class PartitionState {
         case Forgot forgot -> producers().keepNewest(forgot.kept);
         case ForgotIdle forgot -> producers().forgetBelow(forgot.below);
         case ForgotOne forgot -> producers().forget(forgot.key);
+        case Restarted restarted -> producers().restart(restarted.key, endOffset);
         case Declared declared -> producers().declare(declared.user);
         case Spread raised -> {
           spreads = raised.spreads;
@@ -883,8 +887,11 @@ public final class PartitionState {
     } else if (Payload.spread(payload) > 0 && Payload.spread(payload) < logSpread()) {
       return new SequenceCheck.Fenced();
     } else if (Payload.spread(payload) > 1) {
-      if (Payload.producerEpoch(payload) == SpreadNumbers.HOW_MANY) {
+      ProducerQuestion question = ProducerQuestion.in(payload);
+      if (question == ProducerQuestion.MOST_MESSAGES) {
         return new SequenceCheck.Overlap(producers().mostMessagesOf(key));
+      } else if (question == ProducerQuestion.LEAST_MESSAGES) {
+        return new SequenceCheck.Overlap(producers().leastMessagesOf(key));
       }
       indexUncommitted();
       Producer found = recalled == null ? null : Producer.endingWith(recalled);

@@ -242,6 +242,16 @@ final class ProducerStates {
     return row < 0 ? mostMessagesOfStranger() : mostMessagesAt(row);
   }
 
+  /** It has stored no fewer than this. Once any has left memory, a count may be only a bound. */
+  int leastMessagesOf(long key) {
+    int row = rowOf(key);
+    if (row < 0) {
+      return 0;
+    }
+    boolean isExact = forgottenBelow.selfNamed() == 0 || knowsSpan(row);
+    return isExact ? mostMessagesAt(row) : cell(row, RECORDS);
+  }
+
   private int mostMessagesAt(int row) {
     return cell(row, KNOWN) < OLDEST_RECOGNIZED ? cell(row, KNOWN) : cell(row, NEXT);
   }
@@ -336,6 +346,13 @@ final class ProducerStates {
       keepNewest(REMEMBERED);
     } else if (earlierInts > 0 && rowBytes() + 4 * count > MAX_ENCODED_BYTES) {
       dropEarlierBatches(-1);
+    }
+  }
+
+  /** Gives a self-named producer that has no row one whose only batch is empty. */
+  void restart(long key, long offset) {
+    if (rowOf(key) < 0) {
+      record(key, true, 0, (short) 0, 0, 0, offset);
     }
   }
 

@@ -55,7 +55,7 @@ public record RecoveryRoutes(Cluster cluster) {
   }
 
   private static void refuseAppend(Exchange exchange) {
-    exchange.fail(Problem.badRequest(ReturnedNotices.APPEND_IS_GONE));
+    exchange.fail(Problem.badRequest(ReturnedNotices.APPEND_IS_GONE + "."));
   }
 
   private void plan(Exchange exchange) {
