@@ -1,6 +1,5 @@
 package dev.keelson.door;
 
-import dev.keelson.cluster.Stories;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,6 +11,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -551,6 +551,9 @@ class KeyedPublishTest {
         .as("the partition after the retry")
         .doesNotContain(keyIn(1, 1) + "=old");
     assertThat(stream.connect(2).publish(2, keyIn(1, 1) + "=old")).isEqualTo(new Outcome.Used(3));
+    // A partition that has forgotten the device cannot show that the recovery took nothing.
+    assertThat(stream.connect(2).publish(4, keyIn(1, 1) + "=next")).isEqualTo(new OutOfSequence(0));
+    assertThat(stream.connect(2).publish(0, keyIn(2, 0) + "=a")).isInstanceOf(Duplicate.class);
     assertThat(stream.connect(2).publish(4, keyIn(1, 1) + "=next")).isInstanceOf(Saved.class);
   }
 
