@@ -184,7 +184,7 @@ public final class TopicSettings {
       }
     }
     if (returnedFrom != null && !equals(forReturned(returnedFrom).withLocalRetentionOf(this))) {
-      return "A returned stream's settings cannot change: it keeps all until it is appended or deleted.";
+      return "A returned stream's settings cannot change: it keeps all until it is deleted.";
     } else if (number(MIN_COMPACTION_LAG_MS) > number(MAX_COMPACTION_LAG_MS)) {
       return "min.compaction.lag.ms cannot be more than max.compaction.lag.ms.";
     } else if (value(UNCLEAN_LEADER_ELECTION_ENABLE).equals(true)) {

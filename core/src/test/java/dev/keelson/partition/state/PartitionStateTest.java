@@ -363,6 +363,20 @@ class PartitionStateTest {
         .isInstanceOf(TooNewException.class);
   }
 
+  @Test
+  void theMarksOfAnAppendByRelease050AreReadAndChangeNothing() {
+    state.allowSections();
+    var mark = new Encoder();
+    mark.tagged(15, 7L, null, id -> mark.number(id).number(500).number(900).end());
+    ByteBuffer snapshot = withSection(mark);
+
+    PartitionState opened = PartitionState.decode(0, snapshot);
+    apply(opened, new PartitionCommand.Appended(7, 1_000));
+
+    assertThat(snapshot.getLong()).as("what follows the state").isEqualTo(42);
+    assertThat(opened.encode(0, 0).flip()).isEqualTo(state.encode(0, 0).flip());
+  }
+
   private ByteBuffer withSection(Encoder section) {
     ByteBuffer out = state.encode(0, 100);
     return out.position(out.position() - 1).put(section.end().written()).putLong(42).flip();

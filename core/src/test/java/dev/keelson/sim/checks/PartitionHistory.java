@@ -87,6 +87,8 @@ public final class PartitionHistory {
   /** Whether a fault that no node can detect may give a leader that lacks committed entries. */
   public boolean mayLoseCommits;
 
+  private boolean isReturned;
+
   PartitionHistory(long partitionId, RunHistory history) {
     this.partitionId = partitionId;
     this.history = history;
@@ -273,15 +275,11 @@ public final class PartitionHistory {
     return topic != null && List.of(Topic.MQTT, Topic.TRANSACTIONS).contains(topic.name());
   }
 
-  /** A returned stream holds copies of publishes, and an append takes those to their origin. */
+  /** Only a returned stream holds copies of publishes. */
   private boolean mayBeACopy(Entry entry, SimNode leader) {
     Topic topic = leader.metadata().ownerOf(partitionId);
-    long id = SimBatches.idOf(entry.payload());
-    if (topic != null && topic.settings().returnedFrom() != null) {
-      history.returnedPublishes.add(id);
-    }
-    return history.returnedPublishes.contains(id)
-        && Payload.producerKey(entry.payload()) == Partitions.NO_PRODUCER;
+    isReturned |= topic != null && topic.settings().returnedFrom() != null;
+    return isReturned && Payload.producerKey(entry.payload()) == Partitions.NO_PRODUCER;
   }
 
   /**

@@ -10,10 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +31,6 @@ public final class RunHistory {
 
   /** Whether an operator has asked for a recovery to be carried out. */
   public boolean hasBegunARecovery;
-
-  /** The publishes that have been copied to a returned stream. */
-  final Set<Long> returnedPublishes = new HashSet<>();
 
   private final Map<Long, PartitionHistory> partitions = new TreeMap<>();
   private final Map<Long, Publish> publishes = new HashMap<>();
