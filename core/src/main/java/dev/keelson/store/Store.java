@@ -108,6 +108,9 @@ public interface Store {
    */
   long roomBytes();
 
+  /** Whether the disk has all that it can write soon, so that new messages should wait outside. */
+  boolean isBacklogged();
+
   /** What has waited so long for a commit that it was moved to the heap. */
   long waitingBytes();
 

@@ -157,8 +157,17 @@ public final class LeaderAppender {
         && (!replica.state().isForgetting() || replica.raft().isEstablished())
         && replica.raft().stuckNanos() < TAKE_WHILE_STUCK_NANOS
         && store.roomBytes() > 0
+        && !waitsForBacklog()
         && replica.state().uncommittedBytes() < store.capacityBytes() / 8
         && (!isMuchWaiting() || listener.mayCommitSoon());
+  }
+
+  /**
+   * An overload waits outside the store, or each checkpoint would write it twice more. A partition
+   * may always have one entry on its way, so that none starves, and its commit brings the next.
+   */
+  private boolean waitsForBacklog() {
+    return replica.state().uncommittedBytes() > 0 && store.isBacklogged();
   }
 
   private boolean isMuchWaiting() {

@@ -177,15 +177,19 @@ public final class CheckpointFiles {
     return ByteBuffer.allocate(Integer.BYTES).putInt(0, checksum);
   }
 
-  /**
-   * Syncs the drafts and makes them count. The contents of all files that the new checkpoint refers
-   * to must be durable already.
-   */
-  public void commit(long pieceBytes) throws IOException {
+  /** The files that {@link #writeDraft} has written, and from which byte. */
+  public Map<String, Long> drafts() {
     Map<String, Long> written = new LinkedHashMap<>();
     (isWhole ? DRAFTS : COPIES).forEach(name -> written.put(name, start));
     written.put(FolderFingerprint.name(lastFingerprint), 0L);
-    disk.syncInPieces(written, pieceBytes);
+    return written;
+  }
+
+  /**
+   * Makes the new checkpoint count. The contents of its {@link #drafts}, and of all files that it
+   * refers to, must be durable already.
+   */
+  public void commit() throws IOException {
     disk.syncFolder();
     if (isWhole) {
       for (int i = 0; i < COPIES.size(); i++) {

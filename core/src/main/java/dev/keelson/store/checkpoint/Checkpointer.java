@@ -35,7 +35,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
    */
   private static final double TIMES_LOG_RATE = 1.2;
 
-  private static final long SLOWEST_BYTES_PER_SECOND = 16 << 20;
+  private static final long SLOWEST_BYTES_PER_SECOND = 4 << 20;
 
   /** The disk carries twice the log's rate at least, so a piece delays a sync by half of this. */
   private static final double LOG_SECONDS_PER_PIECE = 0.01;
@@ -140,8 +140,9 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   /**
-   * How much more the log may grow before a checkpoint must finish. A start may need as much room
-   * as the log that it replays, so near the reserve that is kept short. Any loop may ask.
+   * How much more the log may grow for now. A running checkpoint gives room in step with its syncs,
+   * so that appends need not wait for its end. But a start may need as much free space as the log
+   * that it replays, so near the reserve that is kept short. Any loop may ask.
    */
   public long roomBytes() {
     long maxBytes =
@@ -150,7 +151,9 @@ public final class Checkpointer implements SegmentSyncer.Pace {
             + MAX_CHECKPOINTS_BEHIND * settings.checkpointBytes();
     long replayableBytes =
         Math.max(settings.memoryBytes() / 2, space.freeBytes() - settings.reserveBytes() / 2);
-    return Math.min(maxBytes, replayableBytes) - bytesToReplay();
+    long earnedBytes =
+        (long) (syncer.progress() * (double) Math.min(maxBytes, cutPosition - committedPosition));
+    return Math.min(maxBytes + earnedBytes, replayableBytes) - bytesToReplay();
   }
 
   /** How much of the log a start would replay now. Any loop may ask. */
@@ -215,7 +218,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   public long bytesPerSecond() {
     double lateness = running ? Math.max(1, (wal.end() - cutPosition) / (double) distanceBytes) : 1;
     long pace = (long) (TIMES_LOG_RATE * lateness * logBytesPerSecond());
-    return isFallingBehind() ? Disk.UNPACED : Math.max(SLOWEST_BYTES_PER_SECOND, pace);
+    return isFallingBehind() ? Long.MAX_VALUE : Math.max(SLOWEST_BYTES_PER_SECOND, pace);
   }
 
   private double logBytesPerSecond() {
@@ -224,7 +227,19 @@ public final class Checkpointer implements SegmentSyncer.Pace {
 
   @Override
   public long pieceBytes() {
-    return Math.max(Disk.OPERATION_BYTES, (long) (LOG_SECONDS_PER_PIECE * logBytesPerSecond()));
+    return isSaturated()
+        ? wal.window().sentBytes()
+        : Math.max(Disk.OPERATION_BYTES, (long) (LOG_SECONDS_PER_PIECE * logBytesPerSecond()));
+  }
+
+  @Override
+  public boolean isSaturated() {
+    return wal.window().isSaturated(loop.nanos());
+  }
+
+  @Override
+  public long durablePosition() {
+    return wal.durable().position();
   }
 
   @Override
@@ -371,6 +386,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
             draftBytes -> {
               syncer.syncAllBut(
                   pending.discarded(),
+                  files.drafts(),
                   synced -> loop.execute(() -> commit(pending, draftBytes, synced, whenOver)));
               resume.run();
             });
@@ -382,13 +398,14 @@ public final class Checkpointer implements SegmentSyncer.Pace {
     wal.whenDurable(
         () ->
             workers.maintenance.run(
-                () -> files.commit(pieceBytes()), () -> finish(pending, costBytes, whenOver)));
+                files::commit, () -> finish(pending, costBytes, whenOver)));
   }
 
   private void finish(Pending pending, long costBytes, Runnable whenOver) {
     running = false;
     if (!files.isIntact()) {
       // These changes may have nothing to apply to, so only a whole checkpoint can free anything.
+      syncer.forgetProgress();
       request(() -> release(pending));
       whenOver.run();
       return;
@@ -396,6 +413,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
     isAwaited = !waiters.isEmpty();
     long lastDistanceBytes = pending.position() - committedPosition;
     committedPosition = pending.position();
+    syncer.forgetProgress();
     distanceBytes =
         Math.clamp(
             DISTANCE_PER_COST * costBytes,

@@ -1,23 +1,30 @@
 package dev.keelson.store.checkpoint;
 
+import dev.keelson.loop.Nanos;
+import java.util.Set;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.SegmentFiles;
-import java.util.HashSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Syncs the segments that have grown, and deletes those that are no longer needed. Its state
- * belongs to the maintenance thread, which goes from one file to the next without waking a loop.
+ * belongs to the maintenance thread, which goes from one step to the next without waking a loop.
  * Any loop may call it, and the calls take effect in their order.
  */
 final class SegmentSyncer {
@@ -26,7 +33,19 @@ final class SegmentSyncer {
 
   private static final int MAX_EARLY_SYNCS = 2;
 
-  /** How quickly to sync. The maintenance thread asks before each file. */
+  /** In a hurry, at least so many segments share the wait for a sync. */
+  private static final int HURRIED_FILES = 16;
+
+  /** The segments' share of a saturated volume, for each byte of the write-ahead log. */
+  private static final double BYTES_PER_LOG_BYTE = 1.05;
+
+  /** What is owed to the segments is forgotten beyond this multiple of a piece. */
+  private static final int MAX_OWED_PIECES = 2;
+
+  /** What one sync counts for on a volume, beside its bytes. */
+  private static final int SYNC_COST_BYTES = Disk.OPERATION_BYTES / 8;
+
+  /** How quickly to sync. The maintenance thread asks before each step. */
   interface Pace {
     long bytesPerSecond();
 
@@ -35,6 +54,22 @@ final class SegmentSyncer {
 
     /** How much may be queued at the device at a time, even in a hurry. */
     long pieceBytes();
+
+    /** Whether the write-ahead log would take the whole volume. */
+    boolean isSaturated();
+
+    long durablePosition();
+  }
+
+  /** The part of a segment that is known to be written, and not known to be on the device. */
+  private record Unsent(long from, long to) {
+    Unsent after(long sentBytes) {
+      return new Unsent(Math.max(from, sentBytes), to);
+    }
+
+    long costBytes() {
+      return SYNC_COST_BYTES + Math.max(0, to - from);
+    }
   }
 
   private final Disk disk;
@@ -46,12 +81,23 @@ final class SegmentSyncer {
   /** Merged by serial, so that flushes do not pile up while the maintenance thread is stuck. */
   private final SequencedMap<Long, Segment.Growth> inbox = new ConcurrentSkipListMap<>();
 
-  private final Map<String, Long> unsyncedFrom = new LinkedHashMap<>();
+  /** What the next checkpoint must sync. */
+  private final Map<String, Unsent> unsynced = new LinkedHashMap<>();
 
-  /** The segments that the running checkpoint has yet to sync, and from which byte. */
-  private final SequencedMap<String, Long> awaitedFrom = new LinkedHashMap<>();
+  /** Those of them that are to be synced before it asks. */
+  private final Set<String> early = new LinkedHashSet<>();
 
-  private final Set<String> syncingEarly = new HashSet<>();
+  /** What the running checkpoint has yet to sync. */
+  private final Map<String, Unsent> awaited = new LinkedHashMap<>();
+
+  private @Nullable Runnable whenAwaitedAreSynced;
+  private boolean isStepping;
+  private boolean isEarlysTurn;
+  private long owedBytes;
+  private long owedUpToPosition;
+  private long plannedCostBytes;
+  private long doneCostBytes;
+  private volatile double progress;
 
   SegmentSyncer(Disk disk, StoreSettings settings, DiskWorkers workers, Pace pace) {
     this.disk = disk;
@@ -79,64 +125,154 @@ final class SegmentSyncer {
     while (!inbox.isEmpty()) {
       written(inbox.pollFirstEntry().getValue());
     }
+    startStepping();
   }
 
-  /** Jobs keep their order, so an early sync is over before any later checkpoint is committed. */
+  /** On a saturated volume the segments take their share all the time, so that the log's is even. */
   private void written(Segment.Growth growth) {
     String name = growth.segment().fileName();
-    long from = unsyncedFrom.computeIfAbsent(name, _ -> growth.fromBytes());
-    if (growth.segment().bytes() - from >= earlyBytes
-        && syncingEarly.size() < MAX_EARLY_SYNCS
-        && syncingEarly.add(name)) {
-      unsyncedFrom.remove(name);
-      syncPaced(name, from, () -> syncingEarly.remove(name));
+    Unsent unsent =
+        unsynced.merge(
+            name,
+            new Unsent(growth.fromBytes(), growth.segment().bytes()),
+            (earlier, later) -> new Unsent(earlier.from, later.to));
+    long bytes = unsent.to - unsent.from;
+    if (pace.isSaturated()
+        ? bytes >= Disk.OPERATION_BYTES / 2
+        : bytes >= earlyBytes && early.size() < MAX_EARLY_SYNCS) {
+      early.add(name);
     }
   }
 
   /**
-   * Syncs all that has been written so far, apart from the {@code discarded} segments. {@code done}
-   * gets the number of files, on the maintenance thread.
+   * Syncs all that has been written so far, apart from the {@code discarded} segments, and then
+   * the {@code drafts} from the bytes given. {@code done} gets the number of segments, on the maintenance thread.
    */
-  void syncAllBut(List<Segment> discarded, IntConsumer done) {
+  void syncAllBut(List<Segment> discarded, Map<String, Long> drafts, IntConsumer done) {
     onMaintenanceThread(
         () -> {
-          discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
-          int count = unsyncedFrom.size();
-          awaitedFrom.putAll(unsyncedFrom);
-          unsyncedFrom.clear();
-          syncAwaited(() -> done.accept(count));
+          discarded.forEach(segment -> unsynced.remove(segment.fileName()));
+          int count = unsynced.size();
+          awaited.putAll(unsynced);
+          drafts.forEach((name, from) -> awaited.put(name, new Unsent(from, from)));
+          unsynced.clear();
+          early.clear();
+          plannedCostBytes = awaited.values().stream().mapToLong(Unsent::costBytes).sum();
+          doneCostBytes = 0;
+          whenAwaitedAreSynced = () -> done.accept(count);
+          startStepping();
         });
+  }
+
+  /** How much of the latest {@link #syncAllBut} is done, from 0 to 1. Any loop may ask. */
+  double progress() {
+    return progress;
+  }
+
+  /** Only between a {@link #syncAllBut} that is done and the next. */
+  void forgetProgress() {
+    progress = 0;
+  }
+
+  private void startStepping() {
+    if (!isStepping) {
+      stepOn();
+    }
+  }
+
+  /** Each step is a job of its own, so that the thread's other work gets its turns. */
+  private void stepOn() {
+    Runnable done = whenAwaitedAreSynced;
+    if (done != null && awaited.isEmpty()) {
+      whenAwaitedAreSynced = null;
+      done.run();
+    }
+    isStepping = !awaited.isEmpty() || !early.isEmpty();
+    if (isStepping) {
+      maintenance.run(this::step, this::stepOn);
+    }
   }
 
   /** Files go one at a time and paced, so that the write-ahead log's syncs are hardly delayed. */
-  private void syncAwaited(Runnable done) {
-    if (awaitedFrom.isEmpty()) {
-      done.run();
-    } else if (pace.isHurried()) {
-      Map<String, Long> batch = new LinkedHashMap<>();
-      while (!awaitedFrom.isEmpty() && batch.size() < Disk.MAX_SYNCS_TOGETHER) {
-        Map.Entry<String, Long> first = awaitedFrom.pollFirstEntry();
-        batch.put(first.getKey(), first.getValue());
-      }
-      maintenance.run(() -> disk.syncInPieces(batch, pace.pieceBytes()), () -> syncAwaited(done));
+  private void step() throws IOException {
+    long position = pace.durablePosition();
+    long pieceBytes = pace.pieceBytes();
+    owedBytes += (long) (BYTES_PER_LOG_BYTE * (double) (position - owedUpToPosition));
+    owedBytes = Math.min(owedBytes, MAX_OWED_PIECES * pieceBytes);
+    owedUpToPosition = position;
+    if (pace.isSaturated()) {
+      // A device serves whoever has the most queued, so a share is taken by the size of a piece.
+      long bytes = Math.max(owedBytes, Disk.OPERATION_BYTES / 8);
+      int mostFiles = Math.clamp(bytes / SYNC_COST_BYTES, HURRIED_FILES, Disk.MAX_SYNCS_TOGETHER);
+      owedBytes -= Math.min(owedBytes, sendPiece(awaited.isEmpty() ? early : awaited.keySet(), bytes, 1, mostFiles));
+    } else if (!awaited.isEmpty() && pace.isHurried()) {
+      sendPiece(awaited.keySet(), pieceBytes, HURRIED_FILES, HURRIED_FILES);
     } else {
-      Map.Entry<String, Long> first = awaitedFrom.pollFirstEntry();
-      syncPaced(first.getKey(), first.getValue(), () -> syncAwaited(done));
+      isEarlysTurn = awaited.isEmpty() || (!isEarlysTurn && !early.isEmpty());
+      long bytes = sendPiece(isEarlysTurn ? early : awaited.keySet(), Disk.OPERATION_BYTES, 1, 1);
+      disk.rest(Nanos.seconds(bytes) / pace.bytesPerSecond());
     }
   }
 
   /**
-   * A sync also sends what the segment has gained since it was asked for. Later syncs start beyond
-   * that, or they would spend their pace on bytes that are on the device already.
+   * Sends about so many bytes of the first files, and returns how many. Files that have no more than
+   * that left are synced instead, as soon as there are {@code leastFiles} of them or no others.
    */
-  private void syncPaced(String name, long from, Runnable then) {
-    maintenance.call(
-        () -> disk.syncPaced(name, from, pace.bytesPerSecond()),
-        sentBytes -> {
-          unsyncedFrom.computeIfPresent(name, (_, next) -> Math.max(next, sentBytes));
-          awaitedFrom.computeIfPresent(name, (_, next) -> Math.max(next, sentBytes));
-          then.run();
-        });
+  private long sendPiece(Set<String> names, long pieceBytes, int leastFiles, int mostFiles)
+      throws IOException {
+    List<String> group = new ArrayList<>();
+    long bytes = 0;
+    for (String name : names) {
+      long from = unsentFrom(name);
+      long length = Math.max(from, files.lengthOf(name));
+      if (bytes + length - from > pieceBytes) {
+        if (group.size() >= leastFiles) {
+          break;
+        }
+        long sentBytes = Math.min(length - from, pieceBytes);
+        disk.send(name, from, sentBytes);
+        onSent(name, from + sentBytes);
+        return sentBytes;
+      }
+      bytes += length - from;
+      group.add(name);
+      if (group.size() == mostFiles) {
+        break;
+      }
+    }
+    if (!group.isEmpty()) {
+      disk.syncTogether(group);
+      group.forEach(this::onSynced);
+    }
+    return bytes;
+  }
+
+  private long unsentFrom(String name) {
+    return Objects.requireNonNull(awaited.getOrDefault(name, unsynced.get(name))).from;
+  }
+
+  private void onSent(String name, long sentBytes) {
+    unsynced.computeIfPresent(name, (_, unsent) -> unsent.after(sentBytes));
+    Unsent before = awaited.get(name);
+    if (before != null) {
+      awaited.put(name, before.after(sentBytes));
+      noteDone(before.costBytes() - before.after(sentBytes).costBytes());
+    }
+  }
+
+  /** A sync covers every write that has been reported, since only this thread takes reports. */
+  private void onSynced(String name) {
+    unsynced.remove(name);
+    early.remove(name);
+    Unsent unsent = awaited.remove(name);
+    if (unsent != null) {
+      noteDone(unsent.costBytes());
+    }
+  }
+
+  private void noteDone(long costBytes) {
+    doneCostBytes += costBytes;
+    progress = (double) doneCostBytes / (double) plannedCostBytes;
   }
 
   /** Each segment has a job of its own, so that the thread's other work gets its turns. */

@@ -14,10 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Disk {
   /** The most files that one call of {@link #syncTogether} takes. */
-  int MAX_SYNCS_TOGETHER = 16;
-
-  /** The rate for a {@link #syncPaced} that sends each piece as soon as the last is written. */
-  long UNPACED = Long.MAX_VALUE;
+  int MAX_SYNCS_TOGETHER = 128;
 
   /**
    * Cloud disks count this much as one operation, so a smaller piece would only cost more of them.
@@ -107,24 +104,15 @@ public interface Disk {
   void syncOpenFiles(List<File> files) throws IOException;
 
   /**
-   * Syncs a file that has grown from {@code fromBytes}, if it exists, sending it to the device at
-   * about that rate so as not to hold up other files' syncs. Only one thread calls this.
-   *
-   * @return how far the file is known to have been sent
+   * Sends a part of a file to the device, and waits for that. It makes nothing durable, but shortens
+   * the file's next sync.
    */
-  default long syncPaced(String name, long fromBytes, long bytesPerSecond) throws IOException {
-    syncTogether(List.of(name));
-    return fromBytes;
-  }
+  void send(String name, long fromBytes, long bytes) throws IOException;
 
   /**
-   * As {@link #syncTogether}, for files that have grown from these places, but with only about
-   * {@code pieceBytes} queued at the device at a time. Only the thread that calls {@link
-   * #syncPaced} may call.
+   * Keeps a pace: returns about so long after the last call did. Only one thread calls this.
    */
-  default void syncInPieces(Map<String, Long> fromBytes, long pieceBytes) throws IOException {
-    syncTogether(List.copyOf(fromBytes.keySet()));
-  }
+  void rest(long sinceLastNanos);
 
   /** Creates an empty file, and returns its {@link #stamp}. */
   long createStamped(String name) throws IOException;

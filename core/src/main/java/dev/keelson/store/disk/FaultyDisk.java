@@ -59,8 +59,7 @@ public final class FaultyDisk implements Disk {
 
   private void beforeSync(List<String> names) throws IOException {
     if (caps != null) {
-      long bytes = names.stream().mapToLong(caps::takeUnsyncedBytes).sum();
-      sleep(caps.waitNanos(bytes, names.size()));
+      sleep(caps.syncNanos(names));
     }
     long startNanos = System.nanoTime();
     double draw = ThreadLocalRandom.current().nextDouble(100);
@@ -141,7 +140,7 @@ public final class FaultyDisk implements Disk {
     beforeCall();
     disk.delete(name);
     if (caps != null) {
-      caps.takeUnsyncedBytes(name);
+      caps.deleted(name);
     }
   }
 
@@ -164,30 +163,17 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
-  public long syncPaced(String name, long fromBytes, long bytesPerSecond) throws IOException {
+  public void send(String name, long fromBytes, long bytes) throws IOException {
+    beforeCall();
     if (caps != null) {
-      long dueNanos = System.nanoTime();
-      for (long left = caps.takeUnsyncedBytes(name); left > 0; left -= OPERATION_BYTES) {
-        long bytes = Math.min(left, OPERATION_BYTES);
-        dueNanos += Nanos.seconds(bytes) / bytesPerSecond;
-        sleep(
-            Math.max(caps.waitNanos(bytes, 0), dueNanos - System.nanoTime() - baseSyncDelayNanos));
-      }
+      sleep(caps.sendNanos(name, bytes));
     }
-    beforeSync(List.of("."));
-    return disk.syncPaced(name, fromBytes, caps == null ? bytesPerSecond : UNPACED);
+    disk.send(name, fromBytes, bytes);
   }
 
   @Override
-  public void syncInPieces(Map<String, Long> fromBytes, long pieceBytes) throws IOException {
-    if (caps != null) {
-      long bytes = fromBytes.keySet().stream().mapToLong(caps::takeUnsyncedBytes).sum();
-      for (long left = bytes; left > 0; left -= pieceBytes) {
-        sleep(caps.waitNanos(Math.min(left, pieceBytes), 0));
-      }
-    }
-    beforeSync(List.copyOf(fromBytes.keySet()));
-    disk.syncInPieces(fromBytes, pieceBytes);
+  public void rest(long sinceLastNanos) {
+    disk.rest(sinceLastNanos);
   }
 
   @Override
@@ -256,7 +242,7 @@ public final class FaultyDisk implements Disk {
     public void write(ByteBuffer from, long position) throws IOException {
       beforeCall();
       if (caps != null) {
-        caps.written(name, from.remaining());
+        sleep(caps.writeNanos(name, position, from.remaining(), file.size()));
       }
       file.write(from, position);
     }

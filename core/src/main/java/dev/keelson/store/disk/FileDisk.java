@@ -209,42 +209,19 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
-  public long syncPaced(String name, long fromBytes, long bytesPerSecond) throws IOException {
+  public void send(String name, long fromBytes, long bytes) throws IOException {
     try (File file = open(name)) {
-      long sentBytes = writeback.send(folder.resolve(name), file, fromBytes, bytesPerSecond);
-      file.sync();
-      return sentBytes;
-    } catch (NoSuchFileException missing) {
-      return fromBytes;
+      if (!writeback.send(folder.resolve(name), fromBytes, bytes)) {
+        file.sync();
+      }
+    } catch (NoSuchFileException _) {
+      unsynced.release(folder.resolve(name));
     }
   }
 
   @Override
-  public void syncInPieces(Map<String, Long> fromBytes, long pieceBytes) throws IOException {
-    List<File> files = new ArrayList<>();
-    try {
-      long leftToSyncsBytes = 0;
-      for (Map.Entry<String, Long> grown : fromBytes.entrySet()) {
-        try {
-          files.add(open(grown.getKey()));
-        } catch (NoSuchFileException _) {
-          continue;
-        }
-        File file = files.getLast();
-        long bytes = Math.max(0, file.size() - grown.getValue());
-        if (leftToSyncsBytes + bytes <= pieceBytes) {
-          leftToSyncsBytes += bytes;
-        } else {
-          writeback.send(
-              folder.resolve(grown.getKey()), file, grown.getValue(), UNPACED, pieceBytes);
-        }
-      }
-      syncOpenFiles(files);
-    } finally {
-      for (File file : files) {
-        file.close();
-      }
-    }
+  public void rest(long sinceLastNanos) {
+    writeback.rest(sinceLastNanos);
   }
 
   private boolean syncIfPresent(String name) throws IOException {
@@ -252,7 +229,8 @@ public final class FileDisk implements Disk, Closeable {
       file.sync();
       return true;
     } catch (NoSuchFileException missing) {
-      return false;
+ unsynced.release(folder.resolve(name));
+     return false;
     }
   }
 

@@ -329,6 +329,11 @@ public final class DiskStore implements Store {
   }
 
   @Override
+  public boolean isBacklogged() {
+    return wal.isBacklogged();
+  }
+
+  @Override
   public long roomBytes() {
     return flusher.roomBytes();
   }

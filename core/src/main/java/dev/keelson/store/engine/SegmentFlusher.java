@@ -48,6 +48,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   private boolean running;
   private boolean watchesForRoom;
   private boolean wasComplete;
+  private int visitedLogs;
   private int intervalsToSkip;
   private long startedAtNanos;
   private long targetPosition;
@@ -184,7 +185,11 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   }
 
   private void flushIfNeeded() {
-    if (wal.durable().position() - flushedPosition >= flushBytes() || checkpointer.isUrgent()) {
+    long waitingBytes = wal.durable().position() - flushedPosition;
+    // The segments can take their share of a saturated volume only if they have something to send.
+    boolean feedsSyncs =
+        checkpointer.isSaturated() && waitingBytes > (long) visitedLogs * Disk.OPERATION_BYTES / 4 + 4 * wal.window().sentBytes();
+    if (waitingBytes >= flushBytes() || feedsSyncs || checkpointer.isUrgent()) {
       flush();
     }
     wal.reportPromptlyAt(running ? Long.MAX_VALUE : flushedPosition + flushBytes());
@@ -250,7 +255,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   private void onFlushed(List<ShardFlusher.Result> results) {
     checkpointer.written(results.stream().flatMap(each -> each.written().stream()).toList());
     wasComplete = results.stream().allMatch(ShardFlusher.Result::isComplete);
-    int visitedLogs = results.stream().mapToInt(ShardFlusher.Result::visitedLogs).sum();
+    visitedLogs = results.stream().mapToInt(ShardFlusher.Result::visitedLogs).sum();
     intervalsToSkip = wasComplete ? visitedLogs / LOGS_PER_INTERVAL : 0;
     if (wasComplete) {
       release();

@@ -461,7 +461,6 @@ final class StoreRecovery {
   private Result startAnew() throws IOException {
     WalFiles.fill(disk, nextWalFile, 0, settings.walFileBytes(), settings.chunkBytes());
     unsynced.add(WalFiles.name(nextWalFile));
-    disk.syncAll(List.copyOf(unsynced));
 
     Checkpoint checkpoint =
         new Checkpoint(
@@ -480,7 +479,9 @@ final class StoreRecovery {
     quarantine.copyIfDamaged(CheckpointFiles.copiesAmong(disk.list()));
     mark.begin(incarnation, salt, checkpoint.salt(), position, loop.random()::nextLong);
     checkpointFiles.writeDraft(checkpoint, true);
-    checkpointFiles.commit(Long.MAX_VALUE);
+    unsynced.addAll(checkpointFiles.drafts().keySet());
+    disk.syncAll(List.copyOf(unsynced));
+    checkpointFiles.commit();
 
     for (long fingerprint : FolderFingerprint.numbers(foundFiles)) {
       disk.delete(FolderFingerprint.name(fingerprint));

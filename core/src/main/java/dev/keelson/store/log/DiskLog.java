@@ -362,6 +362,9 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
       throw new IllegalArgumentException("cannot commit " + index + " in " + state);
     }
     state.commit(index);
+    if (index > durableIndex() && index >= state.tail().firstIndex()) {
+      wal.committed(state.tail().position(index));
+    }
   }
 
   @Override

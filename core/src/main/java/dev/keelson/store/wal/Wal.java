@@ -58,8 +58,14 @@ public final class Wal {
   /** On a disk that is slower than this, a third sync would only queue behind the other two. */
   private static final long QUICK_SYNC_NANOS = Nanos.millis(10);
 
+  /** One window is on its way to the device, and the rest keeps it full. */
+  private static final int BACKLOG_WINDOWS = 3;
+
   /** The control loop is not woken for each sync of a busy log, unless it waits for that sync. */
   private static final long BETWEEN_REPORTS_NANOS = Nanos.millis(25);
+
+  /** The records before this position were there by then, and found no place in the window. */
+  private record LeftOver(long position, long sinceNanos) {}
 
   private record Waiter(long position, Runnable task) {}
 
@@ -68,20 +74,50 @@ public final class Wal {
    * have succeeded too.
    */
   private final class PendingSync
-      implements DiskWorkers.Task<WalWriter.Synced>, DiskWorkers.TimedCallback<WalWriter.Synced> {
+      implements DiskWorkers.Task<WalWriter.Synced>, DiskWorkers.TimedCallback<WalWriter.Synced>, LongSupplier {
     final int thread;
     final long queuedAtNanos;
     WalWriter.@Nullable Synced synced;
     long tookNanos;
 
+    /** Earlier than {@link #queuedAtNanos} if it takes what an earlier sync had to leave. */
+    volatile long awaitedSinceNanos;
+
+    long sentBytes;
+    boolean isProbe;
+
     PendingSync(int thread, long queuedAtNanos) {
       this.thread = thread;
       this.queuedAtNanos = queuedAtNanos;
+      this.awaitedSinceNanos = queuedAtNanos;
+    }
+
+    /** The position up to which it writes. Called under the writer's lock. */
+    @Override
+    public long getAsLong() {
+      long filled = takeFilled();
+      long from = takenPosition;
+      while (!leftOver.isEmpty() && leftOver.getFirst().position <= from) {
+        leftOver.removeFirst();
+      }
+      if (!leftOver.isEmpty()) {
+        awaitedSinceNanos = leftOver.getFirst().sinceNanos;
+        window.onWaited(queuedAtNanos - awaitedSinceNanos, queuedAtNanos);
+      }
+      long end = filled <= from ? from : memory.view().endOfRecords(from, filled, window.bytesPerSync());
+      if (end < filled) {
+        leftOver.addLast(new LeftOver(filled, queuedAtNanos));
+      }
+      hasLeftOver = end < filled;
+      takenPosition = end;
+      sentBytes = end - durable.position();
+      isProbe = window.isProbing();
+      return end;
     }
 
     @Override
     public WalWriter.Synced run() throws IOException {
-      return writer.writeAndSync(thread, takeFilled);
+      return writer.writeAndSync(thread, this);
     }
 
     @Override
@@ -98,15 +134,21 @@ public final class Wal {
   private final long salt;
   private final PerLoop<Appender> appenders;
   private final Queue<PendingSync> pendingSyncs = new ConcurrentLinkedQueue<>();
-  private final LongSupplier takeFilled = this::takeFilled;
+  private final WalWindow window = new WalWindow();
   private volatile Place durable;
   private volatile @Nullable Cut cut;
 
-  /** Set while a job is queued that has yet to start, and so will write all that is appended. */
+  /** Set while a job is queued that has yet to start, and so will see all that is appended. */
   private final AtomicBoolean syncQueued = new AtomicBoolean();
 
   /** The end of what jobs have taken. */
   private volatile long takenPosition;
+
+  private final Deque<LeftOver> leftOver = new ArrayDeque<>();
+  private volatile boolean hasLeftOver;
+
+  /** Where the latest entry lies that was committed far ahead of this disk. */
+  private volatile long committedAheadPosition;
 
   // Only for the thread that has just set syncQueued.
   private volatile long nextSyncNanos;
@@ -144,7 +186,7 @@ public final class Wal {
     durable = start;
     takenPosition = start.position();
     memory = new WalMemory(disk, settings, onTheirOwn.memory, start.position());
-    files = new WalFiles(control, disk, settings, workers.maintenance, start.file());
+    files = new WalFiles(control, disk, settings, workers.maintenance, window, start.file());
     writer = new WalWriter(disk, settings, memory, files, salt, start, mark);
     appenders = control.loops().each(Appender::new);
   }
@@ -159,6 +201,18 @@ public final class Wal {
 
   public WalFiles files() {
     return files;
+  }
+
+  public WalWindow window() {
+    return window;
+  }
+
+  /**
+   * Whether so much waits to be written that more would only queue. What has been committed without
+   * this disk does not count, since nobody waits for that.
+   */
+  public boolean isBacklogged() {
+    return end() - Math.max(durable.position(), committedAheadPosition) > BACKLOG_WINDOWS * window.bytes();
   }
 
   public long salt() {
@@ -179,7 +233,7 @@ public final class Wal {
     PendingSync oldest = pendingSyncs.peek();
     return oldest == null || durable.position() == end()
         ? 0
-        : Math.max(0, control.nanos() - oldest.queuedAtNanos);
+        : Math.max(0, control.nanos() - oldest.awaitedSinceNanos);
   }
 
   /** Runs {@code task} once everything written so far is durable, and never within this call. */
@@ -271,7 +325,7 @@ public final class Wal {
   private void relay(int thread) {
     long nowNanos = control.nanos();
     if (memory.end() > takenPosition
-        && nextSyncNanos - nowNanos < gapNanos / 4
+        && (hasLeftOver || nextSyncNanos - nowNanos < gapNanos / 4)
         && pendingSyncs.size() < maxPendingSyncs
         && !syncQueued.getAndSet(true)) {
       queueSync(thread, nowNanos);
@@ -289,8 +343,7 @@ public final class Wal {
     for (Appender appender : appenders.all()) {
       position = Math.min(position, appender.appendingFrom.get());
     }
-    takenPosition = Math.max(takenPosition, position);
-    return takenPosition;
+    return position;
   }
 
   /** Only the log's disk threads call this, so no loop waits for the lock. */
@@ -298,6 +351,9 @@ public final class Wal {
     sync.synced = synced;
     sync.tookNanos = tookNanos;
     paceAfter(tookNanos);
+    if (synced.hasWritten()) {
+      window.onSynced(sync.sentBytes, sync.isProbe, tookNanos, sync.queuedAtNanos + tookNanos);
+    }
     Place reached = durable;
     boolean enteredFiles = false;
     for (PendingSync first; (first = pendingSyncs.peek()) != null && first.synced != null; ) {
@@ -397,6 +453,14 @@ public final class Wal {
       memory.put(position, bytes);
       end(position);
       return position + bytes.remaining();
+    }
+
+    /** Notes that the entry at this position has been committed. */
+    public void committed(long position) {
+      // Mostly this is false, and no cache line moves. A lost race only leaves an older position.
+      if (position - Math.max(durable.position(), committedAheadPosition) > WalWindow.NARROWEST_BYTES) {
+        committedAheadPosition = position;
+      }
     }
 
     /** Tells a log of each sync, for as long as it says that it has writes under way. */

@@ -46,6 +46,7 @@ public final class WalFiles {
   private final Disk disk;
   private final StoreSettings settings;
   private final DiskWorkers.Worker maintenance;
+  private final WalWindow window;
   private final Queue<Integer> spares = new ConcurrentLinkedQueue<>();
   private final Deque<Integer> inUse = new ArrayDeque<>();
 
@@ -59,7 +60,8 @@ public final class WalFiles {
 
   /** The log starts in file {@code first}, and there is no other. */
   WalFiles(
-      Loop loop, Disk disk, StoreSettings settings, DiskWorkers.Worker maintenance, int first) {
+      Loop loop, Disk disk, StoreSettings settings, DiskWorkers.Worker maintenance, WalWindow window, int first) {
+ this.window = window;
     this.loop = loop;
     this.enteredAtNanos = loop.nanos();
     this.disk = disk;
@@ -143,7 +145,7 @@ public final class WalFiles {
           number -> {
             preparing = number != NO_ROOM;
             if (preparing) {
-              prepare(number, 0);
+              prepare(number, window.isSaturated(loop.nanos()) ? settings.walFileBytes() - 1 : 0);
             }
           });
     }
@@ -164,11 +166,15 @@ public final class WalFiles {
     maintenance.time(
         () -> {
           fill(disk, number, from, to, settings.chunkBytes());
-          return disk.syncPaced(name(number), from, Disk.UNPACED);
+          for (long at = from; to - at > Disk.OPERATION_BYTES; at += Disk.OPERATION_BYTES) {
+            disk.send(name(number), at, Disk.OPERATION_BYTES);
+          }
+          disk.syncTogether(List.of(name(number)));
+          return true;
         },
         (_, tookNanos) -> {
           long restNanos = tookNanos * Math.ceilDiv(settings.walFileBytes() - to, to - from);
-          boolean isTooSlow = restNanos > fileLifeNanos / FILLS_PER_FILE_LIFE;
+          boolean isTooSlow = window.isSaturated(loop.nanos()) || restNanos > fileLifeNanos / FILLS_PER_FILE_LIFE;
           prepare(number, isTooSlow ? settings.walFileBytes() - 1 : to);
         });
   }

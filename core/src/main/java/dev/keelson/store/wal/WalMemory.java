@@ -52,7 +52,19 @@ public final class WalMemory {
       }
     }
 
-    int getInt(long position) {
+    /** Where as many whole records end as fit in {@code mostBytes}, and one at least. */
+    long endOfRecords(long start, long end, long mostBytes) {
+      if (end - start <= mostBytes) {
+        return end;
+      }
+      long at = start + getInt(start);
+      while (at < end && at + getInt(at) - start <= mostBytes) {
+        at += getInt(at);
+      }
+      return at;
+    }
+
+    private int getInt(long position) {
       return Integer.BYTES <= leftInChunk(position)
           ? chunk(position).getInt(offset(position))
           : ByteBuffer.wrap(bytes(position, Integer.BYTES)).getInt();

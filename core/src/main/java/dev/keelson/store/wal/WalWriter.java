@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The work of the write-ahead log's threads. Each job is a group commit: one write and one sync for
- * all that has been appended so far.
+ * what has been appended so far.
  */
 final class WalWriter {
 
@@ -101,25 +101,9 @@ final class WalWriter {
     return new Synced(place, entered, hasWritten);
   }
 
-  /** As many whole records as the buffer holds, and one at least. */
-  private int frameLength(WalMemory.View view, long end) {
-    long start = place.position();
-    if (end - start <= frameBytes) {
-      return (int) (end - start);
-    }
-    int length = 0;
-    while (true) {
-      int next = view.getInt(start + length);
-      if (length + next > frameBytes) {
-        return length == 0 ? next : length;
-      }
-      length += next;
-    }
-  }
-
   /** The frame that fills a file names the next, so moving on costs no write or sync of its own. */
   private WalFrame writeFrame(Disk.File into, WalMemory.View view, long end) throws IOException {
-    int length = frameLength(view, end);
+    int length = (int) (view.endOfRecords(place.position(), end, frameBytes) - place.position());
     int size = sectors.size(length);
 
     int nextFile =

@@ -216,6 +216,11 @@ public final class WatchedStore implements Store {
   }
 
   @Override
+  public boolean isBacklogged() {
+    return store.isBacklogged();
+  }
+
+  @Override
   public long roomBytes() {
     return store.roomBytes();
   }

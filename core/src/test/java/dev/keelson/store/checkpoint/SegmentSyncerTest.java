@@ -1,5 +1,6 @@
 package dev.keelson.store.checkpoint;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.Nanos;
@@ -33,7 +34,7 @@ class SegmentSyncerTest implements SegmentSyncer.Pace {
 
     assertThat(earlier.get()).isNull();
     var synced = new ArrayList<Integer>();
-    syncer.syncAllBut(List.of(), synced::add);
+    syncer.syncAllBut(List.of(), Map.of(), synced::add);
     disk.thaw();
     scheduler.runFor(Nanos.seconds(1));
     assertThat(synced).containsExactly(1);
@@ -48,7 +49,7 @@ class SegmentSyncerTest implements SegmentSyncer.Pace {
 
   @Override
   public long bytesPerSecond() {
-    return Disk.UNPACED;
+    return Long.MAX_VALUE;
   }
 
   @Override
@@ -59,5 +60,15 @@ class SegmentSyncerTest implements SegmentSyncer.Pace {
   @Override
   public boolean isHurried() {
     return false;
+  }
+
+  @Override
+  public boolean isSaturated() {
+    return false;
+  }
+
+  @Override
+  public long durablePosition() {
+    return 0;
   }
 }

@@ -31,7 +31,7 @@ class FileDiskTest {
   void aClosedFileIsHeldUntilItIsSyncedOrDeletedAndTakesNoDescriptor(@TempDir Path folder)
       throws IOException {
     try (var disk = FileDisk.lock(folder)) {
-      for (String name : List.of("synced", "paced", "deleted", "renamed", "left")) {
+      for (String name : List.of("synced", "deleted", "renamed", "left")) {
         try (Disk.File file = disk.openOrCreate(name)) {
           file.write(ByteBuffer.allocate(10), 0);
         }
@@ -40,10 +40,10 @@ class FileDiskTest {
         file.write(ByteBuffer.allocate(10), 0);
       }
       assertThat(held(folder))
-          .containsExactlyInAnyOrder("synced", "paced", "deleted", "renamed", "left");
+          .containsExactlyInAnyOrder("synced", "deleted", "renamed", "left");
 
       disk.syncTogether(List.of("synced"));
-      disk.syncPaced("paced", 0, Disk.UNPACED);
+      disk.send("left", 0, 10);
       disk.delete("deleted");
       disk.rename("renamed", "moved");
       assertThat(held(folder)).containsExactlyInAnyOrder("moved", "left");

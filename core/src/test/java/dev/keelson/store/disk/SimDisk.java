@@ -1,5 +1,7 @@
 package dev.keelson.store.disk;
 
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.store.StoreSettings;
@@ -69,6 +71,8 @@ public final class SimDisk implements Disk {
   private long walWrittenNanos;
   private long filesMade;
   private long opensForWriting;
+  private long restedAtNanos;
+  private @Nullable VolumeCaps caps;
 
   /** The high-water mark. It is in the machine's memory, and not on the volume. */
   private SimFile mark = new SimFile(0);
@@ -115,6 +119,22 @@ public final class SimDisk implements Disk {
   /** As above, asking for each sync. */
   public void setSyncNanos(LongSupplier nanos) {
     syncNanos = nanos;
+  }
+
+  /** Makes the disk a volume with these caps, beside the time that each sync takes. */
+  public void setCaps(long bytesPerSecond, long operationsPerSecond) {
+    caps = new VolumeCaps(bytesPerSecond, operationsPerSecond, () -> queues.spend(0));
+  }
+
+  /** How many pages a volume with caps has had to read, because only a part was written. */
+  public long pagesReadForWrites() {
+    return caps == null ? 0 : caps.pagesReadForWrites();
+  }
+
+  private void awaitVolume(ToLongFunction<VolumeCaps> waitNanos) {
+    if (caps != null) {
+      queues.spend(waitNanos.applyAsLong(caps));
+    }
   }
 
   /** Makes each sync of segment files take at least so long. The write-ahead log stays as quick. */
@@ -390,7 +410,7 @@ public final class SimDisk implements Disk {
       SimFile created = new SimFile(++filesMade);
       folder.change(call(), files -> files.put(name, created));
     }
-    return new OpenFile(file(name), name.endsWith(".wal"));
+    return new OpenFile(file(name), name);
   }
 
   @Override
@@ -399,7 +419,7 @@ public final class SimDisk implements Disk {
     if (!visible.containsKey(name)) {
       throw new NoSuchFileException(name);
     }
-    return new OpenFile(file(name), name.endsWith(".wal"));
+    return new OpenFile(file(name), name);
   }
 
   @Override
@@ -440,11 +460,26 @@ public final class SimDisk implements Disk {
     if (names.stream().anyMatch(Segment::isFileName)) {
       queues.spend(segmentSyncNanos);
     }
+    awaitVolume(volume -> volume.syncNanos(names));
     sync(names.stream().filter(visible::containsKey).map(this::file).toList());
   }
 
   @Override
+  public void send(String name, long fromBytes, long bytes) {
+    call();
+    awaitVolume(volume -> volume.sendNanos(name, bytes));
+  }
+
+  /** The pace is for volumes with caps. The others' files are too small to show it. */
+  @Override
+  public void rest(long sinceLastNanos) {
+    awaitVolume(_ -> Math.max(0, restedAtNanos + sinceLastNanos - queues.spend(0)));
+    restedAtNanos = queues.spend(0);
+  }
+
+  @Override
   public void syncOpenFiles(List<File> files) throws IOException {
+    awaitVolume(volume -> volume.syncNanos(files.stream().map(each -> ((OpenFile) each).name).toList()));
     sync(files.stream().map(each -> ((OpenFile) each).file).toList());
   }
 
@@ -462,7 +497,7 @@ public final class SimDisk implements Disk {
 
   @Override
   public File openMark() {
-    return new OpenFile(mark, false) {
+    return new OpenFile(mark, "mark") {
       // It takes no room on the disk.
       @Override
       public void write(ByteBuffer from, long position) {
@@ -500,10 +535,12 @@ public final class SimDisk implements Disk {
   private class OpenFile implements File {
     private final SimFile file;
 
+    private final String name;
     private final boolean isWal;
 
-    OpenFile(SimFile file, boolean isWal) {
-      this.isWal = isWal;
+    OpenFile(SimFile file, String name) {
+      this.name = name;
+      this.isWal = name.endsWith(".wal");
       this.file = file;
     }
 
@@ -528,6 +565,7 @@ public final class SimDisk implements Disk {
         queues.waitUntil(walWrittenNanos);
         walWrittenNanos = queues.spend(0);
       }
+      awaitVolume(volume -> volume.writeNanos(name, position, from.remaining(), file.size()));
       long growth = position + from.remaining() - file.size();
       if (growth > 0 && capacityBytes < 1L << 40 && usedBytes() + growth > capacityBytes) {
         long fits = from.remaining() - growth + Math.max(0, capacityBytes - usedBytes());
@@ -551,7 +589,7 @@ public final class SimDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
-      SimDisk.this.sync(List.of(file));
+      syncOpenFiles(List.of(this));
     }
 
     @Override

@@ -88,19 +88,18 @@ class RealFilesTest {
   }
 
   @Test
-  void pacedSyncKeepsToItsPaceAndSkipsAFileThatIsGone() throws IOException {
-    int bytes = (1 << 20) + 100;
-    Files.write(folder.resolve("grown"), new byte[bytes]);
+  void sendingKeepsToItsPaceAndSkipsAFileThatIsGone() throws IOException {
+    Files.write(folder.resolve("grown"), new byte[1 << 20]);
+    long beganNanos = System.nanoTime();
     try (FileDisk disk = FileDisk.lock(folder)) {
-      long beganNanos = System.nanoTime();
-      long sentBytes = disk.syncPaced("grown", 100, 10 << 20);
+      for (int piece = 0; piece < 4; piece++) {
+        disk.send("grown", (long) piece * Disk.OPERATION_BYTES, Disk.OPERATION_BYTES);
+        disk.rest(Nanos.millis(50));
+      }
 
-      // Only lower bounds: on a slow machine it gives up pacing, and syncs the rest.
-      assertThat(sentBytes).isBetween(256L << 10, (long) bytes);
-      assertThat(System.nanoTime() - beganNanos)
-          .isGreaterThan(Nanos.seconds(sentBytes - (512 << 10)) / (10 << 20));
-      assertThat(disk.syncPaced("deleted", 7, 10 << 20)).isEqualTo(7);
-      disk.syncInPieces(Map.of("grown", 100L, "deleted", 7L), Disk.OPERATION_BYTES);
+      assertThat(System.nanoTime() - beganNanos).isGreaterThanOrEqualTo(Nanos.millis(200));
+      disk.send("deleted", 7, 10);
+      disk.syncTogether(List.of("grown", "deleted"));
     }
   }
 

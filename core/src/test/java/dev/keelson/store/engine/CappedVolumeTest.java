@@ -1,0 +1,122 @@
+package dev.keelson.store.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.StoredLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A store on a volume that serves only so many bytes a second, first come first served. */
+class CappedVolumeTest {
+  private static final long CAP = 8_000_000;
+
+  private record Unsaved(StoredLog log, long index, long position, int bytes) {}
+
+  private final StoreRig rig = new StoreRig(1);
+  private final Deque<Unsaved> unsaved = new ArrayDeque<>();
+  private List<StoredLog> logs = List.of();
+  private int appended;
+
+  @ParameterizedTest
+  @CsvSource({"1, 16000", "20, 1000", "20, 100000", "100, 4000"})
+  void anOverloadIsSavedAtAnEvenRate(int logCount, int entryBytes) {
+    start(logCount);
+    rig.disk.setCaps(CAP, 3_000);
+
+    List<Long> saved = savedEachSecond(20, 3 * CAP / 2, entryBytes);
+
+    // Each byte is written twice, and a tenth goes in checksums, pages and checkpoints.
+    long bestLastingBytes = CAP / 2 * 9 / 10;
+    assertThat(saved).allMatch(bytes -> bytes >= bestLastingBytes * 8 / 10);
+  }
+
+  @Test
+  void aLateCheckpointGivesRoomInStepWithItsSyncs() {
+    start(200);
+    rig.disk.setSegmentSyncNanos(Nanos.millis(600));
+
+    List<Long> saved = savedEachSecond(20, CAP, 4_000);
+
+    assertThat(saved).anyMatch(bytes -> bytes < CAP * 3 / 4).allMatch(bytes -> bytes > 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"45", "100", "500"})
+  void aDiskThatTurnsSlowToSyncStillTakesTheWholeLoad(int syncMillis) {
+    start(1);
+    savedEachSecond(1, CAP / 2, 300_000);
+    rig.disk.setSyncNanos(Nanos.millis(syncMillis));
+
+    long savedBytes = savedEachSecond(10, CAP / 2, 300_000).stream().mapToLong(each -> each).sum();
+
+    assertThat(savedBytes).isGreaterThan(10 * CAP / 2 * 3 / 4);
+  }
+
+  @Test
+  void aFrozenDiskIsBackloggedOnlyByWhatHasNotCommitted() {
+    start(1);
+    StoredLog log = logs.getFirst();
+    rig.save(log, 1);
+    rig.disk.freeze();
+
+    while (!rig.store.isBacklogged()) {
+      append(100_000);
+    }
+    log.commit(log.lastIndex());
+
+    assertThat(rig.store.isBacklogged()).isFalse();
+  }
+
+  private void start(int logCount) {
+    rig.settings =
+        new StoreSettings(
+            1, 16 << 20, 128 << 10, 2 << 20, 4 << 20, 32 << 10, 2 << 20, 0, Nanos.seconds(2));
+    rig.cutPowerAndStart();
+    logs = LongStream.range(0, logCount).mapToObj(rig::newLog).toList();
+    logs.forEach(log -> rig.allowWhatIsDue(log).retain(-1, (8 << 20) / logCount));
+  }
+
+  /** Offers entries as a leader would, and commits each once it is durable. */
+  private List<Long> savedEachSecond(int seconds, long bytesPerSecond, int entryBytes) {
+    var saved = new ArrayList<Long>();
+    long dueBytes = 0;
+    while (saved.size() < seconds) {
+      long bytes = 0;
+      for (int milli = 0; milli < 1_000; milli++) {
+        dueBytes += bytesPerSecond / 1_000;
+        for (; dueBytes >= entryBytes && mayAppend(); dueBytes -= entryBytes) {
+          append(entryBytes);
+        }
+        rig.runMillis(1);
+        while (!unsaved.isEmpty() && unsaved.peek().position <= rig.store.durablePosition()) {
+          Unsaved entry = unsaved.remove();
+          entry.log.commit(entry.index);
+          bytes += entry.bytes;
+        }
+      }
+      saved.add(bytes);
+    }
+    assertThat(rig.failures).isEmpty();
+    return saved;
+  }
+
+  private boolean mayAppend() {
+    return rig.store.roomBytes() > 0 && !rig.store.isBacklogged();
+  }
+
+  private void append(int bytes) {
+    StoredLog log = logs.get(appended++ % logs.size());
+    log.append(new Entry(log.lastIndex() + 1, 1, Entry.Kind.DATA, 1, 0, ByteBuffer.allocate(bytes)));
+    unsaved.add(new Unsaved(log, log.lastIndex(), rig.store.appendedPosition(), bytes));
+  }
+}
