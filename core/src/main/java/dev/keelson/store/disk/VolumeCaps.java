@@ -13,7 +13,6 @@ import java.util.function.LongSupplier;
  * written is: a write to part of any other page must read it first. Any thread may call.
  */
 public final class VolumeCaps {
-  private static final int PAGE_BYTES = 4 << 10;
 
   /** A volume that has been idle may make up for this long. */
   private static final long BURST_NANOS = Nanos.millis(10);
@@ -25,6 +24,7 @@ public final class VolumeCaps {
 
   private final long bytesPerSecond;
   private final long operationsPerSecond;
+  private final int pageBytes;
   private final LongSupplier clock;
   private final Map<String, CachedFile> files = new HashMap<>();
   private long bytesDoneAtNanos;
@@ -32,10 +32,11 @@ public final class VolumeCaps {
   private long pagesReadForWrites;
 
   public VolumeCaps(long bytesPerSecond, long operationsPerSecond) {
-    this(bytesPerSecond, operationsPerSecond, System::nanoTime);
+    this(bytesPerSecond, operationsPerSecond, 4 << 10, System::nanoTime);
   }
 
-  VolumeCaps(long bytesPerSecond, long operationsPerSecond, LongSupplier clock) {
+  VolumeCaps(long bytesPerSecond, long operationsPerSecond, int pageBytes, LongSupplier clock) {
+ this.pageBytes = pageBytes;
     this.bytesPerSecond = bytesPerSecond;
     this.operationsPerSecond = operationsPerSecond;
     this.clock = clock;
@@ -47,18 +48,18 @@ public final class VolumeCaps {
   synchronized long writeNanos(String name, long position, long bytes, long fileBytes) {
     CachedFile file = files.computeIfAbsent(name, _ -> new CachedFile());
     long end = position + bytes;
-    long first = position / PAGE_BYTES;
-    long last = (end - 1) / PAGE_BYTES;
+    long first = position / pageBytes;
+    long last = (end - 1) / pageBytes;
     boolean keepsHead =
-        position % PAGE_BYTES != 0 && first * PAGE_BYTES < fileBytes && first != file.lastPage;
-    boolean keepsTail = end % PAGE_BYTES != 0 && end < fileBytes && last != file.lastPage;
+        position % pageBytes != 0 && first * pageBytes < fileBytes && first != file.lastPage;
+    boolean keepsTail = end % pageBytes != 0 && end < fileBytes && last != file.lastPage;
     boolean isFirstDirty = first == file.lastPage && file.unsyncedBytes > 0;
-    file.unsyncedBytes += (last - first + (isFirstDirty ? 0 : 1)) * PAGE_BYTES;
+    file.unsyncedBytes += (last - first + (isFirstDirty ? 0 : 1)) * pageBytes;
     file.lastPage = last;
     long waitNanos = 0;
     for (long reads = Math.min((keepsHead ? 1 : 0) + (keepsTail ? 1 : 0), last - first + 1); reads > 0; reads--) {
       pagesReadForWrites++;
-      waitNanos = waitNanos(PAGE_BYTES, 0);
+      waitNanos = waitNanos(pageBytes, 0);
     }
     return waitNanos;
   }
@@ -83,7 +84,7 @@ public final class VolumeCaps {
   }
 
   long readNanos(long bytes) {
-    return bytes < PAGE_BYTES ? 0 : waitNanos(bytes, 0);
+    return bytes < pageBytes ? 0 : waitNanos(bytes, 0);
   }
 
   /** Queues up to so much of what a file has waiting, and returns how long that takes. */

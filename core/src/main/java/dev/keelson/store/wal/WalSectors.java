@@ -22,6 +22,9 @@ final class WalSectors {
     DAMAGED
   }
 
+  /** A file system caches and writes blocks of 4 KB. */
+  private static final int SECTORS_PER_PAGE = 8;
+
   private static final int MARK_BYTES = Long.BYTES;
   private static final int TRAILER_BYTES = Integer.BYTES + MARK_BYTES;
 
@@ -34,6 +37,7 @@ final class WalSectors {
   private static final long UNSCRAMBLE = 0xf1de83e19937733dL;
 
   final int sectorBytes;
+  final int pageBytes;
   final int contentBytes;
   private final byte[] zeros;
   private final Checksum checksum = new Checksum();
@@ -41,8 +45,9 @@ final class WalSectors {
   /** For one thread at a time. */
   WalSectors(Disk disk) {
     this.sectorBytes = disk.sectorBytes();
+    this.pageBytes = SECTORS_PER_PAGE * sectorBytes;
     this.contentBytes = sectorBytes - MARK_BYTES - TRAILER_BYTES;
-    this.zeros = new byte[contentBytes];
+    this.zeros = new byte[pageBytes];
   }
 
   /** The space that a frame with {@code length} bytes of records takes in its file. */
@@ -51,11 +56,9 @@ final class WalSectors {
   }
 
   /**
-   * Lays out as many of a frame's sectors as fit in {@code into}, from number {@code first} on, and
-   * leaves that ready to be written.
+   * Lays out as many of a frame's sectors as fit in {@code into}, from number {@code first} on.
    */
   void encode(WalFrame frame, long position, int first, WalMemory.View records, ByteBuffer into) {
-    into.clear();
     long next = position + Math.max(0, (long) first * contentBytes - WalFrame.HEADER_BYTES);
     long end = position + frame.length();
     for (int index = first; next < end && into.hasRemaining(); index++) {
@@ -72,7 +75,18 @@ final class WalSectors {
       into.put(zeros, 0, contentsEnd - into.position());
       into.putInt(checksum(into, start)).putLong(mark);
     }
-    into.flip();
+  }
+
+  /**
+   * Adds zeros up to the end of the page, if the sectors in {@code bytes}, to be written at {@code
+   * offset}, begin one. Otherwise the kernel would have to read that page, unless it were cached. The
+   * zeros are no part of the frame: they mark unwritten sectors, and the next frame begins in them.
+   */
+  void padPage(ByteBuffer bytes, long offset) {
+    int inLastPage = (int) ((offset + bytes.position()) % pageBytes);
+    if (inLastPage > 0 && inLastPage <= bytes.position()) {
+      bytes.limit(bytes.capacity()).put(zeros, 0, pageBytes - inLastPage);
+    }
   }
 
   /**

@@ -32,6 +32,7 @@ final class WalWriter {
   private final HighWaterMark mark;
   private final long salt;
   private final int frameBytes;
+  private final int pieceBytes;
   private final long rollOffset;
   private final ByteBuffer buffer;
   private final List<Handle> handles = new ArrayList<>();
@@ -55,7 +56,8 @@ final class WalWriter {
     this.salt = salt;
     this.frameBytes = settings.chunkBytes();
     this.rollOffset = settings.walFileBytes() - settings.walFileBytes() / 16;
-    this.buffer = disk.allocate(sectors.size(frameBytes));
+    this.buffer = disk.allocate(sectors.size(frameBytes) + sectors.pageBytes);
+ this.pieceBytes = sectors.size(frameBytes);
 
     this.confirmed = start.position();
     this.place = start;
@@ -111,9 +113,12 @@ final class WalWriter {
             ? files.take(end - place.position())
             : WalFrame.SAME_FILE;
     WalFrame frame = new WalFrame(salt, confirmed, length, nextFile);
-    for (int written = 0; written < size; written += buffer.capacity()) {
+    for (int written = 0; written < size; written += pieceBytes) {
+      long offset = place.offset() + written;
+      buffer.clear().limit(pieceBytes);
       sectors.encode(frame, place.position(), written / sectors.sectorBytes, view, buffer);
-      into.write(buffer, place.offset() + written);
+      sectors.padPage(buffer, offset);
+      into.write(buffer.flip(), offset);
     }
     return frame;
   }

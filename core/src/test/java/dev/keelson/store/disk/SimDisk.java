@@ -123,7 +123,7 @@ public final class SimDisk implements Disk {
 
   /** Makes the disk a volume with these caps, beside the time that each sync takes. */
   public void setCaps(long bytesPerSecond, long operationsPerSecond) {
-    caps = new VolumeCaps(bytesPerSecond, operationsPerSecond, () -> queues.spend(0));
+    caps = new VolumeCaps(bytesPerSecond, operationsPerSecond, 8 * sectorBytes(), () -> queues.spend(0));
   }
 
   /** How many pages a volume with caps has had to read, because only a part was written. */

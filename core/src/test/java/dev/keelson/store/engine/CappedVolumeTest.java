@@ -77,6 +77,20 @@ class CappedVolumeTest {
     assertThat(rig.store.isBacklogged()).isFalse();
   }
 
+  @Test
+  void aWriteToTheLogDoesNotMakeTheVolumeReadItsPageFirst() {
+    start(1);
+    rig.disk.setCaps(CAP, 3_000);
+
+    rig.save(logs.getFirst(), 1);
+    long readsAtFirst = rig.disk.pagesReadForWrites();
+    rig.save(logs.getFirst(), 200);
+    append(300_000);
+    rig.sync();
+
+    assertThat(rig.disk.pagesReadForWrites()).isEqualTo(readsAtFirst);
+  }
+
   private void start(int logCount) {
     rig.settings =
         new StoreSettings(

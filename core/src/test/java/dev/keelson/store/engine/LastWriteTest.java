@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(booleans = {false, true})
 class LastWriteTest {
   private static final int SECTOR_BYTES = SimFile.SECTOR_BYTES;
+  private static final int PAGE_BYTES = 8 * SECTOR_BYTES;
 
   private enum Outcome {
     KEPT,
@@ -57,7 +58,7 @@ class LastWriteTest {
     do {
       rig.runMillis(200);
       writeOne(log);
-    } while (start == 0 || end + SECTOR_BYTES > 3_000 || reusedFile != (before[end] != 0));
+    } while (start == 0 || end + SECTOR_BYTES > 3_000 || end % PAGE_BYTES == 0 || reusedFile != (before[end] != 0));
     lastIndex = log.lastIndex();
     incarnation = rig.store.incarnation();
     rig.disk.cutPower();
@@ -150,6 +151,24 @@ class LastWriteTest {
             .isNotEqualTo(Outcome.KNOWN_AS_DAMAGE);
       }
     }
+  }
+
+  @Test
+  void writeThatIsCutShortInThePaddingOfItsPageIsKept() throws IOException {
+    for (int written = end; written <= end + PAGE_BYTES && written <= before.length; written++) {
+      byte[] bytes = before.clone();
+      System.arraycopy(after, 0, bytes, 0, written);
+      assertThat(startWith(bytes)).as("up to byte %d", written).isEqualTo(Outcome.KEPT);
+    }
+  }
+
+  @Test
+  void writeThatBeginsAPageFillsItWithZerosAndChangesNothingBeforeItself() {
+    assertThat(Arrays.copyOfRange(after, end, Math.ceilDiv(end, PAGE_BYTES) * PAGE_BYTES))
+        .isNotEmpty()
+        .containsOnly(0);
+    assertThat(Arrays.copyOf(after, start)).isEqualTo(Arrays.copyOf(before, start));
+    assertThat(Arrays.copyOfRange(before, start - SECTOR_BYTES, start)).isNotEqualTo(new byte[SECTOR_BYTES]);
   }
 
   @Test
