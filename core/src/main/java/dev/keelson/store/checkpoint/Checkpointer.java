@@ -56,7 +56,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   /** Checkpoints that are this far apart in time are cheap enough, unless they sync more files. */
   private static final int RECENT_FLUSH_INTERVALS = 2;
 
-  private static final int CHEAP_SYNCS_PER_INTERVAL = 256;
+  private static final int CHEAP_SYNCS_PER_INTERVAL = 640;
 
   /** What the sync of one segment counts for in that cost, as a fraction of a large write. */
   private static final int SYNCS_PER_CHUNK = 16;

@@ -203,7 +203,7 @@ final class SegmentSyncer {
     if (pace.isSaturated()) {
       // A device serves whoever has the most queued, so a share is taken by the size of a piece.
       long bytes = Math.max(owedBytes, Disk.OPERATION_BYTES / 8);
-      int mostFiles = Math.clamp(bytes / SYNC_COST_BYTES, HURRIED_FILES, Disk.MAX_SYNCS_TOGETHER);
+      int mostFiles = Math.clamp(bytes / SYNC_COST_BYTES, HURRIED_FILES, Disk.MAX_SYNCS_TOGETHER / 4);
       owedBytes -= Math.min(owedBytes, sendPiece(awaited.isEmpty() ? early : awaited.keySet(), bytes, 1, mostFiles));
     } else if (!awaited.isEmpty() && pace.isHurried()) {
       sendPiece(awaited.keySet(), pieceBytes, HURRIED_FILES, HURRIED_FILES);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Disk {
   /** The most files that one call of {@link #syncTogether} takes. */
-  int MAX_SYNCS_TOGETHER = 128;
+  int MAX_SYNCS_TOGETHER = 512;
 
   /**
    * Cloud disks count this much as one operation, so a smaller piece would only cost more of them.

@@ -160,6 +160,9 @@ final class StoreRecovery {
     WalReader trial = readerAfter(checkpoint);
     folderLevel = FolderLevel.decode(notes.get(FolderLevel.NOTE));
     trial.read(walFiles, this::inspectFrame);
+    if (!mark.provesWhole(salt, trial.end())) {
+      trial.lookForLaterSync(walFiles);
+    }
     folderLevel.requireWithin(featureLevels, disk);
     boolean isBehindMark = mark.provesLoss(incarnation, salt, trial.end());
     boolean isDamaged =
@@ -175,7 +178,11 @@ final class StoreRecovery {
     makeRoom(trial, walFiles);
 
     WalReader reader = readerAfter(checkpoint);
-    reader.read(WalFiles.numbers(disk.list()), this::replayFrame);
+    List<Integer> keptWalFiles = WalFiles.numbers(disk.list());
+    reader.read(keptWalFiles, this::replayFrame);
+    if (reader.end() != trial.end()) {
+      reader.lookForLaterSync(keptWalFiles);
+    }
     nextWalFile = Math.max(nextWalFile, reader.highestFile() + 1);
     String damage = reader.damage() == null ? trial.damage() : reader.damage();
     if (damage == null && reader.end() < trial.end()) {
@@ -423,14 +430,14 @@ final class StoreRecovery {
     if (log.isSealed() || last.bytes() >= settings.segmentBytes()) {
       return false;
     }
-    if (last.serial() >= firstNewSerial || !resumed.add(last.serial())) {
+    if (last.serial() >= firstNewSerial || resumed.contains(last.serial())) {
       return true;
     }
     if (segmentFiles.lengthOf(last.indexName()) > 0) {
       unsynced.add(last.indexName());
     }
     long from = Math.min(log.snapshot().index(), last.lastIndex()) + 1;
-    return !segmentFiles.visit(last, from, _ -> {}).damaged();
+    return !segmentFiles.visit(last, from, _ -> {}).damaged() && resumed.add(last.serial());
   }
 
   /**
@@ -440,11 +447,13 @@ final class StoreRecovery {
   private void checkReplayable(LogState log) throws IOException {
     long from = log.snapshot().index() + 1;
     for (Segment segment : log.segments()) {
-      if (segment.lastIndex() >= from && segment.serial() < firstNewSerial) {
+      // A resumed segment was checked from the same place, and the rest of it has just been written.
+      if (segment.lastIndex() >= from && segment.serial() < firstNewSerial && !resumed.contains(segment.serial())) {
         SegmentFiles.Checked checked = segmentFiles.visit(segment, from, _ -> {});
         if (checked.damaged()) {
           onDamage(segment.fileName() + " is damaged, and no snapshot covers it");
           log.cutAt(segment, checked.upTo());
+          resumed.clear();
           // A replay may now enter the segment at an earlier point, and meet other damage.
           checkReplayable(log);
           reopenLastSegment(log);

@@ -56,6 +56,11 @@ public final class HighWaterMark {
         && end < highest(Long.BYTES);
   }
 
+  /** Whether the run that wrote this very log has synced nothing beyond {@code end}. */
+  public boolean provesWhole(long salt, long end) {
+    return isFound() && found.getLong(24) == salt && end >= highest(0);
+  }
+
   private boolean isFound() {
     return found.position() >= BYTES;
   }

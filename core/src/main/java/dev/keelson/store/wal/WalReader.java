@@ -28,6 +28,12 @@ public final class WalReader {
   private final long fileBytes;
   private final List<Integer> filesRead = new ArrayList<>();
   private Place place;
+
+  /** A frame is a few kilobytes, and each read costs a volume one operation. */
+  private ByteBuffer readAhead = ByteBuffer.allocate(0);
+
+  private int readAheadFile = -1;
+  private long readAheadOffset;
   private int highestFile;
   private @Nullable String damage;
 
@@ -63,6 +69,7 @@ public final class WalReader {
     return filesRead;
   }
 
+  /** Reads as far as the frames are sound. {@link #lookForLaterSync} completes the verdict. */
   public void read(List<Integer> files, Visitor visitor) throws IOException {
     boolean more = true;
     while (more) {
@@ -82,13 +89,12 @@ public final class WalReader {
         more = readFrames(file, visitor);
       }
     }
-    lookForLaterSync(files);
   }
 
   /** True if the log goes on in another file. */
   private boolean readFrames(Disk.File file, Visitor visitor) throws IOException {
     while (true) {
-      ByteBuffer first = read(place.file(), file, place.offset(), sectors.sectorBytes);
+      ByteBuffer first = readFrame(file, sectors.sectorBytes);
       if (!isSound(first, 0)) {
         return false;
       }
@@ -115,7 +121,7 @@ public final class WalReader {
     // One sector beyond the end of the file is enough to fail on, whatever length is claimed.
     long left = file.size() - place.offset() + sectors.sectorBytes;
     int count = (int) (Math.min(sectors.size(length), left) / sectors.sectorBytes);
-    ByteBuffer bytes = read(place.file(), file, place.offset(), count * sectors.sectorBytes);
+    ByteBuffer bytes = readFrame(file, count * sectors.sectorBytes);
     ByteBuffer contents = ByteBuffer.allocate(count * sectors.contentBytes);
     for (int index = 0; index < count; index++) {
       if (!isSound(bytes, index)) {
@@ -160,7 +166,7 @@ public final class WalReader {
    * Such a frame may be anywhere in the rest of the last file or in one that reading did not reach,
    * since one write can fill many files.
    */
-  private void lookForLaterSync(List<Integer> files) throws IOException {
+  public void lookForLaterSync(List<Integer> files) throws IOException {
     for (int number : files) {
       if (damage == null && (number == place.file() || !filesRead.contains(number))) {
         lookForLaterSync(number, number == place.file() ? place.offset() : 0);
@@ -192,6 +198,19 @@ public final class WalReader {
     } catch (IOException e) {
       throw UnusableFolderException.unreadable(disk, WalFiles.name(number), e);
     }
+  }
+
+  /** So many bytes from where the next frame begins. */
+  private ByteBuffer readFrame(Disk.File file, int length) throws IOException {
+    long at = place.offset() - readAheadOffset;
+    if (readAheadFile != place.file() || at < 0 || at + length > readAhead.limit()) {
+      int bytes = Math.max(length, Math.clamp(file.size() - place.offset(), 0, SCAN_BYTES));
+      readAhead = read(place.file(), file, place.offset(), bytes);
+      readAheadFile = place.file();
+      readAheadOffset = place.offset();
+      at = 0;
+    }
+    return readAhead.slice((int) at, length);
   }
 
   /** What lies beyond the end of the file reads as zeros: a large frame may have had to grow it. */
