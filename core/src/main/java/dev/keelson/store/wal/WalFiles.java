@@ -30,9 +30,6 @@ public final class WalFiles {
   /** A spare file leaves the last inodes to checkpoints and to the next start. */
   private static final int MIN_FREE_FILES = FreeSpace.KEPT_FILES / 4;
 
-  /** A new file is synced in pieces, so that the log's own syncs never queue behind all of it. */
-  private static final int CHUNKS_PER_SYNC = 4;
-
   /**
    * Linux caches a file in pieces as large as the writes that filled it. Each small write to the
    * log then walks a whole piece, and counts as having dirtied all of it.
@@ -55,6 +52,7 @@ public final class WalFiles {
 
   private int nextNumber;
   private boolean preparing;
+  private long fillNanos;
   private long enteredAtNanos;
   private long fileLifeNanos = Long.MAX_VALUE;
 
@@ -151,31 +149,34 @@ public final class WalFiles {
     }
   }
 
+  /** A new file is sent in pieces, so that the log's own syncs never queue behind all of it. */
   private void prepare(int number, long from) {
     if (from >= settings.walFileBytes()) {
       maintenance.run(
-          disk::syncFolder,
+          () -> {
+            disk.syncTogether(List.of(name(number)));
+            disk.syncFolder();
+          },
           () -> {
             spares.add(number);
             preparing = false;
           });
       return;
     }
-    long to =
-        Math.min(settings.walFileBytes(), from + (long) CHUNKS_PER_SYNC * settings.chunkBytes());
+    long to = Math.min(settings.walFileBytes(), from + Disk.OPERATION_BYTES);
     maintenance.time(
         () -> {
           fill(disk, number, from, to, settings.chunkBytes());
-          for (long at = from; to - at > Disk.OPERATION_BYTES; at += Disk.OPERATION_BYTES) {
-            disk.send(name(number), at, Disk.OPERATION_BYTES);
-          }
-          disk.syncTogether(List.of(name(number)));
+          disk.send(name(number), from, to - from);
           return true;
         },
         (_, tookNanos) -> {
-          long restNanos = tookNanos * Math.ceilDiv(settings.walFileBytes() - to, to - from);
-          boolean isTooSlow = window.isSaturated(loop.nanos()) || restNanos > fileLifeNanos / FILLS_PER_FILE_LIFE;
-          prepare(number, isTooSlow ? settings.walFileBytes() - 1 : to);
+          fillNanos = from == 0 ? tookNanos : fillNanos + tookNanos;
+          // One piece's time says little, since a volume that has been idle allows a burst.
+          boolean isTooSlow =
+              window.isSaturated(loop.nanos())
+                  || (to > Disk.OPERATION_BYTES && (double) fillNanos * (double) (settings.walFileBytes() - to) / (double) to > (double) fileLifeNanos / FILLS_PER_FILE_LIFE);
+          prepare(number, isTooSlow ? Math.max(to, settings.walFileBytes() - 1) : to);
         });
   }
 

@@ -20,12 +20,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CappedVolumeTest {
   private static final long CAP = 8_000_000;
 
-  private record Unsaved(StoredLog log, long index, long position, int bytes) {}
+  private record Unsaved(StoredLog log, long index, long position, int bytes, long sinceNanos) {}
 
   private final StoreRig rig = new StoreRig(1);
   private final Deque<Unsaved> unsaved = new ArrayDeque<>();
   private List<StoredLog> logs = List.of();
   private int appended;
+  private long longestWaitNanos;
 
   @ParameterizedTest
   @CsvSource({"1, 16000", "20, 1000", "20, 100000", "100, 4000"})
@@ -38,6 +39,19 @@ class CappedVolumeTest {
     // Each byte is written twice, and a tenth goes in checksums, pages and checkpoints.
     long bestLastingBytes = CAP / 2 * 9 / 10;
     assertThat(saved).allMatch(bytes -> bytes >= bestLastingBytes * 8 / 10);
+  }
+
+  @Test
+  void onceTheBacklogHasClearedNoWaitIsLong() {
+    start(20);
+    rig.disk.setCaps(CAP, 3_000);
+    savedEachSecond(15, 3 * CAP / 2, 16_000);
+    savedEachSecond(2, CAP / 4, 16_000);
+
+    longestWaitNanos = 0;
+    savedEachSecond(20, CAP / 4, 16_000);
+
+    assertThat(longestWaitNanos).isLessThan(Nanos.millis(100));
   }
 
   @Test
@@ -116,6 +130,7 @@ class CappedVolumeTest {
           Unsaved entry = unsaved.remove();
           entry.log.commit(entry.index);
           bytes += entry.bytes;
+ longestWaitNanos = Math.max(longestWaitNanos, rig.loop.nanos() - entry.sinceNanos);
         }
       }
       saved.add(bytes);
@@ -131,6 +146,6 @@ class CappedVolumeTest {
   private void append(int bytes) {
     StoredLog log = logs.get(appended++ % logs.size());
     log.append(new Entry(log.lastIndex() + 1, 1, Entry.Kind.DATA, 1, 0, ByteBuffer.allocate(bytes)));
-    unsaved.add(new Unsaved(log, log.lastIndex(), rig.store.appendedPosition(), bytes));
+    unsaved.add(new Unsaved(log, log.lastIndex(), rig.store.appendedPosition(), bytes, rig.loop.nanos()));
   }
 }

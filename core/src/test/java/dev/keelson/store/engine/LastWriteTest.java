@@ -55,8 +55,13 @@ class LastWriteTest {
         new StoreSettings(1, 1 << 14, 1 << 10, 1 << 12, 1 << 13, 512, 1 << 12, 0, 100_000_000);
     rig.cutPowerAndStart();
     StoredLog log = rig.newLog(1);
+    int tries = 0;
     do {
+      assertThat(++tries).isLessThan(1_000);
       rig.runMillis(200);
+      // This shifts the writes, until one reaches beyond the zeros that pad an earlier one's page.
+      rig.store.probe();
+      rig.sync();
       writeOne(log);
     } while (start == 0 || end + SECTOR_BYTES > 3_000 || end % PAGE_BYTES == 0 || reusedFile != (before[end] != 0));
     lastIndex = log.lastIndex();
