@@ -396,9 +396,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
     lastSyncedSegments = syncedSegments;
     long costBytes = draftBytes + (long) syncedSegments * settings.chunkBytes() / SYNCS_PER_CHUNK;
     wal.whenDurable(
-        () ->
-            workers.maintenance.run(
-                files::commit, () -> finish(pending, costBytes, whenOver)));
+        () -> workers.maintenance.run(files::commit, () -> finish(pending, costBytes, whenOver)));
   }
 
   private void finish(Pending pending, long costBytes, Runnable whenOver) {

@@ -1,7 +1,6 @@
 package dev.keelson.store.checkpoint;
 
 import dev.keelson.loop.Nanos;
-import java.util.Set;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
@@ -9,7 +8,6 @@ import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.SegmentFiles;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +126,9 @@ final class SegmentSyncer {
     startStepping();
   }
 
-  /** On a saturated volume the segments take their share all the time, so that the log's is even. */
+  /**
+   * On a saturated volume the segments take their share all the time, so that the log's is even.
+   */
   private void written(Segment.Growth growth) {
     String name = growth.segment().fileName();
     Unsent unsent =
@@ -145,8 +145,9 @@ final class SegmentSyncer {
   }
 
   /**
-   * Syncs all that has been written so far, apart from the {@code discarded} segments, and then
-   * the {@code drafts} from the bytes given. {@code done} gets the number of segments, on the maintenance thread.
+   * Syncs all that has been written so far, apart from the {@code discarded} segments, and then the
+   * {@code drafts} from the bytes given. {@code done} gets the number of segments, on the
+   * maintenance thread.
    */
   void syncAllBut(List<Segment> discarded, Map<String, Long> drafts, IntConsumer done) {
     onMaintenanceThread(
@@ -203,8 +204,12 @@ final class SegmentSyncer {
     if (pace.isSaturated()) {
       // A device serves whoever has the most queued, so a share is taken by the size of a piece.
       long bytes = Math.max(owedBytes, Disk.OPERATION_BYTES / 8);
-      int mostFiles = Math.clamp(bytes / SYNC_COST_BYTES, HURRIED_FILES, Disk.MAX_SYNCS_TOGETHER / 4);
-      owedBytes -= Math.min(owedBytes, sendPiece(awaited.isEmpty() ? early : awaited.keySet(), bytes, 1, mostFiles));
+      int mostFiles =
+          Math.clamp(bytes / SYNC_COST_BYTES, HURRIED_FILES, Disk.MAX_SYNCS_TOGETHER / 4);
+      owedBytes -=
+          Math.min(
+              owedBytes,
+              sendPiece(awaited.isEmpty() ? early : awaited.keySet(), bytes, 1, mostFiles));
     } else if (!awaited.isEmpty() && pace.isHurried()) {
       sendPiece(awaited.keySet(), pieceBytes, HURRIED_FILES, HURRIED_FILES);
     } else {
@@ -215,8 +220,9 @@ final class SegmentSyncer {
   }
 
   /**
-   * Sends about so many bytes of the first files, and returns how many. Files that have no more than
-   * that left are synced instead, as soon as there are {@code leastFiles} of them or no others.
+   * Sends about so many bytes of the first files, and returns how many. Files that have no more
+   * than that left are synced instead, as soon as there are {@code leastFiles} of them or no
+   * others.
    */
   private long sendPiece(Set<String> names, long pieceBytes, int leastFiles, int mostFiles)
       throws IOException {

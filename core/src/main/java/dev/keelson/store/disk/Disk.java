@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,14 +103,12 @@ public interface Disk {
   void syncOpenFiles(List<File> files) throws IOException;
 
   /**
-   * Sends a part of a file to the device, and waits for that. It makes nothing durable, but shortens
-   * the file's next sync.
+   * Sends a part of a file to the device, and waits for that. It makes nothing durable, but
+   * shortens the file's next sync.
    */
   void send(String name, long fromBytes, long bytes) throws IOException;
 
-  /**
-   * Keeps a pace: returns about so long after the last call did. Only one thread calls this.
-   */
+  /** Keeps a pace: returns about so long after the last call did. Only one thread calls this. */
   void rest(long sinceLastNanos);
 
   /** Creates an empty file, and returns its {@link #stamp}. */

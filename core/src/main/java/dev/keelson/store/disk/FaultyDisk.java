@@ -1,11 +1,9 @@
 package dev.keelson.store.disk;
 
-import dev.keelson.loop.Nanos;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 

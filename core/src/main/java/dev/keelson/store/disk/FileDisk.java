@@ -22,7 +22,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -229,8 +228,8 @@ public final class FileDisk implements Disk, Closeable {
       file.sync();
       return true;
     } catch (NoSuchFileException missing) {
- unsynced.release(folder.resolve(name));
-     return false;
+      unsynced.release(folder.resolve(name));
+      return false;
     }
   }
 

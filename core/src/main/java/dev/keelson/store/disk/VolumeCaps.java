@@ -1,8 +1,8 @@
 package dev.keelson.store.disk;
 
-import java.util.List;
 import dev.keelson.loop.Nanos;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
@@ -36,7 +36,7 @@ public final class VolumeCaps {
   }
 
   VolumeCaps(long bytesPerSecond, long operationsPerSecond, int pageBytes, LongSupplier clock) {
- this.pageBytes = pageBytes;
+    this.pageBytes = pageBytes;
     this.bytesPerSecond = bytesPerSecond;
     this.operationsPerSecond = operationsPerSecond;
     this.clock = clock;
@@ -57,7 +57,9 @@ public final class VolumeCaps {
     file.unsyncedBytes += (last - first + (isFirstDirty ? 0 : 1)) * pageBytes;
     file.lastPage = last;
     long waitNanos = 0;
-    for (long reads = Math.min((keepsHead ? 1 : 0) + (keepsTail ? 1 : 0), last - first + 1); reads > 0; reads--) {
+    for (long reads = Math.min((keepsHead ? 1 : 0) + (keepsTail ? 1 : 0), last - first + 1);
+        reads > 0;
+        reads--) {
       pagesReadForWrites++;
       waitNanos = waitNanos(pageBytes, 0);
     }
@@ -94,7 +96,9 @@ public final class VolumeCaps {
 
   /** Queues what the files have waiting and their flushes, and returns how long that takes. */
   long syncNanos(List<String> names) {
-    return waitNanos(names.stream().mapToLong(name -> takeUnsyncedBytes(name, Long.MAX_VALUE)).sum(), names.size());
+    return waitNanos(
+        names.stream().mapToLong(name -> takeUnsyncedBytes(name, Long.MAX_VALUE)).sum(),
+        names.size());
   }
 
   /** Queues a transfer and some flushes, and returns how long it is until they are done. */

@@ -188,7 +188,9 @@ final class SegmentFlusher implements ShardFlusher.Pace {
     long waitingBytes = wal.durable().position() - flushedPosition;
     // The segments can take their share of a saturated volume only if they have something to send.
     boolean feedsSyncs =
-        checkpointer.isSaturated() && waitingBytes > (long) visitedLogs * Disk.OPERATION_BYTES / 4 + 4 * wal.window().sentBytes();
+        checkpointer.isSaturated()
+            && waitingBytes
+                > (long) visitedLogs * Disk.OPERATION_BYTES / 4 + 4 * wal.window().sentBytes();
     if (waitingBytes >= flushBytes() || feedsSyncs || checkpointer.isUrgent()) {
       flush();
     }

@@ -447,8 +447,11 @@ final class StoreRecovery {
   private void checkReplayable(LogState log) throws IOException {
     long from = log.snapshot().index() + 1;
     for (Segment segment : log.segments()) {
-      // A resumed segment was checked from the same place, and the rest of it has just been written.
-      if (segment.lastIndex() >= from && segment.serial() < firstNewSerial && !resumed.contains(segment.serial())) {
+      // A resumed segment was checked from the same place, and the rest of it has just been
+      // written.
+      if (segment.lastIndex() >= from
+          && segment.serial() < firstNewSerial
+          && !resumed.contains(segment.serial())) {
         SegmentFiles.Checked checked = segmentFiles.visit(segment, from, _ -> {});
         if (checked.damaged()) {
           onDamage(segment.fileName() + " is damaged, and no snapshot covers it");

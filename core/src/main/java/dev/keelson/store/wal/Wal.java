@@ -74,7 +74,9 @@ public final class Wal {
    * have succeeded too.
    */
   private final class PendingSync
-      implements DiskWorkers.Task<WalWriter.Synced>, DiskWorkers.TimedCallback<WalWriter.Synced>, LongSupplier {
+      implements DiskWorkers.Task<WalWriter.Synced>,
+          DiskWorkers.TimedCallback<WalWriter.Synced>,
+          LongSupplier {
     final int thread;
     final long queuedAtNanos;
     WalWriter.@Nullable Synced synced;
@@ -104,7 +106,8 @@ public final class Wal {
         awaitedSinceNanos = leftOver.getFirst().sinceNanos;
         window.onWaited(queuedAtNanos - awaitedSinceNanos, queuedAtNanos);
       }
-      long end = filled <= from ? from : memory.view().endOfRecords(from, filled, window.bytesPerSync());
+      long end =
+          filled <= from ? from : memory.view().endOfRecords(from, filled, window.bytesPerSync());
       if (end < filled) {
         leftOver.addLast(new LeftOver(filled, queuedAtNanos));
       }
@@ -212,7 +215,8 @@ public final class Wal {
    * this disk does not count, since nobody waits for that.
    */
   public boolean isBacklogged() {
-    return end() - Math.max(durable.position(), committedAheadPosition) > BACKLOG_WINDOWS * window.bytes();
+    return end() - Math.max(durable.position(), committedAheadPosition)
+        > BACKLOG_WINDOWS * window.bytes();
   }
 
   public long salt() {
@@ -458,7 +462,8 @@ public final class Wal {
     /** Notes that the entry at this position has been committed. */
     public void committed(long position) {
       // Mostly this is false, and no cache line moves. A lost race only leaves an older position.
-      if (position - Math.max(durable.position(), committedAheadPosition) > WalWindow.NARROWEST_BYTES) {
+      if (position - Math.max(durable.position(), committedAheadPosition)
+          > WalWindow.NARROWEST_BYTES) {
         committedAheadPosition = position;
       }
     }

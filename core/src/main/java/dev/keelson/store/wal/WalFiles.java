@@ -58,8 +58,13 @@ public final class WalFiles {
 
   /** The log starts in file {@code first}, and there is no other. */
   WalFiles(
-      Loop loop, Disk disk, StoreSettings settings, DiskWorkers.Worker maintenance, WalWindow window, int first) {
- this.window = window;
+      Loop loop,
+      Disk disk,
+      StoreSettings settings,
+      DiskWorkers.Worker maintenance,
+      WalWindow window,
+      int first) {
+    this.window = window;
     this.loop = loop;
     this.enteredAtNanos = loop.nanos();
     this.disk = disk;
@@ -175,7 +180,9 @@ public final class WalFiles {
           // One piece's time says little, since a volume that has been idle allows a burst.
           boolean isTooSlow =
               window.isSaturated(loop.nanos())
-                  || (to > Disk.OPERATION_BYTES && (double) fillNanos * (double) (settings.walFileBytes() - to) / (double) to > (double) fileLifeNanos / FILLS_PER_FILE_LIFE);
+                  || (to > Disk.OPERATION_BYTES
+                      && (double) fillNanos * (double) (settings.walFileBytes() - to) / (double) to
+                          > (double) fileLifeNanos / FILLS_PER_FILE_LIFE);
           prepare(number, isTooSlow ? Math.max(to, settings.walFileBytes() - 1) : to);
         });
   }

@@ -55,9 +55,7 @@ final class WalSectors {
     return Math.ceilDiv(WalFrame.HEADER_BYTES + length, contentBytes) * sectorBytes;
   }
 
-  /**
-   * Lays out as many of a frame's sectors as fit in {@code into}, from number {@code first} on.
-   */
+  /** Lays out as many of a frame's sectors as fit in {@code into}, from number {@code first} on. */
   void encode(WalFrame frame, long position, int first, WalMemory.View records, ByteBuffer into) {
     long next = position + Math.max(0, (long) first * contentBytes - WalFrame.HEADER_BYTES);
     long end = position + frame.length();
@@ -79,8 +77,9 @@ final class WalSectors {
 
   /**
    * Adds zeros up to the end of the page, if the sectors in {@code bytes}, to be written at {@code
-   * offset}, begin one. Otherwise the kernel would have to read that page, unless it were cached. The
-   * zeros are no part of the frame: they mark unwritten sectors, and the next frame begins in them.
+   * offset}, begin one. Otherwise the kernel would have to read that page, unless it were cached.
+   * The zeros are no part of the frame: they mark unwritten sectors, and the next frame begins in
+   * them.
    */
   void padPage(ByteBuffer bytes, long offset) {
     int inLastPage = (int) ((offset + bytes.position()) % pageBytes);

@@ -4,9 +4,9 @@ import dev.keelson.loop.Nanos;
 
 /**
  * How much of the write-ahead log may be on its way to the device. On a volume that has reached its
- * cap on bytes, more would only queue there, and be acknowledged in lumps that are seconds apart. So
- * the window is what the disk takes in a short time. A disk that is slow even for a small write gets
- * a longer time, since its throughput does grow with the window.
+ * cap on bytes, more would only queue there, and be acknowledged in lumps that are seconds apart.
+ * So the window is what the disk takes in a short time. A disk that is slow even for a small write
+ * gets a longer time, since its throughput does grow with the window.
  *
  * <p>The log's threads update it under the {@link Wal}'s lock, and any thread may read it.
  */
@@ -16,7 +16,9 @@ public final class WalWindow {
   private static final long QUEUE_NANOS = Nanos.millis(50);
   private static final int QUEUE_PER_LATENCY = 2;
 
-  /** A disk that takes this long for a small write gets the widest window, and not by slow steps. */
+  /**
+   * A disk that takes this long for a small write gets the widest window, and not by slow steps.
+   */
   private static final long STALL_NANOS = Nanos.millis(200);
 
   /** A write to such a disk may take three syncs, if it makes a file. */
@@ -81,23 +83,30 @@ public final class WalWindow {
       if (wasProbe) {
         quickestProbeNanos = Math.min(quickestProbeNanos, tookNanos);
         latencyNanos = quickestProbeNanos;
- isStalling = latencyNanos > STALL_NANOS && sent <= NARROWEST_BYTES;
+        isStalling = latencyNanos > STALL_NANOS && sent <= NARROWEST_BYTES;
         probeDueNanos = nowNanos + QUEUES_BETWEEN_PROBES * queueNanos();
         probesLeft = probesLeft - 1;
       }
       return;
     }
     // Either the write is small, or it is hardly larger than one that was quick.
-    boolean isStall = tookNanos > STALL_NANOS && latencyNanos < STALL_NANOS && sent <= 2 * sentBefore;
+    boolean isStall =
+        tookNanos > STALL_NANOS && latencyNanos < STALL_NANOS && sent <= 2 * sentBefore;
     if (!isSaturated(nowNanos) && (sent <= NARROWEST_BYTES || isStall)) {
       latencyNanos = tookNanos;
       isStalling = true;
-      probeDueNanos = tookNanos > STALL_NANOS ? nowNanos + QUEUES_BETWEEN_PROBES / 2 * tookNanos : probeDueNanos;
+      probeDueNanos =
+          tookNanos > STALL_NANOS
+              ? nowNanos + QUEUES_BETWEEN_PROBES / 2 * tookNanos
+              : probeDueNanos;
     }
     latencyNanos = Math.min(latencyNanos, tookNanos);
     isStalling &= latencyNanos > STALL_NANOS;
     double queues = (double) Math.max(1, tookNanos) / (double) queueNanos();
-    bytes = isStalling && queues < STALLED_QUEUES ? WIDEST_BYTES : Math.max(NARROWEST_BYTES, (long) ((double) sent / queues));
+    bytes =
+        isStalling && queues < STALLED_QUEUES
+            ? WIDEST_BYTES
+            : Math.max(NARROWEST_BYTES, (long) ((double) sent / queues));
     if (isSaturated(nowNanos) && nowNanos >= probeDueNanos && bytes < WIDEST_BYTES) {
       quickestProbeNanos = Long.MAX_VALUE;
       probesLeft = SYNCS_PER_PROBE;

@@ -57,7 +57,7 @@ final class WalWriter {
     this.frameBytes = settings.chunkBytes();
     this.rollOffset = settings.walFileBytes() - settings.walFileBytes() / 16;
     this.buffer = disk.allocate(sectors.size(frameBytes) + sectors.pageBytes);
- this.pieceBytes = sectors.size(frameBytes);
+    this.pieceBytes = sectors.size(frameBytes);
 
     this.confirmed = start.position();
     this.place = start;

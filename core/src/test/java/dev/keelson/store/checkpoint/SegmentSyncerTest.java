@@ -1,6 +1,5 @@
 package dev.keelson.store.checkpoint;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.Nanos;
@@ -14,6 +13,7 @@ import dev.keelson.store.segment.Segment.Point;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SegmentSyncerTest implements SegmentSyncer.Pace {

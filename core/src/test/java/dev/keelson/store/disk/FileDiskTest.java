@@ -39,8 +39,7 @@ class FileDiskTest {
       try (Disk.File file = disk.openHints("hints")) {
         file.write(ByteBuffer.allocate(10), 0);
       }
-      assertThat(held(folder))
-          .containsExactlyInAnyOrder("synced", "deleted", "renamed", "left");
+      assertThat(held(folder)).containsExactlyInAnyOrder("synced", "deleted", "renamed", "left");
 
       disk.syncTogether(List.of("synced"));
       disk.send("left", 0, 10);

@@ -1,7 +1,5 @@
 package dev.keelson.store.disk;
 
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.store.StoreSettings;
@@ -20,8 +18,10 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disk in memory and in simulated time, which does the worst that {@link Disk} allows. It
@@ -123,7 +123,9 @@ public final class SimDisk implements Disk {
 
   /** Makes the disk a volume with these caps, beside the time that each sync takes. */
   public void setCaps(long bytesPerSecond, long operationsPerSecond) {
-    caps = new VolumeCaps(bytesPerSecond, operationsPerSecond, 8 * sectorBytes(), () -> queues.spend(0));
+    caps =
+        new VolumeCaps(
+            bytesPerSecond, operationsPerSecond, 8 * sectorBytes(), () -> queues.spend(0));
   }
 
   /** How many pages a volume with caps has had to read, because only a part was written. */
@@ -479,7 +481,8 @@ public final class SimDisk implements Disk {
 
   @Override
   public void syncOpenFiles(List<File> files) throws IOException {
-    awaitVolume(volume -> volume.syncNanos(files.stream().map(each -> ((OpenFile) each).name).toList()));
+    awaitVolume(
+        volume -> volume.syncNanos(files.stream().map(each -> ((OpenFile) each).name).toList()));
     sync(files.stream().map(each -> ((OpenFile) each).file).toList());
   }
 

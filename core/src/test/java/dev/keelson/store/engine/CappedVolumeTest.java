@@ -130,7 +130,7 @@ class CappedVolumeTest {
           Unsaved entry = unsaved.remove();
           entry.log.commit(entry.index);
           bytes += entry.bytes;
- longestWaitNanos = Math.max(longestWaitNanos, rig.loop.nanos() - entry.sinceNanos);
+          longestWaitNanos = Math.max(longestWaitNanos, rig.loop.nanos() - entry.sinceNanos);
         }
       }
       saved.add(bytes);
@@ -145,7 +145,9 @@ class CappedVolumeTest {
 
   private void append(int bytes) {
     StoredLog log = logs.get(appended++ % logs.size());
-    log.append(new Entry(log.lastIndex() + 1, 1, Entry.Kind.DATA, 1, 0, ByteBuffer.allocate(bytes)));
-    unsaved.add(new Unsaved(log, log.lastIndex(), rig.store.appendedPosition(), bytes, rig.loop.nanos()));
+    log.append(
+        new Entry(log.lastIndex() + 1, 1, Entry.Kind.DATA, 1, 0, ByteBuffer.allocate(bytes)));
+    unsaved.add(
+        new Unsaved(log, log.lastIndex(), rig.store.appendedPosition(), bytes, rig.loop.nanos()));
   }
 }

@@ -63,7 +63,10 @@ class LastWriteTest {
       rig.store.probe();
       rig.sync();
       writeOne(log);
-    } while (start == 0 || end + SECTOR_BYTES > 3_000 || end % PAGE_BYTES == 0 || reusedFile != (before[end] != 0));
+    } while (start == 0
+        || end + SECTOR_BYTES > 3_000
+        || end % PAGE_BYTES == 0
+        || reusedFile != (before[end] != 0));
     lastIndex = log.lastIndex();
     incarnation = rig.store.incarnation();
     rig.disk.cutPower();
@@ -173,7 +176,8 @@ class LastWriteTest {
         .isNotEmpty()
         .containsOnly(0);
     assertThat(Arrays.copyOf(after, start)).isEqualTo(Arrays.copyOf(before, start));
-    assertThat(Arrays.copyOfRange(before, start - SECTOR_BYTES, start)).isNotEqualTo(new byte[SECTOR_BYTES]);
+    assertThat(Arrays.copyOfRange(before, start - SECTOR_BYTES, start))
+        .isNotEqualTo(new byte[SECTOR_BYTES]);
   }
 
   @Test
