@@ -114,7 +114,9 @@ class DeletingCommandsTest {
         "stream unpin scans",
         "stream delete scans --yes",
         "group reset night --to earliest",
-        "group delete night --yes"
+        "group delete night --yes",
+        "node dead 4 --yes",
+        "recover --resume-cleanup"
       })
   void changeNamesTheVersionThatItWasMadeAgainst(String line) {
     answer =
@@ -124,6 +126,13 @@ class DeletingCommandsTest {
     keelson(line).output();
 
     assertThat(conditions).containsExactly("v7");
+  }
+
+  @Test
+  void revocationHasOnlyTheFieldsThatWereGiven() {
+    keelson("fleet revoke trucks --device truck-7").output();
+
+    assertThat(bodies).containsExactly("{\"add\":[{\"fleet\":\"trucks\",\"device\":\"truck-7\"}]}");
   }
 
   private Ran keelson(String line) {

@@ -128,6 +128,8 @@ public final class FleetCommand {
       ObjectNode shared = JsonNodeFactory.instance.objectNode().put("fleet", fleet);
       shared.put("serial", serial).put("tokenId", tokenId);
       shared.put("issuedBefore", timeOf(issuedBefore)).put("startsBefore", timeOf(startsBefore));
+      // A node of an earlier release refuses a field that it does not know, even a null one.
+      shared.removeNulls();
       List<String> names = devices.names();
       return names.isEmpty()
           ? List.of(shared)
