@@ -11,4 +11,4 @@
 
 **Test.** `ConsoleAnswersIT`, `ConsoleAccessIT`.
 
-**Left.** Back loses a list's page and search. A node's events are kept only while the page stays open.
+**Left.** A node's events are kept only while the page stays open.

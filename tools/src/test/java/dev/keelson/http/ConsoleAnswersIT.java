@@ -165,6 +165,22 @@ class ConsoleAnswersIT {
   }
 
   @Test
+  void backReturnsToTheSearch() throws IOException {
+    create("sought", 1);
+    create("other", 1);
+    tab.open(HOME, "streams");
+    page.getByLabel("Find a stream").fill("sough");
+    assertThat(tab.rows("stream")).hasCount(1);
+    tab.follow("sought");
+    assertThat(tab.rows("partition")).hasCount(1);
+
+    page.goBack();
+
+    assertThat(page.getByLabel("Find a stream")).hasValue("sough");
+    assertThat(tab.rows("stream")).hasCount(1);
+  }
+
+  @Test
   void aNameThatIsTakenDoesNotSeemToBeCreated() throws IOException {
     create("taken", 1);
     tab.open(HOME, "streams");

@@ -10,6 +10,7 @@ import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.Route.FulfillOptions;
+import com.microsoft.playwright.assertions.LocatorAssertions;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.client.ApiException;
 import dev.keelson.http.network.Json;
@@ -337,6 +338,15 @@ class ConsoleIT {
       assertThat(tab.rows("partition")).hasCount(200);
       assertThat(page.locator("tr:nth-child(-n+" + onThird.length + ") a")).hasText(onThird);
     }
+  }
+
+  @Test
+  void theControllerIsNamedInFullOnASmallDesk() {
+    page.setViewportSize(1280, 900);
+    tab.open(HOME, "");
+
+    assertThat(page.locator(".card .role"))
+        .isInViewport(new LocatorAssertions.IsInViewportOptions().setRatio(1));
   }
 
   @Test

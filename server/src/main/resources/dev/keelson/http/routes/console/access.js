@@ -175,7 +175,7 @@ export function accessPage(wanted) {
         tabLinks(Object.entries(LISTS).map(([name, list]) => [list.title, link(['access', name]), name === collection]))),
       panel('access',
         heading(title, quiet(pages.total), pages.page.value && tools(
-          searchBox('Name starts with', pages.onSearch), pages.pager(), h('button', { class: 'primary', onclick: () => add(changeOf()) }, addLabel))),
+          searchBox('Name starts with', pages.onSearch, pages.search), pages.pager(), h('button', { class: 'primary', onclick: () => add(changeOf()) }, addLabel))),
         loaded(pages.page, ({ [collection]: rows }) =>
           (rows.length ? table('access-rows', [...columns, actions], rows) : empty(pages.search ? 'No name starts with that.' : none)))),
     ],

@@ -62,7 +62,7 @@ export class Charts {
       chart('latency-chart', 'Publish p99, on the worst node', {
         figure: shown.worstP99Millis ? latency(shown.worstP99Millis) : holdUp ? 'held up' : '–',
         tone: (holdUp || shown.worstP99Millis > PROMISE_MILLIS) && 'bad',
-        note: holdUp ?? (shown.worstP99Millis ? `${named(shown.worstNode)}median ${latency(shown.medianP99Millis)}` : 'no publish was answered'),
+        note: holdUp ?? (shown.worstP99Millis ? `${named(shown.worstNode)}median ${latency(shown.medianP99Millis)}` : pointed?.slowDisk ? 'no publish was answered' : 'no publishes'),
         scale: highest('worstP99Millis') > 5 * PROMISE_MILLIS
           ? logarithmic(highest('worstP99Millis'))
           : linear(Math.max(highest('worstP99Millis'), 1.4 * PROMISE_MILLIS), roundLatency),

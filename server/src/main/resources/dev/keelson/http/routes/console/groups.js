@@ -35,7 +35,7 @@ export function groupsPage() {
     periodMillis: 5000,
     refresh: () => pages.load(),
     view: () => panel('groups',
-      heading('Consumer groups', quiet(pages.total), tools(searchBox('Name starts with', pages.onSearch), pages.pager())),
+      heading('Consumer groups', quiet(pages.total), tools(searchBox('Name starts with', pages.onSearch, pages.search), pages.pager())),
       loaded(pages.page, ({ groups, complete }) => [
         !complete && notice('warn', 'A coordinator did not answer, so some groups may be missing.'),
         groups.length

@@ -9,12 +9,12 @@ const PAGE_ROWS = 50;
 
 export class Pages {
   page = new Resource();
-  search = '';
+  search = history.state?.search ?? '';
   #collection;
   #searchParameter;
 
   /** For this page and each before it: the name that it comes after, and how many rows precede it. */
-  #starts = [{ after: '', skipped: 0 }];
+  #starts = history.state?.starts ?? [{ after: '', skipped: 0 }];
 
   /** `collection` is both the last segment of the path and the field that holds the rows. */
   constructor(collection, searchParameter) {
@@ -38,6 +38,8 @@ export class Pages {
 
   #turnTo(starts) {
     this.#starts = starts;
+    // Back then returns to this page of this search.
+    history.replaceState({ search: this.search, starts }, '');
     this.load();
   }
 

@@ -43,7 +43,7 @@ export function streamsPage() {
       troubled.view(),
       panel('streams',
         heading('Streams', quiet(pages.total),
-          tools(searchBox('Find a stream', pages.onSearch), pages.pager(), h('button', { class: 'primary', onclick: create }, 'New stream'))),
+          tools(searchBox('Find a stream', pages.onSearch, pages.search), pages.pager(), h('button', { class: 'primary', onclick: create }, 'New stream'))),
         loaded(pages.page, ({ streams }) =>
           streams.length ? table('stream-rows', COLUMNS, streams) : empty(pages.search ? 'No name contains that.' : 'There are no streams yet.'))),
     ],

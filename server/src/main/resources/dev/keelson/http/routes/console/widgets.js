@@ -76,7 +76,7 @@ export class RowLimit {
   }
 }
 
-export const searchBox = (label, oninput) => h('input', { type: 'search', placeholder: label, 'aria-label': label, oninput });
+export const searchBox = (label, oninput, value) => h('input', { type: 'search', value, placeholder: label, 'aria-label': label, oninput });
 
 export const field = (label, control, hint) => h('label', { class: 'field' }, h('span', {}, label), control, hint && h('small', {}, hint));
 
