@@ -87,6 +87,19 @@ class DeviceRulesTest {
   }
 
   @Test
+  void ruleOnKeysCoversEveryStreamOnlyIfItNamesThemAllAndNoneIsDenied() {
+    assertThat(grant("trucks:*", "allow", "scans-*/{device}", false)).isEqualTo(204);
+    assertThat(device("a").allowSomeKeyOfEveryStream(AclOperation.WRITE)).isFalse();
+
+    assertThat(grant("trucks:*", "allow", "*/{device}", false)).isEqualTo(204);
+    assertThat(grant("trucks:b", "deny", "payroll", false)).isEqualTo(204);
+
+    assertThat(List.of("a", "b"))
+        .filteredOn(name -> device(name).allowSomeKeyOfEveryStream(AclOperation.WRITE))
+        .containsExactly("a");
+  }
+
+  @Test
   void denialOfOneDeviceOutweighsItsFleetsGrant() {
     grant("trucks:*", "allow", "scans-1/{device}", false);
     grant("trucks:truck-1", "deny", "scans-1", false);
@@ -360,4 +373,6 @@ class DeviceRulesTest {
   private int send(String method, String path, String body) {
     return http.connect(node).call(method + " " + path, body).status();
   }
+
+
 }

@@ -274,6 +274,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   private void take(HttpObject part) {
     try {
       if (part.decoderResult().isFailure()) {
+        logClose("its request is malformed, or too long");
         keepAlive = false;
         headOnly = part instanceof HttpRequest head && head.method().equals(HttpMethod.HEAD);
         throw part instanceof HttpRequest
@@ -511,8 +512,8 @@ public final class HttpConnection implements LoopSocket.Handler {
   }
 
   private void refuse(Problem problem) {
-    if (bodyUnread || !keepAlive) {
-      logClose("its request was refused: " + problem.getMessage());
+    if (bodyUnread) {
+      logClose("its request was refused with its body unread: " + problem.getMessage());
     }
     reply(problem.response(), null);
   }
