@@ -17,9 +17,10 @@ and nodes with subscribers no longer ask the controller once a second.
 | When is a saved subscription narrowed? | When its client returns. That was built first. The obvious answer to the status, a grant of `*`, then replayed every stream to each device that was away. | Also by the session's keeper, within seconds of a new node leading its partition. |
 | A stream that was granted under 0.5.0 while the session was away | One search by time: right with honest clocks, but it skips what a slow clock dated. The end: skips everything. | From its start. It repeats, and never skips. |
 
-**What it costs.** The last row is a replay that 0.5.0 usually avoided. The same goes for an old stream that a change of `--mqtt-rules` brings under a saved filter, and for a share whose record a recovery has lost.
+**What it costs.** The last row is a replay that 0.5.0 usually avoided. The same goes for an old stream that a change of `--mqtt-rules` brings under a saved filter.
 A subscription that has lost its right to a stream goes on reading it, and passes over each message.
 
-**A hole that this opened.** A session could be saved with a share whose keeper had never heard of it, if the SUBSCRIBE was cut short. Its next connection would have made the share anew, from offset 0. Such a subscription is now left out of the saved session until the keeper has answered.
+**A hole that this opened.** A session can have a share that its keeper lacks: the SUBSCRIBE was cut short, or the two records expired moments apart, or a recovery lost one. Its next connection made the share anew from offset 0, and got the stream's whole history.
+To leave the share out of the session until the keeper had answered closed only the first case. The session now saves its own offsets in each share, about 20 bytes a partition, and proposes those.
 
-**Tests.** `MqttGrantTest`, `MqttSharesTest`, and `RandomRightsTest`, which checks each delivery against a model while rules, streams and nodes change.
+**Tests.** Five sessions of 0.5.0 moved between old and new real nodes during a rolling upgrade, and got exactly the 134 messages that they were owed. `MqttGrantTest`, `MqttSharesTest`, and `RandomRightsTest`, which checks each delivery against a model while rules, streams and nodes change.

@@ -44,7 +44,7 @@ record Narrowing(Cluster cluster, TopicMap topics, @Nullable Accounts accounts)
     }
     Coverage coverage = coverageOf(user);
     coverage.resumeUnjudged(saved.interests());
-    coverage.apply(coverage.growthOf(saved.interests(), _ -> false), true);
+    coverage.apply(coverage.growthOf(saved.interests(), (_, _) -> false), true);
     var out = new Encoder().rest(contents.slice(contents.position(), contents.remaining() - 1));
     return out.ignorable(SavedSubscriptions.COVERAGE_TAG, coverage, null, each -> each.write(out))
         .end()

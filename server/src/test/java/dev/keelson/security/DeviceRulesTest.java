@@ -373,6 +373,4 @@ class DeviceRulesTest {
   private int send(String method, String path, String body) {
     return http.connect(node).call(method + " " + path, body).status();
   }
-
-
 }

@@ -23,7 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -133,9 +133,10 @@ public final class Coverage {
    * Looks for more streams that narrowed subscriptions should follow. This changes nothing, since
    * the caller must first make sure that the rights were known meanwhile.
    *
-   * @param isUnseen whether the session meets a stream for the first time
+   * @param hasPlace whether a subscription knows where to begin in a stream: it is new, or the
+   *     session has an offset there
    */
-  public Growth growthOf(Collection<Interest> interests, Predicate<Topic> isUnseen) {
+  public Growth growthOf(Collection<Interest> interests, BiPredicate<Interest, Topic> hasPlace) {
     var streams = new TreeMap<String, Set<String>>();
     boolean opensAnOldStream = false;
     for (Interest each : interests) {
@@ -147,7 +148,7 @@ public final class Coverage {
       var more = new TreeSet<String>();
       Set<String> followed = narrowed.getOrDefault(text, Set.of());
       for (Topic stream : readableStreamsOf(each.filter()).toList()) {
-        if (isUnjudged || isUnseen.test(stream)) {
+        if (isUnjudged || hasPlace.test(each, stream)) {
           more.add(stream.name());
         } else {
           opensAnOldStream |= fleeting.contains(text) && !followed.contains(stream.name());

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -323,14 +324,14 @@ final class Reading {
     }
   }
 
-  void writeCursors(Encoder out) {
+  void writeCursors(Encoder out, ToLongFunction<Cursor> offsetOf) {
     catchUp();
     out.list(
         cursors.values(),
         cursor ->
             out.number(cursor.partitionId)
                 .text(cursor.stream)
-                .number(cursor.sentBelow)
+                .number(offsetOf.applyAsLong(cursor))
                 .number(cursor.historyId)
                 .list(
                     cursor.starts.entrySet(),

@@ -6,6 +6,8 @@ import dev.keelson.mqtt.position.ShareProgress;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.state.StateReply;
 import dev.keelson.mqtt.topic.ReasonCode;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,9 +48,17 @@ final class ShareMember {
     report(then);
   }
 
-  /** Whether the keeper has yet to answer the first report of a new subscription. */
-  boolean isJoining() {
-    return isJoining;
+  /**
+   * The keeper has the share's offsets. But a session may outlive that record, and would then have
+   * to make the share anew from the start of its streams.
+   */
+  void write(Encoder out) {
+    reading.writeCursors(out, unacknowledged::doneBelow);
+  }
+
+  ShareMember read(Decoder in) {
+    reading.readCursors(in);
+    return this;
   }
 
   void tick() {

@@ -139,18 +139,16 @@ public final class Subscriber {
 
   /** Whether the rules that this node has allow the subscription. */
   public boolean mayRead(Interest interest) {
-    return refusalOf(interest) == null;
+    return refusalOf(interest, coverage.mayReadEach(interest.filter())) == null;
   }
 
   /** A client may repeat a subscription that its session has, though it could not make it now. */
-  private @Nullable ReasonCode refusalOf(Interest interest) {
+  private @Nullable ReasonCode refusalOf(Interest interest, boolean isWhole) {
     if (!coverage.mayReadSome(interest.filter())) {
       return ReasonCode.NOT_AUTHORIZED;
     }
     boolean mustBeWhole = interest.isShared() || client.expirySeconds() > 0;
-    return mustBeWhole && !has(interest.text()) && !coverage.mayReadEach(interest.filter())
-        ? TOO_WIDE
-        : null;
+    return mustBeWhole && !has(interest.text()) && !isWhole ? TOO_WIDE : null;
   }
 
   /** {@code done} gets the codes for SUBACK, once the subscriptions would outlive this node. */
@@ -185,8 +183,9 @@ public final class Subscriber {
           }
         };
     long firstNewId = sources.settled().mark().nextPartitionId();
-    Map<Long, String> partitions = beginningsOf(interest, reachOf(interest));
-    ReasonCode code = judge(interest, partitions, Map.of());
+    Coverage.Reach reach = reachOf(interest);
+    Map<Long, String> partitions = beginningsOf(interest, reach);
+    ReasonCode code = judge(interest, reach.isWhole(), partitions, Map.of());
     var surveyed = new TreeSet<>(partitions.keySet());
     if (!has(interest.text())) {
       surveyed.addAll(coverage.hiddenPartitionsOf(interest.filter()).keySet());
@@ -269,7 +268,7 @@ public final class Subscriber {
       return;
     }
     own.catchUp();
-    ReasonCode code = judge(interest, partitions, ends);
+    ReasonCode code = judge(interest, reach.isWhole(), partitions, ends);
     if (code.isFailure()) {
       then.accept(code);
       return;
@@ -325,14 +324,15 @@ public final class Subscriber {
     return own.interests.containsKey(text) || shares.containsKey(text);
   }
 
-  private ReasonCode judge(Interest interest, Map<Long, String> partitions, Map<Long, Long> ends) {
+  private ReasonCode judge(
+      Interest interest, boolean isWhole, Map<Long, String> partitions, Map<Long, Long> ends) {
     if (interest.text().length() > TopicFilter.MAX_CHARS
         || interest.filter().levels().size() > TopicFilter.MAX_LEVELS) {
       return FILTER_TOO_LONG;
     } else if (!has(interest.text()) && sources.topics().isUnserved(interest.filter())) {
       return FILTER_UNSERVED;
     }
-    ReasonCode refusal = refusalOf(interest);
+    ReasonCode refusal = refusalOf(interest, isWhole);
     if (refusal != null) {
       return refusal;
     }
@@ -435,10 +435,10 @@ public final class Subscriber {
     Coverage.Growth growth =
         coverage.growthOf(
             interests(),
-            stream ->
+            (interest, stream) ->
                 stream.partitionId(0) >= nextPartitionId
                     || bookmarks.has(stream.partitionId(0))
-                    || own.cursors.containsKey(stream.partitionId(0)));
+                    || readingOf(interest).cursors.containsKey(stream.partitionId(0)));
     if (!client.areRightsKnown()) {
       return false;
     } else if (growth.opensAnOldStream()) {
@@ -593,10 +593,7 @@ public final class Subscriber {
     hasNews = false;
     outflow.hasSent = false;
     out.number(nextPartitionId).number(metadataVersion);
-    // A resumed member would make the share anew, and know nothing of where it was to begin.
-    var joined = new ArrayList<>(interests());
-    joined.removeIf(each -> each.isShared() && memberFor(each).isJoining());
-    out.list(joined, each -> each.write(out));
+    out.list(interests(), each -> each.write(out));
     Unacknowledged unacknowledged = outflow.unacknowledged;
     Collection<Unacknowledged.Retained> begun = unacknowledged.retained().values();
     List<String> owed =
@@ -607,7 +604,7 @@ public final class Subscriber {
             .distinct()
             .toList();
     out.list(owed, out::text);
-    own.writeCursors(out);
+    own.writeCursors(out, cursor -> cursor.sentBelow);
     unacknowledged.write(out, own);
     out.ignorable(1, owed.isEmpty() && begun.isEmpty(), true, _ -> writeRetained(out))
         .ignorable(2, outflow.keyOrder.isEmpty(), true, _ -> outflow.keyOrder.write(out))
@@ -615,6 +612,7 @@ public final class Subscriber {
         .ignorable(
             4, unacknowledged.isOfFirstHistory(), true, _ -> unacknowledged.writeHistory(out))
         .ignorable(6, bookmarks.isEmpty(), true, _ -> bookmarks.write(out))
+        .ignorable(8, shares.isEmpty(), true, _ -> shares.values().forEach(each -> each.write(out)))
         .end();
   }
 
@@ -671,6 +669,7 @@ public final class Subscriber {
     own.endedFilters.addAll(in.tagged(3, () -> in.list(in::text), List.of()));
     var _ = in.tagged(4, () -> outflow.unacknowledged.readHistory(in));
     var _ = in.tagged(6, () -> bookmarks.read(in));
+    var _ = in.tagged(8, () -> shares.values().stream().map(each -> each.read(in)).toList());
     return in.end(this);
   }
 

@@ -5,6 +5,7 @@ import static dev.keelson.mqtt.listener.SimUsers.as;
 import static dev.keelson.mqtt.listener.SimUsers.denying;
 import static dev.keelson.mqtt.listener.SimUsers.reading;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.access.StoredAccounts;
@@ -12,6 +13,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.position.ShareProgress;
 import dev.keelson.mqtt.state.SessionHold;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.state.SessionTerms;
@@ -212,6 +214,38 @@ class MqttGrantTest {
     assertThat(van.subscribe(1, "$share/g/+/7").takeAll()).containsExactly("PUBLISH jobs/7 new");
   }
 
+  /** The two are kept in different partitions, whose clocks may differ. */
+  @Test
+  void aSessionThatOutlivesItsShareGoesOnWhereItWas() {
+    produce("orders", "before the subscription", 0);
+    SimMqttClient worker = truck(2).subscribe(1, "$share/g/orders/#");
+    produce("orders", "unacknowledged", 0);
+    assertThat(worker.soon()).hasSize(1);
+    worker.leave();
+    SimNode node = cluster.node(1);
+    var share = new SessionName("seven", "$share/g/orders/#");
+    long member = new SessionName("seven", "truck").hash();
+    node.loop()
+        .execute(
+            () ->
+                mqtt.listenerOf(node)
+                    .broker
+                    .state()
+                    .report(
+                        share,
+                        member,
+                        false,
+                        0,
+                        ShareProgress.NONE,
+                        node.loop()::execute,
+                        _ -> {}));
+    cluster.runFor(Nanos.seconds(1));
+    produce("orders", "later", 0);
+
+    assertThat(truck(3).takeAll())
+        .containsExactly("PUBLISH orders/7 unacknowledged", "PUBLISH orders/7 later");
+  }
+
   @Test
   void aCleanSessionIsClosedWhenAStreamIsOpenedToItsWildcard() {
     produce("payroll", "old", 0);
@@ -349,6 +383,23 @@ class MqttGrantTest {
 
     assertThat(truck(2).takeAll()).containsExactly("PUBLISH orders/7 m");
     assertThat(notices()).hasSize(1);
+  }
+
+  @Test
+  void aStreamThatANarrowedSubscriptionStillReadsBringsItsNewPartitions() {
+    saveAsOldRelease("+/7");
+    change(StoredAccounts.delete(reading("orders/7")));
+    SimMqttClient first = truck(2);
+    assertThat(first.soon()).isEmpty();
+    first.leave();
+    change(StoredAccounts.put(reading("orders/7")));
+
+    change(new Command.AddPartitions(requireNonNull(cluster.metadata().topic("orders")).id(), 2));
+    long added = requireNonNull(cluster.metadata().topic("orders")).partitionId(1);
+    mqtt.produce(
+        cluster.node(1), added, new SimpleRecord("7".getBytes(UTF_8), "m".getBytes(UTF_8)));
+
+    assertThat(truck(3).takeAll()).containsExactly("PUBLISH orders/7 m");
   }
 
   @Test
