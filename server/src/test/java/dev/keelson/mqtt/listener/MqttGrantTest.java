@@ -231,14 +231,7 @@ class MqttGrantTest {
                 mqtt.listenerOf(node)
                     .broker
                     .state()
-                    .report(
-                        share,
-                        member,
-                        false,
-                        0,
-                        ShareProgress.NONE,
-                        node.loop()::execute,
-                        _ -> {}));
+                    .report(share, member, false, 0, ShareProgress.NONE, node.loop(), _ -> {}));
     cluster.runFor(Nanos.seconds(1));
     produce("orders", "later", 0);
 
@@ -312,7 +305,7 @@ class MqttGrantTest {
                   mqtt.listenerOf(node)
                       .broker
                       .state()
-                      .hold(new SessionName("seven", "truck"), node.loop()::execute);
+                      .hold(new SessionName("seven", "truck"), node.loop());
               hold.claim(terms, () -> false, _ -> hold.leave(terms, contents, false));
             });
     cluster.runFor(Nanos.seconds(1));

@@ -2,8 +2,6 @@ package dev.keelson.mqtt.listener;
 
 import static dev.keelson.mqtt.listener.SimUsers.PASSWORD;
 import static dev.keelson.mqtt.listener.SimUsers.as;
-import static dev.keelson.mqtt.listener.SimUsers.denying;
-import static dev.keelson.mqtt.listener.SimUsers.reading;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -89,7 +88,7 @@ class RandomRightsTest {
 
     void run() {
       change(StoredAccounts.put("seven", PASSWORD));
-      toggle(grants, dice.pick(GRANTS));
+      toggle(grants, SimUsers::reading, dice.pick(GRANTS));
       for (Kind kind : Kind.values()) {
         for (int i = 0; i < 2; i++) {
           sessions.add(new Session(kind + "-" + i, kind, dice.pick(FILTERS)));
@@ -100,9 +99,13 @@ class RandomRightsTest {
               this::publish,
               this::publish,
               this::publish,
-              () -> toggle(grants, dice.pick(GRANTS)),
-              () -> toggle(grants, dice.pick(GRANTS)),
-              () -> toggle(denials, denials.stream().findFirst().orElse(dice.pick(STREAMS))),
+              () -> toggle(grants, SimUsers::reading, dice.pick(GRANTS)),
+              () -> toggle(grants, SimUsers::reading, dice.pick(GRANTS)),
+              () ->
+                  toggle(
+                      denials,
+                      SimUsers::denying,
+                      denials.stream().findFirst().orElse(dice.pick(STREAMS))),
               () -> dice.pick(sessions).comeOrGo(),
               () -> sessions.forEach(Session::comeOrGo),
               this::grow,
@@ -111,9 +114,9 @@ class RandomRightsTest {
         dice.pick(steps).run();
         check();
       }
-      List.copyOf(denials).forEach(each -> toggle(denials, each));
+      List.copyOf(denials).forEach(each -> toggle(denials, SimUsers::denying, each));
       if (!grants.contains("*")) {
-        toggle(grants, "*");
+        toggle(grants, SimUsers::reading, "*");
       }
       sessions.stream().filter(each -> each.client == null).forEach(Session::comeOrGo);
       check();
@@ -124,8 +127,8 @@ class RandomRightsTest {
       cluster.runFor(Nanos.seconds(1));
     }
 
-    private void toggle(Set<String> rules, String name) {
-      AclBinding rule = rules == grants ? reading(name) : denying(name);
+    private void toggle(Set<String> rules, Function<String, AclBinding> ruleOn, String name) {
+      AclBinding rule = ruleOn.apply(name);
       boolean isNew = rules.add(name) || !rules.remove(name);
       change(isNew ? StoredAccounts.put(rule) : StoredAccounts.delete(rule));
     }
