@@ -77,7 +77,7 @@ public final class Migration {
         absentNodes(metadata, cluster::isUp).stream()
             .filter(id -> id != cluster.self() && !cluster.neighbours().contains(id))
             .toList();
-    return "%s waits for %s, and nothing is saved meanwhile: stop every node of an earlier release, and start it on this one. If a node is gone for good, give it up with 'keelson node dead', after 'keelson recover' if there is no controller"
+    return "%s waits for %s, and nothing is saved meanwhile: stop every node of an earlier release, and start it on this one. If a node is gone for good, give it up with 'keelson node dead', after 'keelson node vouch' for the nodes that wait for it, or 'keelson recover' if most of the controller's nodes are gone"
         .formatted(subject, absent.isEmpty() ? "the controller" : "nodes " + absent);
   }
 }

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(600)
 class MigrationIT {
   private final LocalCluster cluster = LocalCluster.ofNodes(3).archiveInFolder().build();
+  private final Path bucket = cluster.directory().resolve("archive");
 
   @AfterEach
   void stop() {
@@ -27,7 +28,7 @@ class MigrationIT {
   @ParameterizedTest
   @CsvSource({"0.4.0, 4", "0.5.0, 5"})
   void nodesCanGoBackUntilAllAreUpgradedOrDeclaredDead(String release, int level) throws Exception {
-    startAllOn(release, level);
+    startAllOn(release, "--max-feature-level", String.valueOf(level));
     keelson(cluster, "stream create scans --partitions 1").output();
     keelson(cluster, "publish scans --producer-id depot first").output();
 
@@ -38,12 +39,12 @@ class MigrationIT {
               third.awaitReady();
             })
         .hasMessageContainingAll("has exited", "at feature level " + level, "Stop every node");
-    startAllOn(release, level);
+    startAllOn(release);
 
     startTwoOfThreeUpgraded();
     assertThat(keelson(cluster, "status").out()).contains("waits for nodes [3]");
     cluster.nodes().forEach(LocalNode::kill);
-    startAllOn(release, level);
+    startAllOn(release);
     keelson(cluster, "publish scans second").output();
 
     startTwoOfThreeUpgraded();
@@ -51,65 +52,68 @@ class MigrationIT {
     while (!keelson(cluster, "node list").out().contains(" down ")) {
       Thread.sleep(100);
     }
-    keelson(cluster, "node dead 3 --yes").output();
+    // Node 2 was stopped while node 1 was away, and so made node 3 its witness.
+    System.out.println(keelson(cluster, "status").out());
+    keelson(cluster, "node vouch 2 --yes").output();
+    while (keelson(cluster, "node dead 3 --yes").exitCode() != 0) {
+      Thread.sleep(100);
+    }
     cluster.node(1).awaitLog("the migration is done");
     keelson(cluster, "publish scans third").output();
 
-    assertThat(tail(cluster)).containsSubsequence("first", "second", "third");
+    assertThat(tail(cluster, "scans")).containsSubsequence("first", "second", "third");
     assertThat(keelson(cluster, "feature raise --to 2").output())
         .contains("at level " + Feature.BASE_LEVEL);
   }
 
   @Test
   void bucketOfLevelFiveIsRestoredAndServesAfterAMigration() throws Exception {
-    startAllOn("0.4.0", 5);
+    startAllOn("0.4.0");
     keelson(
             cluster,
             "stream create scans --partitions 1 --set local.retention.ms=1000 --set segment.ms=1000")
         .output();
     keelson(cluster, "publish scans first").output();
-    Path bucket = cluster.directory().resolve("archive");
-    while (!hasBackupOf("first", bucket)) {
-      Thread.sleep(100);
-    }
+    awaitBackupOf("first");
+    keelson(cluster, "stream create retired --partitions 1").output();
+    keelson(cluster, "publish retired farewell").output();
+    awaitBackupOf("farewell");
+    keelson(cluster, "stream delete retired --yes").output();
     keelson(cluster, "publish scans second").output();
-    while (!hasBackupOf("second", bucket)) {
-      Thread.sleep(100);
-    }
+    awaitBackupOf("second");
     cluster.nodes().forEach(node -> upgrade(node.id()));
 
     try (LocalCluster restored = LocalCluster.ofNodes(3).archiveInFolder().build()) {
       restored.nodes().forEach(LocalNode::startWithoutFounding);
       keelson(restored, "init --restore file://" + bucket).output();
-      assertThat(tail(restored)).containsSubsequence("first", "second");
+      assertThat(tail(restored, "scans")).containsSubsequence("first", "second");
     }
 
     cluster.startAll();
     awaitHealth();
     keelson(cluster, "publish scans third").output();
-    assertThat(tail(cluster)).containsSubsequence("first", "second", "third");
-    while (!hasBackupOf("third", bucket)) {
+    assertThat(tail(cluster, "scans")).containsSubsequence("first", "second", "third");
+    awaitBackupOf("third");
+    assertThat(keelson(cluster, "stream restore retired").output()).contains("lack");
+    assertThat(tail(cluster, "retired")).contains("farewell");
+  }
+
+  /** Waits until an object has the text, and a point and the metadata have been written since. */
+  private void awaitBackupOf(String text) throws InterruptedException {
+    String script =
+        """
+   object=$(grep -rl "$0" "$1"/*/partitions | head -1)
+   [[ $object && $(find "${object%/*}" -name 'point-*' -newer "$object") && $(find "$1"/*/metadata -type f -newer "$object") ]]
+   """;
+    while (Ran.program("", "bash", "-c", script, text, bucket.toString()).exitCode() != 0) {
       Thread.sleep(100);
     }
   }
 
-  /** Whether an object has the text, and both a point and the metadata were written after it. */
-  private static boolean hasBackupOf(String text, Path bucket) {
-    return Ran.program(
-                "",
-                "bash",
-                "-c",
-                "o=$(grep -rl $0 $1/*/partitions | head -1); [[ $o ]] && find ${o%/*} -name 'point-*' -newer $o | grep -q . && find $1/*/metadata -type f -newer $o | grep -q .",
-                text,
-                bucket.toString())
-            .exitCode()
-        == 0;
-  }
-
-  private void startAllOn(String release, int level) throws InterruptedException {
+  private void startAllOn(String release, String... flags) throws InterruptedException {
     Path launcher =
         Path.of(Ran.program("", "bin/previous-release", release).output().strip(), "bin/keelson");
-    cluster.nodes().forEach(node -> node.install(launcher, "--max-feature-level", "" + level));
+    cluster.nodes().forEach(node -> node.install(launcher, flags));
     cluster.startAll();
     awaitHealth();
   }
@@ -134,9 +138,9 @@ class MigrationIT {
     return node;
   }
 
-  private static String tail(LocalCluster of) {
+  private static String tail(LocalCluster of, String stream) {
     String server = of.node(1).http().toString();
-    return Ran.program("", LocalCluster.launcher().toString(), "tail", "scans", "-s", server)
+    return Ran.program("", LocalCluster.launcher().toString(), "tail", stream, "-s", server)
         .output();
   }
 
