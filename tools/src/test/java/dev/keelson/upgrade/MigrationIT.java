@@ -53,7 +53,7 @@ class MigrationIT {
       Thread.sleep(100);
     }
     // Node 2 was stopped while node 1 was away, and so made node 3 its witness.
-    System.out.println(keelson(cluster, "status").out());
+    assertThat(keelson(cluster, "status").out()).contains("keelson node vouch");
     keelson(cluster, "node vouch 2 --yes").output();
     while (keelson(cluster, "node dead 3 --yes").exitCode() != 0) {
       Thread.sleep(100);
@@ -74,7 +74,7 @@ class MigrationIT {
             "stream create scans --partitions 1 --set local.retention.ms=1000 --set segment.ms=1000")
         .output();
     keelson(cluster, "publish scans first").output();
-    awaitBackupOf("first");
+    
     keelson(cluster, "stream create retired --partitions 1").output();
     keelson(cluster, "publish retired farewell").output();
     awaitBackupOf("farewell");
@@ -94,6 +94,7 @@ class MigrationIT {
     keelson(cluster, "publish scans third").output();
     assertThat(tail(cluster, "scans")).containsSubsequence("first", "second", "third");
     awaitBackupOf("third");
+keelson(cluster, "feature raise --yes").output();
     assertThat(keelson(cluster, "stream restore retired").output()).contains("lack");
     assertThat(tail(cluster, "retired")).contains("farewell");
   }

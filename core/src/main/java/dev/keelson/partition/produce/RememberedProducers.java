@@ -210,7 +210,6 @@ public final class RememberedProducers {
       weight += state.producerWeight();
       state.shrinkIfIdle(replica.log().serviceMillis());
       anyCrowded |= state.producerCount() > crowded;
-      state.allowSections();
     }
     mayHaveChanged = false;
     lastCount = count;

@@ -170,7 +170,7 @@ public final class PartitionState {
   private long forgettingIndex;
   private long forgettingIdleIndex;
   private ForgottenBelow forgetsAheadBelow = ForgottenBelow.NOBODY;
-  private boolean hasSections;
+
   private List<Integer> spreads = UNSPREAD;
   private List<Integer> logSpreads = UNSPREAD;
   private Epoch logEpoch = epochs.last();
@@ -287,7 +287,6 @@ public final class PartitionState {
    */
   public void forgetTransactionsBelow(long offset) {
     transactions = new PartitionTransactions(new RecentAborts(List.of(), offset, offset));
-    allowSections();
   }
 
   public long logEndOffset() {
@@ -438,11 +437,6 @@ public final class PartitionState {
     archive = isOwn ? archive : archive.receivedAt(serviceMillis);
   }
 
-  /** Lets snapshots have the producers' ages, which takes feature level 3. */
-  public void encodeAges() {
-    producers().encodeAges();
-  }
-
   /** See {@link ProducerStates#dropEarlierBatches}. */
   public void dropEarlierBatches(int idleSeconds) {
     producers().dropEarlierBatches(idleSeconds);
@@ -469,18 +463,12 @@ public final class PartitionState {
       return null;
     }
     int count = producers().count();
-    var below = new ForgottenBelow(idle, hasSections ? Math.min(idle, startOffset()) : idle);
+    var below = new ForgottenBelow(idle, Math.min(idle, startOffset()));
     int most = count - Math.ceilDiv(count, 8);
-    if (hasSections && isRunningOut && producers().countKeptBy(below) > most) {
+    if (isRunningOut && producers().countKeptBy(below) > most) {
       below = new ForgottenBelow(idle, Math.min(idle, producers().offsetThatKeeps(most)));
     }
-    int kept = producers().countKeptBy(below);
-    if (kept == count) {
-      return null;
-    }
-    return hasSections
-        ? new PartitionCommand.ForgetIdle(below)
-        : new PartitionCommand.ForgetProducers(kept + newProducers);
+    return producers().countKeptBy(below) == count ? null : new PartitionCommand.ForgetIdle(below);
   }
 
   /** Null if none of the producer's batches has committed, or it is not in memory. */
@@ -739,8 +727,6 @@ public final class PartitionState {
     if (transactions != null && !keepsOpenOnes) {
       forgetTransactionsBelow(offset);
     }
-
-    allowSections();
   }
 
   public void commit(long index) {
@@ -762,19 +748,15 @@ public final class PartitionState {
         case EpochStarted opened -> epochs.add(opened.epoch);
         case Raised raised -> {
           fences = raised.fences;
-          allowSections();
         }
         case Passed passed -> {
           milestones = passed.milestones;
-          allowSections();
         }
         case Admits admits -> {
           admitsSince = admits.sinceVersion;
-          allowSections();
         }
         case Sealed sealed -> {
           sealedAt = sealed.hiddenAt;
-          allowSections();
         }
         case Forgot forgot -> producers().keepNewest(forgot.kept);
         case ForgotIdle forgot -> producers().forgetBelow(forgot.below);
@@ -783,7 +765,6 @@ public final class PartitionState {
         case Declared declared -> producers().declare(declared.user);
         case Spread raised -> {
           spreads = raised.spreads;
-          allowSections();
         }
         case Ignored _ -> {}
         case Untrimmed lowered ->
@@ -795,7 +776,6 @@ public final class PartitionState {
         case Allowed allowed -> cleanup = cleanup.max(allowed.offsets);
         case Indexed step -> {
           archive = step.change.apply(archive);
-          allowSections();
         }
       }
     }
@@ -1005,12 +985,6 @@ public final class PartitionState {
     return -1;
   }
 
-  /** From now on the state may use the formats of feature level 5. */
-  public void allowSections() {
-    hasSections = true;
-    encodeAges();
-  }
-
   private boolean isCompacted() {
     return cleanup.compactBelow() > 0 || cleanup.purgeBelow() > 0;
   }
@@ -1023,43 +997,33 @@ public final class PartitionState {
    */
   public ByteBuffer encode(int before, int after) {
     var sections = new Encoder();
-    if (hasSections) {
-      sections.tagged(PRODUCER_KINDS, producers(), null, all -> all.encodeKinds(sections));
-      sections.tagged(
-          ARCHIVE,
-          archive.readAt(serviceMillis),
-          ArchiveIndex.EMPTY,
-          index -> index.write(sections));
-      sections.tagged(SPREAD, spreads.getLast(), 1, sections::number);
-      sections.tagged(ADMITS_SINCE, admitsSince, 0L, sections::number);
-      sections.tagged(TRANSACTIONS, transactions, null, all -> all.write(sections));
+    sections.tagged(PRODUCER_KINDS, producers(), null, all -> all.encodeKinds(sections));
+    sections.tagged(
+        ARCHIVE, archive.readAt(serviceMillis), ArchiveIndex.EMPTY, index -> index.write(sections));
+    sections.tagged(SPREAD, spreads.getLast(), 1, sections::number);
+    sections.tagged(ADMITS_SINCE, admitsSince, 0L, sections::number);
+    sections.tagged(TRANSACTIONS, transactions, null, all -> all.write(sections));
 
-      var digest = new LogDigest(digestSinceIndex, digestSum);
-      sections.tagged(DIGEST, digest, null, each -> each.write(sections));
-      sections.ignorable(DROPPED_DEVICES, producers().dropped(), null, all -> all.write(sections));
-      sections.ignorable(
-          DROPPED_PERIODS,
-          producers().droppedPeriods(),
-          null,
-          all -> sections.bytes(ByteBuffer.wrap(all.toByteArray())));
-      sections.ignorable(
-          PRODUCER_NOTES,
-          producers().encodesNotes(),
-          false,
-          _ -> producers().encodeNotes(sections));
-      sections.tagged(FENCES, fences, Fences.NONE, all -> all.write(sections));
-      List<Integer> earlier = spreads.subList(0, Math.max(1, spreads.size() - 1));
-      sections.ignorable(
-          EARLIER_SPREADS, earlier, UNSPREAD, all -> sections.list(all, sections::number));
-      sections.tagged(MILESTONES, milestones, Milestones.NONE, all -> all.write(sections));
-      sections.tagged(SEAL, sealedAt, 0L, sections::number).end();
-    }
-    int offsets = (hasSections ? 8 : 0) + (isCompacted() ? 40 : 16);
+    var digest = new LogDigest(digestSinceIndex, digestSum);
+    sections.tagged(DIGEST, digest, null, each -> each.write(sections));
+    sections.ignorable(DROPPED_DEVICES, producers().dropped(), null, all -> all.write(sections));
+    sections.ignorable(
+        DROPPED_PERIODS,
+        producers().droppedPeriods(),
+        null,
+        all -> sections.bytes(ByteBuffer.wrap(all.toByteArray())));
+    sections.ignorable(
+        PRODUCER_NOTES, producers().encodesNotes(), false, _ -> producers().encodeNotes(sections));
+    sections.tagged(FENCES, fences, Fences.NONE, all -> all.write(sections));
+    List<Integer> earlier = spreads.subList(0, Math.max(1, spreads.size() - 1));
+    sections.ignorable(
+        EARLIER_SPREADS, earlier, UNSPREAD, all -> sections.list(all, sections::number));
+    sections.tagged(MILESTONES, milestones, Milestones.NONE, all -> all.write(sections));
+    sections.tagged(SEAL, sealedAt, 0L, sections::number).end();
+    int offsets = 8 + (isCompacted() ? 40 : 16);
     int rest = epochs.encodedBytes() + producers().encodedBytes() + sections.written().remaining();
     ByteBuffer out = ByteBuffer.allocate(before + offsets + rest + after).position(before);
-    if (hasSections) {
-      out.putLong(HAS_SECTIONS);
-    }
+    out.putLong(HAS_SECTIONS);
     if (isCompacted()) {
       out.putLong(COMPACTED).putLong(cleanup.compactBelow()).putLong(cleanup.purgeBelow());
     }
@@ -1079,8 +1043,8 @@ public final class PartitionState {
     state.appliedIndex = index;
     state.digestSinceIndex = index;
     long first = in.getLong();
-    state.hasSections = first == HAS_SECTIONS;
-    first = state.hasSections ? in.getLong() : first;
+    boolean hasSections = first == HAS_SECTIONS;
+    first = hasSections ? in.getLong() : first;
     long compactBelow = first == COMPACTED ? in.getLong() : 0;
     long purgeBelow = first == COMPACTED ? in.getLong() : 0;
     long startOffset = first == COMPACTED ? in.getLong() : first;
@@ -1088,7 +1052,7 @@ public final class PartitionState {
     state.endOffset = in.getLong();
     state.epochs.decode(in);
     state.producers().decode(in);
-    if (state.hasSections) {
+    if (hasSections) {
       var sections = new Decoder(in);
       sections.tagged(PRODUCER_KINDS, () -> state.producers().decodeKinds(sections));
       state.archive =

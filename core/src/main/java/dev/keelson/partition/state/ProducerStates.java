@@ -160,7 +160,7 @@ final class ProducerStates {
   private @Nullable BitSet droppedPeriods;
 
   private long startOffset;
-  private boolean encodesAges;
+  private boolean wasReadWithAges;
   private int nowSeconds;
 
   int count() {
@@ -217,15 +217,10 @@ final class ProducerStates {
 
   void declare(int newUser) {
     user = newUser;
-    encodesAges = true;
   }
 
   boolean isOfNamedUsers() {
     return user > 0;
-  }
-
-  void encodeAges() {
-    encodesAges = true;
   }
 
   @Nullable Producer get(long key) {
@@ -673,23 +668,16 @@ final class ProducerStates {
     ints[at + 1] = (int) value;
   }
 
-  private boolean encodesRows() {
-    return user != UNDECLARED || (encodesAges && (count > 0 || forgottenBelow.issued() > 0));
-  }
-
   private int rowBytes() {
     return 24 + count * (4 * SPAN + 1) + 4 * earlierInts;
   }
 
   int encodedBytes() {
-    return encodesRows() ? rowBytes() : 4 + 35 * count + 16 * (earlierInts / BATCH_INTS);
+    return rowBytes();
   }
 
   void encode(ByteBuffer out) {
-    if (!encodesRows()) {
-      encodeAtLevel1(out);
-      return;
-    }
+
     out.putInt(ROWS_FOLLOW).putInt(user).putLong(forgottenBelow.issued());
     out.putInt(nowSeconds).putInt(count);
     for (int place = 0; place < count; place++) {
@@ -747,32 +735,13 @@ final class ProducerStates {
     }
   }
 
-  /** That format counts sequence numbers in 64 bits, and has each batch's first. */
-  private void encodeAtLevel1(ByteBuffer out) {
-    out.putInt(count);
-    for (int place = 0; place < count; place++) {
-      int row = byKey[place];
-      Producer producer = producerAt(row);
-      int[] batches = earlierOf(row);
-      long sequence = producer.next + (producer.known > producer.next ? 1L << 31 : 0);
-      out.putLong(keyAt(row)).putShort(producer.epoch).putLong(sequence);
-      out.put((byte) (1 + batches.length / BATCH_INTS));
-      sequence -= cell(row, RECORDS);
-      out.putLong(sequence).putLong(lastOffset(row));
-      for (int i = 0; i < batches.length; i += BATCH_INTS) {
-        sequence -= batches[i];
-        out.putLong(sequence).putLong(longAt(batches, i + 1));
-      }
-    }
-  }
-
   void decode(ByteBuffer in) {
     int first = in.getInt();
     if (first != ROWS_FOLLOW) {
       decodeFromLevel1(first, in);
       return;
     }
-    encodesAges = true;
+    wasReadWithAges = true;
     user = Math.clamp(in.getInt(), UNDECLARED, BatchSender.MAX_USER);
     forgottenBelow = ForgottenBelow.both(in.getLong());
     nowSeconds = in.getInt();
@@ -828,7 +797,7 @@ final class ProducerStates {
   void resumeAt(long serviceMillis, boolean isOwn) {
     int encodedSeconds = nowSeconds;
     setTime(serviceMillis);
-    for (int row = 0; row < count && !(isOwn && encodesAges); row++) {
+    for (int row = 0; row < count && !(isOwn && wasReadWithAges); row++) {
       // The two clocks' seconds begin at different instants, and an age must never be rounded up.
       rows[row * ROW_INTS + SECONDS] += nowSeconds - encodedSeconds + 1;
     }

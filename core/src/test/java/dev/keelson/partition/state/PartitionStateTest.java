@@ -22,7 +22,6 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Cases that take too many messages or producers for a simulation, or that no simulated client
@@ -126,7 +125,6 @@ class PartitionStateTest {
   @Test
   void declaredLogForgetsNobodyByItselfAndItsSnapshotStaysSmall() {
     append(Entry.Kind.COMMAND, 0, new PartitionCommand.ProducersOf(3).encode());
-    state.allowSections();
     for (int producer = 1; producer <= ProducerStates.MAX_PRODUCERS; producer++) {
       save(batch(producer, 0, 0, 1));
       save(batch(producer, 0, 1, 1));
@@ -167,15 +165,11 @@ class PartitionStateTest {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void eitherFormatKeepsTheOffsetsOfEightBatchesAcrossAWrap(boolean hasAges) {
+  @Test
+  void snapshotKeepsTheOffsetsOfEightBatchesAcrossAWrap() {
     save(batch(1, 2, 0, Integer.MAX_VALUE - 9));
     for (int i = -10; i < 10; i += 2) {
       save(batch(1, 2, i & Integer.MAX_VALUE, 2));
-    }
-    if (hasAges) {
-      state.encodeAges();
     }
 
     PartitionState copy = copyOf(copyOf(state));
@@ -189,7 +183,6 @@ class PartitionStateTest {
 
   @Test
   void agesCarryOverToANodeWithAnotherClock() {
-    state.encodeAges();
     state.setTime(1_000_000);
     save(batch(1, 0, 0, 1));
     state.setTime(1_050_000);
@@ -201,7 +194,7 @@ class PartitionStateTest {
     copy.setTime(9_020_000);
 
     assertThat(copy.forgetIdle(60_000, 0, false))
-        .isEqualTo(new PartitionCommand.ForgetProducers(1));
+        .isEqualTo(new PartitionCommand.ForgetIdle(new ForgottenBelow(1, 0)));
   }
 
   @Test
@@ -212,7 +205,7 @@ class PartitionStateTest {
     state.setTime(100_000);
 
     assertThat(state.forgetIdle(60_000, 0, false))
-        .isEqualTo(new PartitionCommand.ForgetProducers(1));
+        .isEqualTo(new PartitionCommand.ForgetIdle(new ForgottenBelow(1, 0)));
   }
 
   /** Such a log has no entry that says when. It forgets as soon as it has too many. */
@@ -285,7 +278,6 @@ class PartitionStateTest {
 
   @Test
   void partitionThatHasForgottenAllItsProducersKnowsItAfterARestart() {
-    state.encodeAges();
     save(batch(1, 0, 0, 3));
 
     state.forgetBelow(ForgottenBelow.both(3));
@@ -295,7 +287,6 @@ class PartitionStateTest {
 
   @Test
   void idleDeviceStaysInMemoryUntilItsLastMessageIsDeleted() {
-    state.allowSections();
     save(devicesBatch(1, 0));
     save(batch(2, 0, 0, 1));
     PartitionState restarted = copyOf(state);
@@ -312,7 +303,6 @@ class PartitionStateTest {
 
   @Test
   void oldestEighthOfIdleDevicesLeaveMemoryWhenRoomIsRunningOut() {
-    state.allowSections();
     IntStream.rangeClosed(1, 80).forEach(device -> save(devicesBatch(device, 0)));
     assertThat(state.forgetIdle(60_000, 0, true)).isNull();
     state.setTime(100_000);
@@ -322,8 +312,7 @@ class PartitionStateTest {
   }
 
   @Test
-  void snapshotBelowLevel5HasTheBytesThatLevel4Has() {
-    state.encodeAges();
+  void snapshotOfLevel4IsRead() {
     save(devicesBatch(9, 0));
     ByteBuffer epochs = ByteBuffer.allocate(state.epochs().encodedBytes());
     state.epochs().encode(epochs);
@@ -331,14 +320,16 @@ class PartitionStateTest {
     level4.putInt(-1).putInt(-1).putLong(0).putInt(0).putInt(1);
     level4.putLong(9).putInt(1).putInt(1).putInt(0).putInt(0).putInt(1).putLong(0).put((byte) 0);
 
-    assertThat(state.encode(0, 0).flip()).isEqualTo(level4.flip());
+    PartitionState read = PartitionState.decode(1, level4.flip());
+
+    assertThat(read.checkSequence(devicesBatch(9, 0))).isEqualTo(new SequenceCheck.Repeat(0, true));
+    assertThat(read.checkSequence(devicesBatch(9, 1))).isEqualTo(SequenceCheck.NEXT);
   }
 
   @Test
   void snapshotSaysFromWhichPeriodsProducersHaveLeftMemory() {
     long dropped = 7L << 51;
     long kept = 8L << 51;
-    state.allowSections();
     save(Payload.of(1, Headers.batch(dropped, 0, 0, 1)));
     save(Payload.of(2, Headers.batch(kept, 0, 0, 1)));
     PartitionState restarted = copyOf(state);
@@ -350,7 +341,6 @@ class PartitionStateTest {
 
   @Test
   void snapshotSectionOfALaterReleaseIsSkippedOnlyIfItIsIgnorable() {
-    state.allowSections();
     save(devicesBatch(9, 0));
     var hint = new Encoder();
     var needed = new Encoder();
@@ -365,7 +355,6 @@ class PartitionStateTest {
 
   @Test
   void theMarksOfAnAppendByRelease050AreReadAndChangeNothing() {
-    state.allowSections();
     var mark = new Encoder();
     mark.tagged(15, 7L, null, id -> mark.number(id).number(500).number(900).end());
     ByteBuffer snapshot = withSection(mark);
