@@ -74,7 +74,7 @@ class MigrationIT {
             "stream create scans --partitions 1 --set local.retention.ms=1000 --set segment.ms=1000")
         .output();
     keelson(cluster, "publish scans first").output();
-    
+
     keelson(cluster, "stream create retired --partitions 1").output();
     keelson(cluster, "publish retired farewell").output();
     awaitBackupOf("farewell");
@@ -94,7 +94,7 @@ class MigrationIT {
     keelson(cluster, "publish scans third").output();
     assertThat(tail(cluster, "scans")).containsSubsequence("first", "second", "third");
     awaitBackupOf("third");
-keelson(cluster, "feature raise --yes").output();
+    keelson(cluster, "feature raise --yes").output();
     assertThat(keelson(cluster, "stream restore retired").output()).contains("lack");
     assertThat(tail(cluster, "retired")).contains("farewell");
   }
