@@ -105,12 +105,9 @@ public record NodeStatus(
     /** Names the oldest transaction in doubt, and the oldest other that holds readers back. */
     public static List<Notice> of(
         List<TransactionReply.Description> lasting, Metadata metadata, long wallMillis) {
-      var byDoubt =
-          lasting.stream()
-              .collect(Collectors.partitioningBy(TransactionReply.Description::isInDoubt));
       return Stream.concat(
-              ofDoubts(byDoubt.get(true), metadata).stream(),
-              ofLasting(byDoubt.get(false), metadata, wallMillis).stream())
+              ofDoubts(lasting.stream().filter(each -> each.isInDoubt()).toList(), metadata).stream(),
+              ofLasting(lasting.stream().filter(each -> !each.isInDoubt()).toList(), metadata, wallMillis).stream())
           .toList();
     }
 

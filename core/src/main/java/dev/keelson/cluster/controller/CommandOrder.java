@@ -89,7 +89,8 @@ record CommandOrder(MetadataDelta delta) {
       Footprint footprint = receipt.footprint();
       if (footprint == null || footprint.requester() == basis.requester()) {
         continue;
-      } else if (footprint.targets().contains(ONLY_ADDED)) {
+      }
+      if (footprint.targets().contains(ONLY_ADDED)) {
         footprint.targets().stream().filter(changed::contains).forEach(replaced::add);
       } else {
         changed.addAll(footprint.targets());
