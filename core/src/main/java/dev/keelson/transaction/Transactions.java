@@ -67,6 +67,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(2);
   private static final long PATIENCE_NANOS = Nanos.seconds(5);
   private static final int MAX_AWAITING_TOPIC = 10_000;
+  private static final int WIRE_VERSION_OF_RESOLVE = 7;
   private static final int MAX_ID_CHARS = 1_000;
 
   private record Addressed(long partitionId, TransactionRequest request) {
@@ -220,7 +221,22 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   /** Asks the coordinator that the request concerns. */
   public void ask(TransactionRequest request, Consumer<TransactionReply> done) {
-    send(request, () -> true, done);
+    if (request instanceof TransactionRequest.Resolve
+        && cluster.metadata().nodes().stream().anyMatch(this::cannotResolve)) {
+      done.accept(TransactionReply.of(Errors.UNSUPPORTED_VERSION));
+    } else {
+      send(request, () -> true, done);
+    }
+  }
+
+  /** Any node that is up may come to be the coordinator. Only for the control loop. */
+  private boolean cannotResolve(Node node) {
+    return cluster.isUp(node.id()) && node.release().wireVersions().max() < WIRE_VERSION_OF_RESOLVE;
+  }
+
+  @Override
+  public void commitIfInDoubt(Transaction transaction) {
+    ask(new TransactionRequest.Resolve(transaction, true), _ -> {});
   }
 
   /**

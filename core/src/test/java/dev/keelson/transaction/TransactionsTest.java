@@ -730,7 +730,7 @@ class TransactionsTest {
     assertThat(lasting()).isEmpty();
   }
 
-  /** The decision is only in set-aside files of the coordinators' topic, which nothing reads. */
+  /** The disks that return have the debit's marker. */
   @Test
   void aCommitStaysWholeThoughARecoveryGaveUpItsDecision() {
     placeOrdersOn(List.of(3));
@@ -754,11 +754,8 @@ class TransactionsTest {
     cluster.runFor(seconds(90));
 
     orders = credits;
-    assertThat(isHeldBackOn(3)).as("the committed message is not aborted").isTrue();
-    assertThat(inDoubt()).containsExactly(holder.producerId());
-    via = nodes.connect(cluster.node(1));
-    assertThat(resolve(holder, true)).isEqualTo(Errors.NONE);
-    assertThat(read()).containsExactly("credit");
+    assertThat(read()).as("the committed message").containsExactly("credit");
+    assertThat(inDoubt()).isEmpty();
   }
 
   @Test
@@ -834,6 +831,40 @@ class TransactionsTest {
     operator.awaitReturns();
 
     assertThat(operator.returnedOf("placed")).containsExactly("invoice");
+  }
+
+  @Test
+  void aTransactionInDoubtCommitsByItselfOnceADiskReturnsWithItsMarker() {
+    use(Simulation.ofNodes(6));
+    cluster.runFor(seconds(3));
+    List<SimNode> majority = cluster.nodes().subList(4, 6);
+    majority.forEach(SimNode::crash);
+    cluster.runFor(seconds(10));
+    Holder holder = init("a", 5 * TIMEOUT_MILLIS);
+    majority.forEach(SimNode::start);
+    cluster.runFor(seconds(3));
+    placeOrdersOn(List.of(5, 6, 4));
+    write(holder, 0, "kept");
+    cluster.runFor(seconds(1));
+    cluster.node(4).crash();
+    cluster.runFor(seconds(3));
+    write(holder, 1, "lost");
+    after(end(holder, true));
+    cluster.runFor(seconds(1));
+    majority.forEach(SimNode::crash);
+    cluster.node(4).start();
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recover(cluster.node(1));
+    cluster.runFor(seconds(20));
+    assertThat(inDoubt()).containsExactly(holder.producerId());
+
+    majority.forEach(SimNode::start);
+    cluster.runFor(seconds(30));
+    operator.awaitReturns();
+
+    assertThat(read()).containsExactly("kept");
+    assertThat(operator.returnedOf("placed")).containsExactly("lost");
   }
 
   private void placeOrdersOn(List<Integer> replicas) {

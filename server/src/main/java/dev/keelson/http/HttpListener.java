@@ -158,7 +158,7 @@ public final class HttpListener {
     routes.addAll(new FleetRoutes(cluster, node.accounts()).routes());
     routes.addAll(new QuotaRoutes(cluster).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());
-    routes.addAll(new TransactionRoutes(cluster, node.transactions()).routes());
+    routes.addAll(new TransactionRoutes(node.transactions()).routes());
     routes.addAll(new MergeRoutes(cluster).routes());
     routes.addAll(new RestoreRoutes(cluster, node.restores()).routes());
     routes.addAll(new DeletedStreamRoutes(cluster).routes());

@@ -9,4 +9,7 @@ public interface Coordinators {
    * Says true only if it is certain that no marker of the transaction will come to the partition.
    */
   void isOver(Transaction transaction, long partitionId, Consumer<Boolean> done);
+
+  /** A set-aside file has the transaction's commit, so no operator need decide it. */
+  default void commitIfInDoubt(Transaction transaction) {}
 }

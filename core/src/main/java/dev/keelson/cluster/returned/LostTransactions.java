@@ -52,7 +52,7 @@ final class LostTransactions {
   private final Map<Transaction, List<Parcel.Item>> sought = new TreeMap<>();
 
   /** A commit marker of the files, and its batches that the partition has kept. */
-  private record Commit(Parcel.Item marker, List<Parcel.Item> kept) {}
+  private record Commit(Transaction transaction, Parcel.Item marker, List<Parcel.Item> kept) {}
 
   private final SortedMap<Long, Commit> commitsOfKept = new TreeMap<>();
   private final Map<Long, Boolean> commitsByEndOffset = new HashMap<>();
@@ -149,7 +149,7 @@ final class LostTransactions {
     List<Parcel.Item> kept = onMarker(entry.payload()).stream().filter(this::isKept).toList();
     if (!kept.isEmpty() && TransactionalBatches.commits(entry.payload())) {
       Parcel.Item marker = itemOf(entry);
-      commitsOfKept.put(marker.span().endOffset(), new Commit(marker, kept));
+      commitsOfKept.put(marker.span().endOffset(), new Commit(TransactionalBatches.transactionOf(entry.payload()), marker, kept));
     }
   }
 
@@ -226,6 +226,9 @@ final class LostTransactions {
         page -> {
           var decided = doubted.headMap(page.nextOffset(), true);
           if (decided.isEmpty()) {
+            commitsOfKept.values().stream()
+                .filter(each -> each.kept.getLast().span().endOffset() >= doubted.firstKey())
+                .forEach(each -> coordinators.commitIfInDoubt(each.transaction));
             attempt.fail(UNDECIDED);
             return;
           }

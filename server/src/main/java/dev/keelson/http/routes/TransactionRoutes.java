@@ -15,9 +15,7 @@ import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Commits or aborts a transaction that a recovery has left in doubt. */
-public record TransactionRoutes(Cluster cluster, Coordinator coordinator) {
-  private static final int FIRST_WIRE_VERSION = 7;
-
+public record TransactionRoutes(Coordinator coordinator) {
   public List<Route> routes() {
     return List.of(
         Route.of("POST /v1/transactions/*/commit", Route.onCluster(ALTER), each -> end(each, true)),
@@ -31,19 +29,10 @@ public record TransactionRoutes(Cluster cluster, Coordinator coordinator) {
       throw Problem.badRequest(
           "Give the %d characters by which 'keelson status' names a transaction in doubt."
               .formatted(Transaction.NAME_CHARS));
-    } else if (cluster.metadata().nodes().stream().anyMatch(this::isTooOld)) {
-      throw new Problem(
-          Problem.Kind.CONFLICT,
-          "Upgrade the nodes that still run 0.5.0 first. The transaction stays open until then.");
     }
     coordinator.ask(
         new TransactionRequest.Resolve(Transaction.named(name), commits),
         reply -> exchange.attempt(() -> exchange.reply(answerTo(reply.error(), commits))));
-  }
-
-  /** Any node that is up may come to be the coordinator. */
-  private boolean isTooOld(Node node) {
-    return cluster.isUp(node.id()) && node.release().wireVersions().max() < FIRST_WIRE_VERSION;
   }
 
   private static Response answerTo(Errors error, boolean commits) {
@@ -57,6 +46,7 @@ public record TransactionRoutes(Cluster cluster, Coordinator coordinator) {
           throw new Problem(
               Problem.Kind.CONFLICT,
               "This transaction has already been " + (commits ? "aborted." : "committed."));
+      case UNSUPPORTED_VERSION -> throw new Problem(Problem.Kind.CONFLICT, "Upgrade the nodes that still run 0.5.0 first. The transaction stays open until then.");
       default ->
           throw new Problem(
               Problem.Kind.OUTCOME_UNKNOWN,
