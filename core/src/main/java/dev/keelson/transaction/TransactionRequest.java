@@ -79,7 +79,10 @@ public sealed interface TransactionRequest {
     }
   }
 
-  /** An operator ends a transaction that is in doubt. It needs wire version 7, and is asked on the control loop. */
+  /**
+   * An operator ends a transaction that is in doubt. It needs wire version 7, and is asked on the
+   * control loop.
+   */
   record Resolve(Transaction transaction, boolean commits) implements TransactionRequest {}
 
   /** An operator aborts the open transaction of this producer. */

@@ -15,7 +15,6 @@ import dev.keelson.transaction.TransactionReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,8 +105,11 @@ public record NodeStatus(
     public static List<Notice> of(
         List<TransactionReply.Description> lasting, Metadata metadata, long wallMillis) {
       return Stream.concat(
-              ofDoubts(lasting.stream().filter(each -> each.isInDoubt()).toList(), metadata).stream(),
-              ofLasting(lasting.stream().filter(each -> !each.isInDoubt()).toList(), metadata, wallMillis).stream())
+              ofDoubts(lasting.stream().filter(each -> each.isInDoubt()).toList(), metadata)
+                  .stream(),
+              ofLasting(
+                  lasting.stream().filter(each -> !each.isInDoubt()).toList(), metadata, wallMillis)
+                  .stream())
           .toList();
     }
 

@@ -149,7 +149,9 @@ final class LostTransactions {
     List<Parcel.Item> kept = onMarker(entry.payload()).stream().filter(this::isKept).toList();
     if (!kept.isEmpty() && TransactionalBatches.commits(entry.payload())) {
       Parcel.Item marker = itemOf(entry);
-      commitsOfKept.put(marker.span().endOffset(), new Commit(TransactionalBatches.transactionOf(entry.payload()), marker, kept));
+      commitsOfKept.put(
+          marker.span().endOffset(),
+          new Commit(TransactionalBatches.transactionOf(entry.payload()), marker, kept));
     }
   }
 

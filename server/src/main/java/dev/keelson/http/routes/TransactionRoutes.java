@@ -2,8 +2,6 @@ package dev.keelson.http.routes;
 
 import static org.apache.kafka.common.acl.AclOperation.ALTER;
 
-import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.metadata.Node;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Response;
@@ -46,7 +44,10 @@ public record TransactionRoutes(Coordinator coordinator) {
           throw new Problem(
               Problem.Kind.CONFLICT,
               "This transaction has already been " + (commits ? "aborted." : "committed."));
-      case UNSUPPORTED_VERSION -> throw new Problem(Problem.Kind.CONFLICT, "Upgrade the nodes that still run 0.5.0 first. The transaction stays open until then.");
+      case UNSUPPORTED_VERSION ->
+          throw new Problem(
+              Problem.Kind.CONFLICT,
+              "Upgrade the nodes that still run 0.5.0 first. The transaction stays open until then.");
       default ->
           throw new Problem(
               Problem.Kind.OUTCOME_UNKNOWN,
