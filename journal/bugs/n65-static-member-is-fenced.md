@@ -17,3 +17,7 @@ if it reaches a new coordinator before its successor's first heartbeat there; if
 One without auto-commit always did. The fix is kept, since the bug took only an outage, and these take two live members with one instance ID. `RebalanceTest.newCoordinatorFencesAReplacedStaticMemberThatHasDroppedItsId` is expected to fail.
 
 **Checked again** by another model, by reading. No full fix exists: a replaced member's join with no ID is that of a restarted one, which must be admitted.
+
+**Tried again, to see whether a wait or a refusal would do.** Six real librdkafka members were paused and replaced, with no other fault. The three with auto-commit were fenced. The three without sent a heartbeat, ignored its `FENCED_INSTANCE_ID`, joined, and fenced their successors.
+So holding the heartbeat or the commit until the holder is heard cannot end the bug: the join decides. Only its connection tells it from a restarted member's, and after a change of coordinator that is new too, as in the test.
+To hold every such join for a session would take away what static membership is for. Nothing was changed.

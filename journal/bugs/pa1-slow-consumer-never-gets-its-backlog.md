@@ -15,9 +15,11 @@ With no live partition, it got 189 KiB of the 1,024 that it asked for, whenever 
 | Once a consumer has come back after over a second, its batches are kept while the node has memory to spare. | A read of over 0.5 s, as from a bucket, is never delivered. |
 | Each time that they cannot be kept, the wait doubles, up to 8 s, until batches from disk have been sent. | The same, on a node that is short of memory. |
 
+In the same 30 s Java now gets 1,924 messages of the backlog, kafka-python 1,924 and kafkajs 962, each with all the live ones. A fetch of 1,024 KiB gets 949.
+
 **Not chosen.** A fixed wait for those who pause for over 0.5 s would leave a consumer that pauses for 0.3 s with small answers. To keep every consumer's batches would hold memory for those that never return.
 
-**What is left.** If memory stays short and each read takes over 8 s, a slow consumer with a live partition still gets no backlog.
+**What is left.** On a disk whose reads take over 0.5 s, an answer has only one paced read, of about 190 KiB. If memory stays short and each read takes over 8 s, a slow consumer with a live partition still gets no backlog.
 An HTTP read and an MQTT feed each wait for their own read of one partition, and keep what it gives, so they did not have the fault.
 
 **Tests.** `SlowConsumerTest`.

@@ -59,6 +59,9 @@ final class FetchCursor {
   /** Every idle partition of a gateway's client has such a read waiting, so it is small. */
   private static final int AWAITED_BYTES = 16 << 10;
 
+  /** The heap that such a read takes. It cannot be called off, and so may outlive its cursor. */
+  private static final int LONG_POLL_HEAP_BYTES = 512;
+
   final Key key;
 
   /** Belongs to the session's {@link CursorTable}. */
@@ -340,7 +343,7 @@ final class FetchCursor {
     if (nextOffset >= endOffset && nextOffset <= serving.endOffset()) {
       unservedSinceNanos = SERVED;
       cold = false;
-      if (serving instanceof ForwardedReader forwarded) {
+      if (serving instanceof ForwardedReader forwarded && !forwarded.isAwaitingMore()) {
         awaitMore(forwarded);
       }
     } else if (mustRebuildTable(call)) {
@@ -362,11 +365,13 @@ final class FetchCursor {
   /** What the long poll brings is staged if there is room. Otherwise a visit reads it again. */
   private void awaitMore(ForwardedReader forwarded) {
     long offset = nextOffset;
+    context.heap().charge(LONG_POLL_HEAP_BYTES);
     forwarded.awaitMore(
         offset,
         Math.min(maxBytes, AWAITED_BYTES),
         poll.isolation(),
         result -> {
+          context.heap().charge(-LONG_POLL_HEAP_BYTES);
           if (!forwarded.equals(reader)) {
             return;
           }

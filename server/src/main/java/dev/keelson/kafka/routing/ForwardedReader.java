@@ -82,20 +82,22 @@ public final class ForwardedReader implements PartitionReader {
     readOrWait(offset, maxBytes, 0, isolation, done);
   }
 
-  /** Reads once there is something at {@code offset}. It does nothing if it is already waiting. */
+  public boolean isAwaitingMore() {
+    return isAwaitingMore;
+  }
+
+  /** Reads once there is something at {@code offset}. Only one such call may be under way. */
   public void awaitMore(long offset, int maxBytes, Isolation isolation, Consumer<ReadResult> done) {
-    if (!isAwaitingMore) {
-      isAwaitingMore = true;
-      readOrWait(
-          offset,
-          maxBytes,
-          LONG_POLL_NANOS,
-          isolation,
-          result -> {
-            isAwaitingMore = false;
-            done.accept(result);
-          });
-    }
+    isAwaitingMore = true;
+    readOrWait(
+        offset,
+        maxBytes,
+        LONG_POLL_NANOS,
+        isolation,
+        result -> {
+          isAwaitingMore = false;
+          done.accept(result);
+        });
   }
 
   /** A failure is answered after a pause, since the caller will try again. */
