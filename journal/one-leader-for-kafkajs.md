@@ -50,3 +50,12 @@ A backlog in many partitions is slower, since the consumer has one fetch under w
 A consumer no longer joins its group again at each change of leader: 24 joins during the slow disks became none.
 
 At first a stopping gateway went on serving its consumers, which then crashed on the closed port and restarted. It now answers `NOT_LEADER_OR_FOLLOWER`, and they move.
+
+## A third way to lose
+
+A rolling upgrade from 0.5.0 under the same load still lost messages, as the old nodes name the true leaders. But one shared producer then went on losing whole sends, 6,876 messages, with every node upgraded.
+
+By kafkajs's code, `refreshMetadata` notes its seed's address, waits for the answer, and then gives the seed the ID that is listed at that address. If a closed connection has replaced the seed meanwhile, another node's object gets that ID.
+A send to that node then finds no partitions under its ID, goes out empty, and succeeds. That probably accounts for most of the table's 35,445 too.
+
+An empty request from kafkajs now gets `INVALID_REQUEST`. The error is final, since neither a refresh nor a closed connection mends the object.

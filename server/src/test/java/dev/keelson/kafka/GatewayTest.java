@@ -31,6 +31,7 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -181,6 +182,15 @@ class GatewayTest {
         .filteredOn(part -> part.partitionIndex() == 0)
         .extracting(PartitionData::highWatermark)
         .containsExactly(2L);
+  }
+
+  @Test
+  void sendThatKafkajsHasEmptiedByMistakeFails() {
+    var empty = new ProduceRequestData().setAcks((short) -1);
+
+    assertThat(KafkaRequests.errorOf(kafkajs.ask(7, empty, new ProduceResponseData())))
+        .isEqualTo(Errors.INVALID_REQUEST);
+    assertThat(kafkajs.ask(8, empty, new ProduceResponseData()).responses()).isEmpty();
   }
 
   @Test

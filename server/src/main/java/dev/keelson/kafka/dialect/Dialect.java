@@ -39,7 +39,12 @@ public final class Dialect {
   private static final Dialect OTHER_UNNAMED = new Dialect("");
 
   private static final Dialect KAFKAJS =
-      new Dialect("", Quirk.NEEDS_ONE_LEADER, Quirk.REUSES_NUMBERS, TAKES_PARTIAL_FETCH);
+      new Dialect(
+          "",
+          Quirk.NEEDS_ONE_LEADER,
+          Quirk.REUSES_NUMBERS,
+          Quirk.SENDS_NOTHING_BY_MISTAKE,
+          TAKES_PARTIAL_FETCH);
 
   /** A client of Kafka 2.0 asks for metadata as kafkajs does, and so must be served as it is. */
   private static final Dialect OF_KAFKA_2_0 = new Dialect("", Quirk.NEEDS_ONE_LEADER);

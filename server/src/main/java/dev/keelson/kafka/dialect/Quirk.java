@@ -13,6 +13,11 @@ public enum Quirk {
   /** It gives a failed request's sequence numbers to its next send. */
   REUSES_NUMBERS,
 
+  /**
+   * Once it has mixed up two nodes' IDs, it sends empty requests and takes its messages for saved.
+   */
+  SENDS_NOTHING_BY_MISTAKE,
+
   /** It takes a base offset of -1 to mean that none of the batch's offsets is known. */
   KNOWS_UNKNOWN_OFFSET,
 

@@ -106,7 +106,21 @@ public final class ProduceApi implements Api<ProduceRequest> {
 
   @Override
   public void handle(Call call, ProduceRequest request) {
-    new Produce(call, request.acks()).begin(request);
+    if (request.batches().isEmpty()
+        && request.acks() != 0
+        && call.shows(Quirk.SENDS_NOTHING_BY_MISTAKE)) {
+      call.reply(refusalOfNothing());
+    } else {
+      new Produce(call, request.acks()).begin(request);
+    }
+  }
+
+  /** Only a partition can have an error, so one is made up. */
+  private static ProduceResponseData refusalOfNothing() {
+    var partition = new PartitionProduceResponse().setErrorCode(Errors.INVALID_REQUEST.code());
+    var response = new ProduceResponseData();
+    response.responses().add(new TopicProduceResponse().setPartitionResponses(List.of(partition)));
+    return response;
   }
 
   /** One request. Its parts are published in order, and all before any of the next request. */
