@@ -61,6 +61,11 @@ public record ArchiveSettings(
     return memory.limitBytes() / 2;
   }
 
+  /** How far behind the bucket counts as being, while it is not known what it has. */
+  public long overdueMillis() {
+    return Nanos.toMillis(maxBehindNanos()) + 1;
+  }
+
   /** The pause before something that has failed is tried again: a second, in production. */
   public long retryNanos() {
     return intervalNanos / 45;

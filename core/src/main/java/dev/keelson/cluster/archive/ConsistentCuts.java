@@ -22,6 +22,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,11 +49,22 @@ public final class ConsistentCuts {
   /** False while {@link #lastCutNanos} only says when this node began to lead. */
   private boolean knowsLastCut;
 
-  /** The last cut that this leader has stored, and whether the bucket has since lost it. */
-  private @Nullable ConsistentCut ownCut;
+  /**
+   * What a cut relies on. It has nothing of a stream whose uploads were off, and the bucket may have
+   * lost it, so a change in either outdates it.
+   */
+  private record Basis(long losses, Set<UUID> withoutUploads) {
+    boolean holdsIn(Basis now) {
+      return losses == now.losses && now.withoutUploads.containsAll(withoutUploads);
+    }
+  }
 
-  private boolean isLost;
-  private long checkedLosses;
+  /** That of this leader's last cut, or of the last time when it needed none. */
+  private @Nullable Basis basis;
+
+  private Set<UUID> withoutUploads = Set.of();
+  private long countedVersion = -1;
+  private long uploadsChangedAt;
 
   public ConsistentCuts(
       Loop loop,
@@ -70,6 +84,13 @@ public final class ConsistentCuts {
     noteTopics();
     cluster.onChange(this::noteTopics);
     loop.every(archive.client().settings().retryNanos(), this::tick);
+    partitions.onLeadership(
+        leadership -> {
+          if (leadership.partitionId() == Cluster.CONTROLLER_PARTITION) {
+            basis = null;
+            tick();
+          }
+        });
   }
 
   static int coordinatorsIn(Metadata metadata) {
@@ -94,45 +115,44 @@ public final class ConsistentCuts {
         coordinatorsIn(metadata) == 0 ? null : new HashSet<>(partitionsOf(Topic.GROUPS, metadata)));
   }
 
+  private Basis presentBasis() {
+    Metadata metadata = cluster.metadata();
+    if (countedVersion != metadata.contentVersion()) {
+      countedVersion = metadata.contentVersion();
+      Set<UUID> before = withoutUploads;
+      withoutUploads =
+          metadata.allTopics().stream()
+              .filter(topic -> !topic.settings().cleanupPolicy().isBackedUp())
+              .map(Topic::id)
+              .collect(Collectors.toSet());
+      uploadsChangedAt = withoutUploads.containsAll(before) ? uploadsChangedAt : metadata.version();
+    }
+    return new Basis(archive.client().losses(), withoutUploads);
+  }
+
+  /** The backup is overdue until this leader has stored a cut that still holds. */
   private void tick() {
     LeaderHandle leadership = partitions.leadership(Cluster.CONTROLLER_PARTITION);
     if (leadership == null || coordinatorsIn(cluster.metadata()) == 0) {
       lastCutNanos = loop.nanos();
       knowsLastCut = false;
-      ownCut = null;
-      isLost = false;
+      basis = leadership == null ? null : presentBasis();
       dueAtNanos = loop.nanos();
-    } else if (!isBusy && loop.nanos() >= dueAtNanos && archive.client().isTrusted()) {
+      archive.setBacklogAge(Archive.CUTS, -1);
+      archive.setSeenAfter(Archive.CUTS, null);
+      return;
+    }
+    if (basis != null && !basis.holdsIn(presentBasis())) {
+      basis = null;
+      dueAtNanos = loop.nanos();
+    }
+    if (!isBusy && loop.nanos() >= dueAtNanos && archive.client().isTrusted()) {
       isBusy = true;
       new Attempt(leadership.epoch()).begin();
     }
-    checkOwnCut();
-    long ageNanos =
-        loop.nanos() - lastCutNanos + (isLost ? archive.client().settings().maxBehindNanos() : 0);
+    long ageNanos = loop.nanos() - lastCutNanos;
     archive.setBacklogAge(Archive.CUTS, ageNanos > intervalNanos ? Nanos.toMillis(ageNanos) : -1);
-  }
-
-  /** Without its cut, a restore would have none of the messages that are uploaded again. */
-  private void checkOwnCut() {
-    BucketClient client = archive.client();
-    ConsistentCut own = ownCut;
-    if (own == null || own.points().isEmpty() || isLost || checkedLosses == client.losses()) {
-      return;
-    }
-    checkedLosses = client.losses();
-    client.call(
-        bucket -> {
-          ConsistentCut found = new MetadataFolder(bucket, client.clusterFolder()).newestCut();
-          return found == null || found.points().isEmpty() || found.wallMillis() < own.wallMillis();
-        },
-        isGone -> {
-          if (isGone == null) {
-            checkedLosses = -1;
-          } else if (isGone && own.equals(ownCut)) {
-            isLost = true;
-            dueAtNanos = loop.nanos();
-          }
-        });
+    archive.setSeenAfter(Archive.CUTS, basis == null ? Archive.NOT_SEEN : basis.losses);
   }
 
   private Optional<ConsistentCut> newestIn(Bucket bucket) throws IOException {
@@ -168,6 +188,7 @@ public final class ConsistentCuts {
     private final long number = ++count;
     private final long beganNanos = loop.nanos();
     private final long wallMillis = loop.wallMillis();
+    private final Basis begunOn = presentBasis();
     private final int epoch;
     private long heldVersion;
 
@@ -182,17 +203,20 @@ public final class ConsistentCuts {
     }
 
     void begin() {
-      steps.askAll(Step.COUNT, id, leaders -> goOnIf(leaders.sum == sumOfPartitions(), this::hold));
+      askAll(Step.COUNT, leaders -> goOnIf(leaders.sum == sumOfPartitions(), this::hold));
+    }
+
+    /** A leader that has yet to hear that uploads are on would give a point with no messages. */
+    private void askAll(Step step, Consumer<Tally> done) {
+      steps.askAll(step, id, uploadsChangedAt, done);
     }
 
     private void hold() {
-      steps.askAll(
-          Step.HOLD,
-          id,
+      askAll(Step.HOLD,
           held -> {
             if (held.sum == coordinatorsIn(cluster.metadata())) {
               heldVersion = cluster.metadata().version();
-              steps.askAll(Step.CAPTURE, id, this::release);
+              askAll(Step.CAPTURE, this::release);
             } else {
               release(new Tally());
             }
@@ -200,9 +224,7 @@ public final class ConsistentCuts {
     }
 
     private void release(Tally captured) {
-      steps.askAll(
-          Step.RELEASE,
-          id,
+      askAll(Step.RELEASE,
           released -> {
             contentVersion = cluster.metadata().contentVersion();
             points.putAll(captured.points);
@@ -215,9 +237,7 @@ public final class ConsistentCuts {
     }
 
     private void collect() {
-      steps.askAll(
-          Step.COLLECT,
-          id,
+      askAll(Step.COLLECT,
           parts -> {
             points.putAll(parts.points);
             awaited.removeAll(parts.points.keySet());
@@ -246,11 +266,11 @@ public final class ConsistentCuts {
                   stored != null,
                   () -> {
                     isBusy = false;
-                    ownCut = cut;
-                    isLost = false;
+                    basis = begunOn;
                     lastCutNanos = beganNanos;
                     knowsLastCut = true;
                     dueAtNanos = beganNanos + intervalNanos * 8 / 9;
+                    tick();
                   }));
     }
 

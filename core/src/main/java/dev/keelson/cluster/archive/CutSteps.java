@@ -88,8 +88,15 @@ public final class CutSteps {
             question -> {
               var in = new Decoder(question);
               Step step = in.constant(Step.values());
-              long cut = in.end(in.bits());
-              return reply -> take(step, cut, tally -> reply.accept(tally.encode()));
+              long cut = in.bits();
+              long version = in.end(in.tagged(1, in::number, 0L));
+              return reply -> {
+                if (cluster.metadata().version() < version) {
+                  reply.accept(new Tally().encode());
+                } else {
+                  take(step, cut, tally -> reply.accept(tally.encode()));
+                }
+              };
             });
   }
 
@@ -97,10 +104,11 @@ public final class CutSteps {
     coordinators = own;
   }
 
-  /** Has every node take the step. */
-  void askAll(Step step, long cut, Consumer<Tally> done) {
+  /** Has every node take the step, unless its metadata is older than the version. */
+  void askAll(Step step, long cut, long version, Consumer<Tally> done) {
+    var out = new Encoder();
     query.ask(
-        new Encoder().constant(step).bits(cut).end().written(),
+        out.constant(step).bits(cut).ignorable(1, version, 0L, out::number).end().written(),
         () -> false,
         answers -> {
           var all = new Tally();

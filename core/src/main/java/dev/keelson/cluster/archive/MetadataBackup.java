@@ -49,7 +49,7 @@ public final class MetadataBackup {
   /** The last snapshot that this node has stored, while it leads. */
   private @Nullable Snapshot stored;
 
-  /** How many of the bucket's losses came before this node led, or before its last snapshot. */
+  /** How many of the bucket's losses came before this leader's last snapshot. */
   private long mendedLosses;
 
   private long storedContentVersion;
@@ -79,6 +79,12 @@ public final class MetadataBackup {
     loop.every(client.settings().retryNanos(), this::tick);
     hurryAtNanos = loop.nanos();
     cluster.onChange(this::storeIfUrgent);
+    partitions.onLeadership(
+        leadership -> {
+          if (leadership.partitionId() == Cluster.CONTROLLER_PARTITION) {
+            tick();
+          }
+        });
   }
 
   private void tick() {
@@ -87,15 +93,14 @@ public final class MetadataBackup {
     if (leadership == null || !leadership.equals(lastLeadership) || cluster.isRestoring()) {
       lastLeadership = leadership;
       stored = null;
-      mendedLosses = client.losses();
+      setMendedLosses(Archive.NOT_SEEN);
       round = null;
       dueAtNanos = loop.nanos();
       archive.setBacklogAge(Cluster.CONTROLLER_PARTITION, -1);
       return;
     }
     if (mayBeLost()) {
-      long overdueNanos = client.settings().maxBehindNanos() + Nanos.millis(1);
-      dueAtNanos = Math.min(dueAtNanos, loop.nanos() - overdueNanos);
+      dueAtNanos = Math.min(dueAtNanos, loop.nanos());
     }
     long lateNanos = loop.nanos() - dueAtNanos;
     boolean isLate = lateNanos > client.settings().intervalNanos();
@@ -164,6 +169,12 @@ public final class MetadataBackup {
     return stored != null && !mayBeLost() && storedContentVersion >= contentVersion;
   }
 
+  private void setMendedLosses(long losses) {
+    mendedLosses = losses;
+    boolean isInCharge = lastLeadership != null && !cluster.isRestoring();
+    archive.setSeenAfter(Cluster.CONTROLLER_PARTITION, isInCharge ? losses : null);
+  }
+
   private boolean mayBeLost() {
     return mendedLosses != client.losses();
   }
@@ -221,7 +232,7 @@ public final class MetadataBackup {
           isBusy = false;
           if (result != null && Objects.equals(leadership, lastLeadership)) {
             stored = result;
-            mendedLosses = losses;
+            setMendedLosses(losses);
             storedContentVersion = contentVersion;
             dueAtNanos = confirmed == null ? dueAtNanos : confirmed.nanos + roundNanos();
             loop.schedule(Math.max(0, hurryAtNanos - loop.nanos()), this::storeIfUrgent);

@@ -34,6 +34,9 @@ public final class Archive {
   /** Stands in place of a partition, for the backlog of consistent cuts. */
   public static final long CUTS = -1;
 
+  /** See {@link #setSeenAfter}. */
+  public static final long NOT_SEEN = -1;
+
   /** Reads the points of the bucket's newest cut. Gives null if it has none. */
   public interface Cuts {
     @Nullable Map<Long, Stamp> newestIn(Bucket bucket) throws IOException;
@@ -42,6 +45,7 @@ public final class Archive {
   private record Untrim(long order, OptionalLong startOffset) {}
 
   final BucketClient client;
+  private final Map<Long, Long> seenAfterLosses = new ConcurrentHashMap<>();
   final ArchiveReader reader;
   final UploadQueue uploads;
   final ObjectCollector collector;
@@ -299,12 +303,29 @@ public final class Archive {
   }
 
   /**
+   * Any loop may call. Says how many of the bucket's losses came before this node last saw there what
+   * a restore needs of the partition. Unless that is all of them, the backup counts as overdue. Null
+   * says that a restore needs nothing, or that another node leads.
+   */
+  public void setSeenAfter(long partitionId, @Nullable Long losses) {
+    if (losses == null) {
+      seenAfterLosses.remove(partitionId);
+    } else {
+      seenAfterLosses.put(partitionId, losses);
+    }
+  }
+
+  /**
    * The age of the oldest message that the bucket lacks, of the partitions that this node leads.
    */
   public long behindMillis() {
     long nowNanos = control.nanos();
-    return Nanos.toMillis(
-        nowNanos - waitingSinceNanos.values().stream().reduce(nowNanos, Math::min));
+    long losses = client.losses();
+    return Math.max(
+        Nanos.toMillis(nowNanos - waitingSinceNanos.values().stream().reduce(nowNanos, Math::min)),
+        seenAfterLosses.values().stream().anyMatch(seen -> seen != losses)
+            ? client.settings().overdueMillis()
+            : 0);
   }
 
   /** Says whether a partition that this node leads has yet to look for given-up objects. */

@@ -823,6 +823,9 @@ final class Shard {
         }
         node.leaderships.set(known, leadership);
         node.onLeadership.accept(leadership);
+        if (tiering != null) {
+          tiering.onLeadership();
+        }
       }
       isRenewing = false;
       handedLeadership &= leadership == null && (raft.isLeader() || raft.isCandidate());

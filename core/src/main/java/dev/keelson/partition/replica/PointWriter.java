@@ -47,7 +47,6 @@ final class PointWriter implements CutMember {
   /** A restore reads copies one by one, so a chain with this many more than it needs is renewed. */
   private static final int SPARE_COPIES = 64;
 
-  private static final int RETRIES_OF_SILENCE = 5;
   private static final long UNCHANGED = Long.MIN_VALUE;
 
   /** A point is due when these have changed. */
@@ -115,7 +114,7 @@ final class PointWriter implements CutMember {
   private boolean isTakingOver = true;
   private long bucketLosses;
 
-  /** How many of the bucket's losses came before this term, or before its last point. */
+  /** How many of the bucket's losses came before this leader last saw a point there. */
   private long mendedLosses;
 
   private boolean isKnownToBeNewest;
@@ -141,7 +140,7 @@ final class PointWriter implements CutMember {
     termStartOffset = replica.state().endOffset();
     termStartDigest = replica.state().logDigest();
     bucketLosses = archive.client().losses();
-    mendedLosses = bucketLosses;
+    mendedLosses = termStartOffset == 0 ? bucketLosses : Archive.NOT_SEEN;
     stamp = new Stamp(recovery.version(), replica.raft().term(), 0);
 
     patience = loop.random().nextDouble(0.1, 1);
@@ -157,23 +156,25 @@ final class PointWriter implements CutMember {
     return written;
   }
 
-  /**
-   * For how long the newest point has been out of date, or -1. If a silent bucket keeps a new
-   * leader from knowing, or the bucket may have lost the point, it counts as overdue.
-   */
-  long behindMillis() {
-    boolean isUnknown =
-        written == null
-            && termStartOffset > 0
-            && archive.client().isSilentFor(RETRIES_OF_SILENCE * settings.retryNanos());
-    boolean mayBeLost =
-        mendedLosses != archive.client().losses() && replica.state().endOffset() > 0;
-    return Math.max(
-        knownBehindMillis(),
-        isUnknown || mayBeLost ? Nanos.toMillis(settings.maxBehindNanos()) + 1 : -1);
+  /** See {@link Archive#setSeenAfter}. A point from when uploads were off does not count. */
+  @Nullable Long seenAfterLosses() {
+    if (replica.state().endOffset() == 0) {
+      return null;
+    }
+    boolean uploadsHaveBegun =
+        written != null
+            && !written.extent.isBackedUp
+            && requireNonNull(replica.assignment()).policy().isBackedUp();
+    return uploadsHaveBegun ? Archive.NOT_SEEN : mendedLosses;
   }
 
-  private long knownBehindMillis() {
+  private boolean mayHaveNoPoint() {
+    Long seen = seenAfterLosses();
+    return seen != null && seen != archive.client().losses();
+  }
+
+  /** For how long the newest point has been out of date, or -1. */
+  long behindMillis() {
     return changedAtNanos == UNCHANGED ? -1 : Nanos.toMillis(loop.nanos() - changedAtNanos);
   }
 
@@ -211,7 +212,7 @@ final class PointWriter implements CutMember {
       capture(now);
     }
     boolean hasCopies = !isTiered && policy.isBackedUp();
-    if ((hasCopies && chain == null) || (hasFailed && !hasLookedUp)) {
+    if ((hasCopies && chain == null) || (!hasLookedUp && (hasFailed || mayHaveNoPoint()))) {
       lookUpLastPoint();
     } else if (!hasCopies) {
       chain = Chain.startingAt(0, false);
@@ -328,6 +329,7 @@ final class PointWriter implements CutMember {
     double share = isTakingOver ? PATIENCE_OF_NEW_LEADER * patience : patience;
     return changedAtNanos != UNCHANGED
         && (replica.state().sealedAt() != 0
+            || (hasLookedUp && mayHaveNoPoint())
             || loop.nanos() - changedAtNanos >= (long) (share * (double) settings.intervalNanos()));
   }
 
@@ -359,7 +361,11 @@ final class PointWriter implements CutMember {
         found -> {
           hasLookedUp = true;
           dateBacklogFrom(Math.max(found.chain.endOffset(), recovery.resumeOffset()));
-          goOnFrom(archive.client().wasUsedByCopy() ? FoundChain.NONE : found);
+          FoundChain own = archive.client().wasUsedByCopy() ? FoundChain.NONE : found;
+          if (own.chain.endOffset() > 0) {
+            mendedLosses = bucketLosses;
+          }
+          goOnFrom(own);
         });
   }
 
@@ -410,7 +416,7 @@ final class PointWriter implements CutMember {
       long nowMillis = replica.log().serviceMillis();
       long ageMillis =
           nowMillis - Math.min(nowMillis, replica.log().ages().storedMillis(offset + 1));
-      changedAtNanos = loop.nanos() - Nanos.millis(Math.max(ageMillis, knownBehindMillis()));
+      changedAtNanos = loop.nanos() - Nanos.millis(Math.max(ageMillis, behindMillis()));
     }
   }
 

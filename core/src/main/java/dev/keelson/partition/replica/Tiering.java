@@ -71,6 +71,7 @@ public final class Tiering {
   private boolean hasSoughtSeed;
   private boolean isUntrimming;
 
+  private @Nullable Long reportedSeen;
   private boolean hasReportedBacklog;
   private boolean isUploading;
   private long retryAtNanos;
@@ -105,6 +106,14 @@ public final class Tiering {
     hadRoomAtNanos = loop.nanos();
   }
 
+  /** A new leader knows nothing of what the bucket has, and says so at once. */
+  public void onLeadership() {
+    noteEndOfTerm();
+    if (replica.assignment() != null && !replica.isController()) {
+      reportSeen(beginPoints().seenAfterLosses());
+    }
+  }
+
   /** Called a few times a second, even while the replica sleeps, and once when it is deleted. */
   public void review() {
     noteEndOfTerm();
@@ -114,6 +123,7 @@ public final class Tiering {
       keepReupload(false, false);
       replica.relyOnArchive(false, LocalRetention.ALL);
       reportBacklog(-1);
+      reportSeen(null);
       archive.setSearching(replica.partitionId(), false);
       archive.setInheriting(replica.partitionId(), false);
       return;
@@ -139,7 +149,7 @@ public final class Tiering {
     long unsavedMillis = backUp(policy, local != null);
     if (reupload != null && reupload.isMending()) {
       long ageMillis = log.serviceMillis() - log.ages().storedMillis(log.startOffset() + 1);
-      unsavedMillis = Math.max(ageMillis, Nanos.toMillis(settings.maxBehindNanos()) + 1);
+      unsavedMillis = Math.max(ageMillis, settings.overdueMillis());
     }
     reportBacklog(replica.raft().isLeader() ? Math.max(waitedMillis, unsavedMillis) : -1);
     archive.setInheriting(replica.partitionId(), replica.awaitsSeed() || isInheriting());
@@ -194,6 +204,7 @@ public final class Tiering {
       archive.led().remove(replica.partitionId(), points);
       points = null;
       inheritance = null;
+      reportSeen(null);
     }
   }
 
@@ -201,12 +212,26 @@ public final class Tiering {
   private long backUp(CleanupPolicy policy, boolean isTiered) {
     if (!replica.raft().isEstablished() || replica.isController()) {
       return -1;
-    } else if (points == null) {
+    }
+    PointWriter writer = beginPoints();
+    writer.review(policy, isTiered);
+    reportSeen(writer.seenAfterLosses());
+    return writer.behindMillis();
+  }
+
+  private PointWriter beginPoints() {
+    if (points == null) {
       points = new PointWriter(loop, archive, replica, this::review);
       archive.led().put(replica.partitionId(), points);
     }
-    points.review(policy, isTiered);
-    return points.behindMillis();
+    return points;
+  }
+
+  private void reportSeen(@Nullable Long losses) {
+    if (!Objects.equals(losses, reportedSeen)) {
+      reportedSeen = losses;
+      archive.setSeenAfter(replica.partitionId(), losses);
+    }
   }
 
   /** After a recovery the replica is another member, whose offsets may have other messages. */

@@ -35,6 +35,8 @@ import dev.keelson.sim.transactions.TransactionWorkload;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
+import dev.keelson.cluster.Cluster;
+import java.util.function.Consumer;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -428,7 +430,6 @@ class SoundBackupTest {
   }
 
   @Test
-  @KnownBug(id = "UD3", failsWith = "a cut after the empty first one")
   void aNewBucketIsNotHealthyBeforeItHasACut() {
     Simulation cluster = withTransactionsAtProductionPace();
     cluster.bucket().objects.keySet().removeIf(key -> !key.contains("/marker-"));
@@ -437,9 +438,84 @@ class SoundBackupTest {
     assertHasACutOnceHealthy(cluster);
   }
 
+  @Test
+  void aStreamWithTransactionsIsNotHealthyBeforeACutHasItsFirstUploads() {
+    Simulation cluster = withTransactionsAtProductionPace(early -> setUploads(early, false));
+    List<String> saved = cluster.readAll("table");
+    setUploads(cluster, true);
+    cluster.runFor(seconds(1));
+    awaitHealthy(cluster);
+
+    Simulation restored = restored(cluster);
+    restored.isolation = Isolation.STORED;
+    assertThat(restored.readAll("table")).isNotEmpty().containsAll(lastOf(saved));
+  }
+
+  @Test
+  void aCompactedStreamIsNotHealthyBeforeItsFirstUploads() {
+    var stream = atProductionPace();
+    stream.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, true);
+    stream.set(TopicSetting.CLEANUP_POLICY, "compact");
+    put(stream, "depot", "open");
+    stream.cluster.runFor(seconds(70));
+    stream.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, false);
+    stream.cluster.runFor(seconds(1));
+    awaitHealthy(stream.cluster);
+
+    assertThat(restored(stream.cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void aChangeOfLeaderLeavesTheBackupInDoubtOnlyUntilItHasLooked() {
+    var stream = atProductionPace();
+    stream.publish(3);
+    stream.cluster.runFor(seconds(70));
+    stream.leader().crash();
+    stream.leader();
+
+    assertThat(stream.cluster.runUntil(() -> isHealthy(stream.cluster), seconds(3))).isTrue();
+  }
+
+  private static List<String> lastOf(List<String> rows) {
+    return rows.subList(rows.size() - 1, rows.size());
+  }
+
+  private static void setUploads(Simulation cluster, boolean areOn) {
+    var edits = List.of(SettingEdit.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, !areOn));
+    cluster.submit(
+        new Command.AlterSettings(requireNonNull(cluster.metadata().topic("table")).id(), edits));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aLostBucketIsNotHealthyAgainJustBecauseItsLeadersHaveChanged(int stopped) {
+    var stream = atProductionPace();
+    Simulation cluster = stream.cluster;
+    stream.set(TopicSetting.CLEANUP_POLICY, "compact");
+    put(stream, "depot", "open");
+    cluster.runFor(seconds(70));
+    stream.bucket.objects.keySet().removeIf(key -> !key.contains("/marker-"));
+    cluster.nodes().forEach(node -> clientOf(node).noteLoss());
+    cluster.node(stopped).crash();
+    cluster.leaderOf(NAME);
+    cluster.await("a controller", () -> cluster.currentLeaderOf(Cluster.CONTROLLER_PARTITION) != null);
+    awaitHealthy(cluster);
+
+    assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  private static void awaitHealthy(Simulation cluster) {
+    assertThat(cluster.runUntil(() -> isHealthy(cluster), seconds(20))).isTrue();
+  }
+
   private static Simulation withTransactionsAtProductionPace() {
+    return withTransactionsAtProductionPace(_ -> {});
+  }
+
+  private static Simulation withTransactionsAtProductionPace(Consumer<Simulation> prepare) {
     Simulation cluster = forTransactions();
     var workload = new TransactionWorkload(cluster, TransactionWorkload.Plant.NONE);
+    prepare.accept(cluster);
     cluster.runFor(seconds(1));
     workload.finish();
     cluster.bucket().intervalNanos = ArchiveSettings.INTERVAL_NANOS;
