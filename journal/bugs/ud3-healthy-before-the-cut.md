@@ -8,6 +8,18 @@
 
 **Fix.** After a loss it looks for its cut. If that is gone, it makes another at once, and reports the backup as behind until then.
 
-**What is left.** A partition's backlog still ends with its point, and not with the cut that names it. That shows for a few seconds with a new leader and a new bucket, and by the code for up to 40 s when a stream's uploads are turned on. No fix was tried.
+That left the same fault in four more forms: a new leader of a partition or of the controller took the bucket to be whole; a cut counted though it was from before a stream's uploads were on; so did a compacted stream's point; and a loss showed only at each leader's next review.
 
-**Test.** `SoundBackupTest.aLostBucketIsNotHealthyAgainBeforeItHasACut`. `aNewBucketIsNotHealthyBeforeItHasACut` is expected to fail.
+## In 0.6.0
+
+**One rule.** Each part of the backup (a partition's point, the metadata, the cut) tells `Archive` how many of the bucket's losses came before its present leader last *saw* it there. Unless that is all of them, the backup is overdue.
+`Archive` compares when it is asked, so a loss shows at once. A new leader has seen nothing. A partition's leader looks up the last point, and the controller's stores a snapshot and a cut of its own. A point or a cut from when uploads were off does not count.
+The look for a lost cut, and the special case for a silent bucket, are gone.
+
+**Tried first.** To count the node as overdue for 2 s after any loss, until all leaders had reported. That is a guess at a time, and too short with many replicas.
+And at first a partition's writer of points was made at its first review. A new stream that had messages by then counted as unseen, and `BadBucketTest` showed the extra requests. It is now made as the term begins.
+
+**Cost.** Two requests for each change of a partition's leader. The status is degraded until they are answered, and after a change of the controller's leader until it has made a cut. The alerts wait five minutes, so none fires.
+A change of a stream's settings shows at the next review, up to a second after its answer.
+
+**Tests.** In `SoundBackupTest`: `aNewBucketIsNotHealthyBeforeItHasACut`, `aStreamWithTransactionsIsNotHealthyBeforeACutHasItsFirstUploads` and `aLostBucketIsNotHealthyAgainJustBecauseItsLeadersHaveChanged` failed before the fix. `aCompactedStreamIsNotHealthyBeforeItsFirstUploads` was written with it.
