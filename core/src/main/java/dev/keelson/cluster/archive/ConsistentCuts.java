@@ -50,8 +50,8 @@ public final class ConsistentCuts {
   private boolean knowsLastCut;
 
   /**
-   * What a cut relies on. It has nothing of a stream whose uploads were off, and the bucket may have
-   * lost it, so a change in either outdates it.
+   * What a cut relies on. It has nothing of a stream whose uploads were off, and the bucket may
+   * have lost it, so a change in either outdates it.
    */
   private record Basis(long losses, Set<UUID> withoutUploads) {
     boolean holdsIn(Basis now) {
@@ -212,7 +212,8 @@ public final class ConsistentCuts {
     }
 
     private void hold() {
-      askAll(Step.HOLD,
+      askAll(
+          Step.HOLD,
           held -> {
             if (held.sum == coordinatorsIn(cluster.metadata())) {
               heldVersion = cluster.metadata().version();
@@ -224,7 +225,8 @@ public final class ConsistentCuts {
     }
 
     private void release(Tally captured) {
-      askAll(Step.RELEASE,
+      askAll(
+          Step.RELEASE,
           released -> {
             contentVersion = cluster.metadata().contentVersion();
             points.putAll(captured.points);
@@ -237,7 +239,8 @@ public final class ConsistentCuts {
     }
 
     private void collect() {
-      askAll(Step.COLLECT,
+      askAll(
+          Step.COLLECT,
           parts -> {
             points.putAll(parts.points);
             awaited.removeAll(parts.points.keySet());

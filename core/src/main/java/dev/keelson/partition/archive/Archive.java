@@ -303,9 +303,9 @@ public final class Archive {
   }
 
   /**
-   * Any loop may call. Says how many of the bucket's losses came before this node last saw there what
-   * a restore needs of the partition. Unless that is all of them, the backup counts as overdue. Null
-   * says that a restore needs nothing, or that another node leads.
+   * Any loop may call. Says how many of the bucket's losses came before this node last saw there
+   * what a restore needs of the partition. Unless that is all of them, the backup counts as
+   * overdue. Null says that a restore needs nothing, or that another node leads.
    */
   public void setSeenAfter(long partitionId, @Nullable Long losses) {
     if (losses == null) {

@@ -18,6 +18,7 @@ import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.Sealed;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.archive.RestoreResult;
@@ -35,9 +36,8 @@ import dev.keelson.sim.transactions.TransactionWorkload;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
-import dev.keelson.cluster.Cluster;
-import java.util.function.Consumer;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -498,7 +498,8 @@ class SoundBackupTest {
     cluster.nodes().forEach(node -> clientOf(node).noteLoss());
     cluster.node(stopped).crash();
     cluster.leaderOf(NAME);
-    cluster.await("a controller", () -> cluster.currentLeaderOf(Cluster.CONTROLLER_PARTITION) != null);
+    cluster.await(
+        "a controller", () -> cluster.currentLeaderOf(Cluster.CONTROLLER_PARTITION) != null);
     awaitHealthy(cluster);
 
     assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
