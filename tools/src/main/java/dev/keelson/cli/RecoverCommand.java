@@ -382,7 +382,7 @@ final class RecoverCommand implements Callable<Integer> {
       case CHANGING ->
           "A node has yet to act on the newest metadata. Try again; if this stays, look at its disk.";
       case NO_REPLICA ->
-          "No node with a replica answers. Start one of them, with an empty folder if need be, or delete the stream.";
+          "No node with a replica answers. Start one of them, with an empty folder if need be, or erase the stream.";
     };
   }
 

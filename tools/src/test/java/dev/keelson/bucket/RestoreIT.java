@@ -264,7 +264,7 @@ class RestoreIT {
   void aDeletedStreamComesBack() throws Exception {
     cluster.keelson("stream delete deleted --yes");
 
-    assertThat(cluster.keelson("stream restore deleted")).contains("deleted/0");
+    assertThat(cluster.keelson("stream restore deleted")).contains("as it was");
     assertThat(readAll(List.of(new TopicPartition("deleted", 0))))
         .extracting(ConsumerRecord::value)
         .containsExactly("parcel");

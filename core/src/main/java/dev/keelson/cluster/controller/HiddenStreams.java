@@ -1,5 +1,6 @@
 package dev.keelson.cluster.controller;
 
+import java.util.function.IntPredicate;
 import static dev.keelson.cluster.metadata.ValueFamily.ERASED;
 import static java.util.Objects.requireNonNull;
 
@@ -110,22 +111,27 @@ final class HiddenStreams {
    * whether it has to wait for that.
    */
   boolean makeRoom(MetadataDelta delta, Predicate<FreedRoom> fits) {
-    var freed = new FreedRoom();
-    if (delta.committed().hiddenTopics().isEmpty() || fits.test(freed)) {
+    if (delta.committed().hiddenTopics().isEmpty() || fits.test(new FreedRoom())) {
       return false;
     } else if (delta.deletesTopics()) {
       return true; // Their room counts only once the delta has committed.
     }
-    var oldest = new ArrayList<Topic>();
-    for (Topic topic : oldestFirst(delta).toList()) {
-      oldest.add(topic);
-      freed.add(topic, delta.committed());
-      if (fits.test(freed)) {
-        drop(oldest, delta, "the nodes have no room for more replicas");
-        return true;
-      }
-    }
-    return false;
+    List<Topic> all = oldestFirst(delta).toList();
+IntPredicate suffice = count -> fits.test(new FreedRoom(all.subList(0, count), delta.committed()));
+if (!suffice.test(all.size())) {
+return false;
+}
+int enough = all.size();
+for (int tooFew = 0; enough - tooFew > 1; ) {
+int middle = (tooFew + enough) / 2;
+if (suffice.test(middle)) {
+enough = middle;
+} else {
+tooFew = middle;
+}
+}
+drop(all.subList(0, enough), delta, "the nodes have no room for more replicas");
+return true;
   }
 
   /** Returns whether any has gone. */

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.placement;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.metadata.Metadata;
@@ -12,7 +13,14 @@ public final class FreedRoom {
   private final Int2IntCounterMap replicasByNode = new Int2IntCounterMap(0);
   private long metadataBytes;
 
-  public void add(Topic topic, Metadata metadata) {
+  /** None. */
+public FreedRoom() {}
+
+public FreedRoom(List<Topic> topics, Metadata metadata) {
+topics.forEach(topic -> add(topic, metadata));
+}
+
+private void add(Topic topic, Metadata metadata) {
     metadataBytes += Metadata.sizeBytesOfTopic(topic.name(), topic.settings());
     for (long partitionId : topic.partitionIds()) {
       Placement placement = requireNonNull(metadata.placement(partitionId));

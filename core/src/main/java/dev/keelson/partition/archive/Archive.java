@@ -246,7 +246,10 @@ public final class Archive {
     cuts = stored;
   }
 
-  /** Blocks. What a restore of the cluster would now start the partition from. */
+  /** Whether this node's disk should give up the archived files of hidden streams. */
+public boolean isDiskNearlyFull() { return store.isNearlyFull(); }
+
+/** Blocks. What a restore of the cluster would now start the partition from. */
   public Optional<RestorePoint.Stored> pointToRestore(
       long partitionId, RecoveryPoint recovery, Bucket bucket) throws IOException {
     return RestorePoint.toRestore(

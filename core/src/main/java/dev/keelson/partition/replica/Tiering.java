@@ -308,18 +308,20 @@ public final class Tiering {
 
   /**
    * A full disk would refuse publishes, so it gives up the older half of what is archived. Only
-   * whole segments go, so if that has not helped, it gives up all. So does a hidden stream at once.
+   * whole segments go, so if that has not helped, it gives up all. A hidden stream does so before the disk is full.
    */
   private LocalRetention toKeep(@Nullable LocalRetention local) {
     if (local == null) {
       return LocalRetention.ALL;
-    }
-    if (!links.health().report().isFull()) {
+} else if (replica.isHidden() && archive.isDiskNearlyFull()) {
+return local.atMost(0);
+}
+if (!links.health().report().isFull()) {
       hadRoomAtNanos = loop.nanos();
       return local;
     }
     boolean staysFull = loop.nanos() - hadRoomAtNanos > PATIENCE_WITH_FULL_DISK_NANOS;
-    return local.atMost(staysFull || replica.isHidden() ? 0 : log.sizeBytes() / 2);
+    return local.atMost(staysFull ? 0 : log.sizeBytes() / 2);
   }
 
   private boolean mayPropose() {

@@ -409,7 +409,10 @@ public final class DiskStore implements Store {
   }
 
   @Override
-  public boolean isFull() {
+public boolean isNearlyFull() { return space.isNearlyFull(); }
+
+@Override
+ public boolean isFull() {
     return space.isFull();
   }
 }

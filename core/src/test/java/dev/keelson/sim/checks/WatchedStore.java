@@ -271,7 +271,10 @@ public final class WatchedStore implements Store {
   }
 
   @Override
-  public boolean isFull() {
+public boolean isNearlyFull() { return store.isNearlyFull(); }
+
+@Override
+ public boolean isFull() {
     return store.isFull();
   }
 }
