@@ -147,6 +147,6 @@ public interface Store {
   /** True while space is so short that no new messages should be stored. */
   boolean isFull();
 
-/** Whether it is full, or has only a few times its reserve left. */
-boolean isNearlyFull();
+  /** Whether it is full, or has only a few times its reserve left. */
+  boolean isNearlyFull();
 }

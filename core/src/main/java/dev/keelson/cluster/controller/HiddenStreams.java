@@ -1,6 +1,5 @@
 package dev.keelson.cluster.controller;
 
-import java.util.function.IntPredicate;
 import static dev.keelson.cluster.metadata.ValueFamily.ERASED;
 import static java.util.Objects.requireNonNull;
 
@@ -17,8 +16,8 @@ import dev.keelson.cluster.placement.FreedRoom;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -117,21 +116,22 @@ final class HiddenStreams {
       return true; // Their room counts only once the delta has committed.
     }
     List<Topic> all = oldestFirst(delta).toList();
-IntPredicate suffice = count -> fits.test(new FreedRoom(all.subList(0, count), delta.committed()));
-if (!suffice.test(all.size())) {
-return false;
-}
-int enough = all.size();
-for (int tooFew = 0; enough - tooFew > 1; ) {
-int middle = (tooFew + enough) / 2;
-if (suffice.test(middle)) {
-enough = middle;
-} else {
-tooFew = middle;
-}
-}
-drop(all.subList(0, enough), delta, "the nodes have no room for more replicas");
-return true;
+    IntPredicate suffice =
+        count -> fits.test(new FreedRoom(all.subList(0, count), delta.committed()));
+    if (!suffice.test(all.size())) {
+      return false;
+    }
+    int enough = all.size();
+    for (int tooFew = 0; enough - tooFew > 1; ) {
+      int middle = (tooFew + enough) / 2;
+      if (suffice.test(middle)) {
+        enough = middle;
+      } else {
+        tooFew = middle;
+      }
+    }
+    drop(all.subList(0, enough), delta, "the nodes have no room for more replicas");
+    return true;
   }
 
   /** Returns whether any has gone. */

@@ -68,7 +68,11 @@ record UsedName(int nextEpoch) {
     }
     delta.add(ValueFamily.LAST_RENAMING.put(ValueFamily.ONLY, delta.version()));
     RecoveryPoint beginning = beginningOf(topic, delta);
-    return topic.resumingAt(new Resumption(beginning.epoch(), beginning.resumeOffset()));
+    // The jump has an epoch to itself, which tells later where it began.
+    int epoch = Math.max(beginning.epoch(), requireNonNull(hidden.deletion()).nextEpoch());
+    return beginning.epoch() == 0
+        ? topic
+        : topic.resumingAt(new Resumption(epoch, beginning.resumeOffset()));
   }
 
   static int firstEpochFor(String name, MetadataDelta delta) {

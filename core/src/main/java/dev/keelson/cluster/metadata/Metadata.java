@@ -70,6 +70,10 @@ public final class Metadata implements ValueFamily.Values {
   private volatile long settingsVersion;
   private volatile long historiesVersion;
   private volatile long deletionsVersion;
+
+  /** Whether the changes that are being applied will raise the {@link #deletionsVersion}. */
+  private boolean hasDeletions;
+
   private volatile long nextPartitionId;
   private volatile long deletedPartitions;
   private long sizeBytes;
@@ -146,7 +150,10 @@ public final class Metadata implements ValueFamily.Values {
     return historiesVersion;
   }
 
-  /** No stream has been deleted, hidden or restored from hiding after this version. */
+  /**
+   * No stream has been deleted, hidden or restored from hiding after this version. It rises after
+   * they are seen to.
+   */
   public long deletionsVersion() {
     return deletionsVersion;
   }
@@ -517,6 +524,10 @@ public final class Metadata implements ValueFamily.Values {
     if (!applied.stream().allMatch(Metadata::isAboutGrants)) {
       contentVersion = version;
     }
+    if (!hasPublished || hasDeletions) {
+      deletionsVersion = version;
+      hasDeletions = false;
+    }
     hasPublished = true;
     appliedVersion = version;
   }
@@ -601,9 +612,7 @@ public final class Metadata implements ValueFamily.Values {
     if (appliedVersion == 0 || earlier != null) {
       settingsVersion = version;
     }
-    if (appliedVersion == 0 || (earlier == null ? 0 : earlier.hiddenAt()) != topic.hiddenAt()) {
-      deletionsVersion = version;
-    }
+    hasDeletions |= (earlier == null ? 0 : earlier.hiddenAt()) != topic.hiddenAt();
     // A shard that finds the topic goes on to look up its partitions, so those come first.
     for (long partitionId : topic.partitionIds()) {
       topicsByPartition.put(partitionId, topic);
@@ -683,7 +692,7 @@ public final class Metadata implements ValueFamily.Values {
   private void delete(UUID id) {
     Topic topic = topicsById.remove(id);
     if (topic != null) {
-      deletionsVersion = version;
+      hasDeletions = true;
       forgetHidden(id);
       freeNameOf(topic);
       sizeBytes -= sizeBytesOf(topic);

@@ -1,11 +1,11 @@
 package dev.keelson.cluster.placement;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
+import java.util.List;
 import org.agrona.collections.Int2IntCounterMap;
 
 /** The room that some topics would leave, if they went. */
@@ -14,13 +14,13 @@ public final class FreedRoom {
   private long metadataBytes;
 
   /** None. */
-public FreedRoom() {}
+  public FreedRoom() {}
 
-public FreedRoom(List<Topic> topics, Metadata metadata) {
-topics.forEach(topic -> add(topic, metadata));
-}
+  public FreedRoom(List<Topic> topics, Metadata metadata) {
+    topics.forEach(topic -> add(topic, metadata));
+  }
 
-private void add(Topic topic, Metadata metadata) {
+  private void add(Topic topic, Metadata metadata) {
     metadataBytes += Metadata.sizeBytesOfTopic(topic.name(), topic.settings());
     for (long partitionId : topic.partitionIds()) {
       Placement placement = requireNonNull(metadata.placement(partitionId));

@@ -247,9 +247,11 @@ public final class Archive {
   }
 
   /** Whether this node's disk should give up the archived files of hidden streams. */
-public boolean isDiskNearlyFull() { return store.isNearlyFull(); }
+  public boolean isDiskNearlyFull() {
+    return store.isNearlyFull();
+  }
 
-/** Blocks. What a restore of the cluster would now start the partition from. */
+  /** Blocks. What a restore of the cluster would now start the partition from. */
   public Optional<RestorePoint.Stored> pointToRestore(
       long partitionId, RecoveryPoint recovery, Bucket bucket) throws IOException {
     return RestorePoint.toRestore(

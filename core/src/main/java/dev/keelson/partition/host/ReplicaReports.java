@@ -14,13 +14,16 @@ import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.replication.HoleFiller;
+import dev.keelson.partition.state.LeaderEpochs;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -62,13 +65,30 @@ final class ReplicaReports {
 
   private static List<OffsetJump> jumpsOf(Replica replica) {
     Assignment assignment = replica.assignment();
-    List<Cut> cuts = assignment == null ? List.of() : assignment.recovery().knownCuts();
-    return cuts.isEmpty()
-        ? List.of()
-        : replica.state().epochs().history(replica.state().endOffset(), cuts).recoveries().stream()
-            .map(recovery -> new OffsetJump(recovery.keptOffset(), recovery.resumeOffset()))
-            .filter(jump -> jump.fromOffset() < jump.toOffset())
-            .toList();
+    if (assignment == null) {
+      return List.of();
+    }
+    List<Cut> cuts = assignment.recovery().knownCuts();
+    Assignment.Resumption resumption = assignment.resumption();
+    if (cuts.isEmpty() && resumption.offset() == 0) {
+      return List.of();
+    }
+    LeaderEpochs epochs = replica.state().epochs();
+    long endOffset = replica.state().endOffset();
+    var jumps = new ArrayList<OffsetJump>();
+    epochs
+        .history(endOffset, cuts)
+        .recoveries()
+        .forEach(each -> jumps.add(new OffsetJump(each.keptOffset(), each.resumeOffset())));
+    if (resumption.offset() > 0 && endOffset >= resumption.offset()) {
+      jumps.add(
+          new OffsetJump(
+              epochs.endOf(resumption.epoch() - 1, endOffset).endOffset(), resumption.offset()));
+    }
+    return jumps.stream()
+        .filter(jump -> jump.fromOffset() < jump.toOffset())
+        .sorted(Comparator.comparingLong(OffsetJump::fromOffset))
+        .toList();
   }
 
   private static boolean isStuck(Replica leader) {

@@ -435,6 +435,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     while (resumeOffset > 0
         && assignment != null
         && state.logEndOffset() < resumeOffset
+        && state.logEpoch().number() >= assignment.resumption().epoch()
         && raft.isAccepting()) {
       long from = state.logEndOffset();
       ByteBuffer gap = BatchFilter.gap(from, resumeOffset);

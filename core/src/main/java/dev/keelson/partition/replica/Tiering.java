@@ -308,15 +308,16 @@ public final class Tiering {
 
   /**
    * A full disk would refuse publishes, so it gives up the older half of what is archived. Only
-   * whole segments go, so if that has not helped, it gives up all. A hidden stream does so before the disk is full.
+   * whole segments go, so if that has not helped, it gives up all. A hidden stream does so before
+   * the disk is full.
    */
   private LocalRetention toKeep(@Nullable LocalRetention local) {
     if (local == null) {
       return LocalRetention.ALL;
-} else if (replica.isHidden() && archive.isDiskNearlyFull()) {
-return local.atMost(0);
-}
-if (!links.health().report().isFull()) {
+    } else if (replica.isHidden() && archive.isDiskNearlyFull()) {
+      return local.atMost(0);
+    }
+    if (!links.health().report().isFull()) {
       hadRoomAtNanos = loop.nanos();
       return local;
     }

@@ -24,7 +24,7 @@ public final class FreeSpace {
   public static final int KEPT_FILES = 64;
 
   private static final int RESERVE_FILES = 2 * KEPT_FILES;
-private static final int RESERVES_WHEN_NEARLY_FULL = 4;
+  private static final int RESERVES_WHEN_NEARLY_FULL = 4;
 
   /** For how many flush intervals a full disk must have had its reserve, if it has little more. */
   private static final int INTERVALS_WITH_RESERVE = 8;
@@ -85,9 +85,11 @@ private static final int RESERVES_WHEN_NEARLY_FULL = 4;
   }
 
   /** Whether it is time to free what can be spared, so that no publish is refused meanwhile. */
-public boolean isNearlyFull() { return isFull() || freeBytes() < RESERVES_WHEN_NEARLY_FULL * reserveBytes; }
+  public boolean isNearlyFull() {
+    return isFull() || freeBytes() < RESERVES_WHEN_NEARLY_FULL * reserveBytes;
+  }
 
-/** The thread that would look may be the one that waits. */
+  /** The thread that would look may be the one that waits. */
   public boolean isFull() {
     return full || disk.waitsForRoom();
   }

@@ -409,10 +409,12 @@ public final class DiskStore implements Store {
   }
 
   @Override
-public boolean isNearlyFull() { return space.isNearlyFull(); }
+  public boolean isNearlyFull() {
+    return space.isNearlyFull();
+  }
 
-@Override
- public boolean isFull() {
+  @Override
+  public boolean isFull() {
     return space.isFull();
   }
 }

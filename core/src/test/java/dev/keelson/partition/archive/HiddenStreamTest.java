@@ -17,8 +17,11 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.partition.OffsetJump;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.ReplicaManager;
+import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -97,6 +100,13 @@ class HiddenStreamTest {
 
     var saved = (Outcome.Saved) stream.publish(null, cluster.wallMillis(), "next");
     assertThat(saved.offset()).isGreaterThan(namesake.endOffset());
+    var described = new ArrayList<ReplicaManager.Description>();
+    SimNode leader = stream.leader();
+    leader.loop().execute(() -> leader.core().replicaManager().describeReplicas(described::add));
+    cluster.await("a description", () -> !described.isEmpty());
+    assertThat(described.getFirst().replicas())
+        .flatMap(ReplicaStatus::jumps)
+        .containsExactly(new OffsetJump(3, saved.offset()));
     assertThat(requireNonNull(stream.leader().leadership(stream.partitionId)).epoch())
         .isGreaterThan(namesake.epoch());
     stream.assertWhole();

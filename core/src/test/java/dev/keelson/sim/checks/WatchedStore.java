@@ -271,10 +271,12 @@ public final class WatchedStore implements Store {
   }
 
   @Override
-public boolean isNearlyFull() { return store.isNearlyFull(); }
+  public boolean isNearlyFull() {
+    return store.isNearlyFull();
+  }
 
-@Override
- public boolean isFull() {
+  @Override
+  public boolean isFull() {
     return store.isFull();
   }
 }

@@ -45,7 +45,7 @@ final class FetchSession {
   private int nextEpoch;
   private boolean usesTopicIds;
   private long fetches;
-  private long deletedPartitions;
+  private long deletionsVersion;
   private int weight;
 
   /** The most that its cursors have weighed. That stays charged, as its tables never shrink. */
@@ -164,9 +164,9 @@ final class FetchSession {
   }
 
   private void leaveDeletedPartitions() {
-    long deletedNow = context.routing().metadata().deletedPartitions();
-    if (deletedPartitions != deletedNow) {
-      deletedPartitions = deletedNow;
+    long versionNow = context.routing().metadata().deletionsVersion();
+    if (deletionsVersion != versionNow) {
+      deletionsVersion = versionNow;
       cursors.toList().forEach(FetchCursor::leaveIfDeleted);
     }
   }
