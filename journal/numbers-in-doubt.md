@@ -53,4 +53,4 @@ The simulator's checker lets no producer go back to 0 past a retained batch, whi
 
 `ProducerQuestion` now names the five questions, and is the only code that knows how they travel: as a batch without records, whose epoch is a code. Nodes of 0.5.0 ask and answer so, and a rolling upgrade needs both directions.
 What is left is the path: a question still goes through `Partitions.publish`, and its answer is an `Outcome`. It shares the forwarding, the ReadIndex, the search of the log and the closing of earlier homes with a publish.
-A call of its own would have to exist beside that path until level 7. A node of 0.5.0 answers the new question with the next number, so N71 is fixed only once the leaders are upgraded.
+A call of its own would have to exist beside that path until level 7. A node of 0.5.0 answers the new question with the next number, so N71 is fixed only once the leaders are upgraded. The first version believed that number, which would have hidden even proven holes during an upgrade. It is now capped by the upper bound.

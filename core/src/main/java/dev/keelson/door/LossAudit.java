@@ -6,6 +6,7 @@ import dev.keelson.record.Home;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +50,7 @@ final class LossAudit {
           }
         };
     Runnable askSince = () -> askIfWrittenSince(highest, ifAnswered(decide, done));
-    survey.askCounts(
-        ProducerQuestion.LEAST_MESSAGES, highest, leastByHome::put, ifAnswered(askSince, done));
+    askBounds(highest, ifAnswered(askSince, done));
   }
 
   /** The counts are younger than the highest number, so writes in between cannot fake a hole. */
@@ -58,13 +58,15 @@ final class LossAudit {
     countedBelow = survey.highestNext();
     List<Home> homes = survey.allHomes();
     Runnable askSince = () -> askIfWrittenSince(mayHaveHole() ? homes : List.of(), done);
+    askBounds(homes, ifAnswered(askSince, done));
+  }
+
+  /** A node of release 0.5.0 has only the upper bound, and gives a higher number for the lower. */
+  private void askBounds(List<Home> homes, Consumer<@Nullable Outcome> done) {
+    BiConsumer<Home, Integer> takeLeast =
+        (home, least) -> leastByHome.put(home, Math.min(least, mostByHome.getOrDefault(home, 0)));
     Runnable askLeast =
-        () ->
-            survey.askCounts(
-                ProducerQuestion.LEAST_MESSAGES,
-                homes,
-                leastByHome::put,
-                ifAnswered(askSince, done));
+        () -> survey.askCounts(ProducerQuestion.LEAST_MESSAGES, homes, takeLeast, done);
     survey.askCounts(
         ProducerQuestion.MOST_MESSAGES, homes, mostByHome::put, ifAnswered(askLeast, done));
   }

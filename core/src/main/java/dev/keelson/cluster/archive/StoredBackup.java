@@ -22,7 +22,6 @@ public final class StoredBackup implements BackupView {
 
   private final Loop loop;
   private final Cluster cluster;
-  private final Archive archive;
   private final BucketClient client;
 
   private long storedVersion;
@@ -31,7 +30,6 @@ public final class StoredBackup implements BackupView {
   public StoredBackup(Loop loop, Cluster cluster, Archive archive) {
     this.loop = loop;
     this.cluster = cluster;
-    this.archive = archive;
     client = archive.client();
   }
 
