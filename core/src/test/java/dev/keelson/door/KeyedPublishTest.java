@@ -444,18 +444,28 @@ class KeyedPublishTest {
 
   @Test
   void aDeviceThatResendsOnlySomeLostMessagesToACompactedStreamIsSentFurtherBack() {
-    int homeOfLast = Home.of("parcel-19".getBytes(UTF_8), 3).partition();
-    restoreWithOnePartitionBehind((homeOfLast + 1) % 3);
-    List<String> kept = stream.readAll();
-    int[] lost = IntStream.range(0, 40).filter(i -> !kept.contains(SCANS[i])).toArray();
-    stream.cluster.submit(new Command.AlterSettings(stream.topic().id(), EAGER_COMPACTION));
-    List<String> newer =
-        kept.stream().filter(scan -> List.of(SCANS).indexOf(scan) > lost[1]).toList();
-    stream.connect(1).send(Numbering.of("user", "van", 0), newer, _ -> {});
-    stream.cluster.runFor(seconds(15));
+    var placed = List.of(List.of(1, 2, 3), List.of(4, 5, 3), List.of(1, 2, 3));
+    var settings = TopicSettings.DEFAULT.with(EAGER_COMPACTION);
+    var scans = new Command.NewTopic("scans", 3, 3, settings, placed);
+    Simulation cluster = Simulation.ofNodes(5).withTopics(List.of(scans));
+    stream = new KeyedStream(cluster);
+    String kept = keyIn(0, 0) + "=";
+    List<String> texts =
+        List.of(kept + 0, keyIn(1, 0) + "=1", keyIn(1, 1) + "=2", kept + 3, kept + 4, kept + 5);
+    cluster.runFor(seconds(2));
+    cluster.node(3).crash();
+    cluster.runFor(seconds(2));
+    IntStream.range(0, 6).forEach(i -> stream.connect(1).publish(i, texts.get(i)));
+    List.of(4, 5).forEach(id -> cluster.node(id).crash());
+    cluster.node(3).start();
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(cluster.node(1));
+    cluster.runFor(seconds(15));
+    assertThat(stream.readAll()).containsExactly(kept + 5);
 
-    assertThat(stream.connect(2).publish(lost[1], SCANS[lost[1]]))
-        .isInstanceOf(OutOfSequence.class);
+    assertThat(stream.connect(2).publish(2, texts.get(2))).isEqualTo(new OutOfSequence(0));
+    assertThat(stream.connect(2).publish(1, texts.get(1))).isInstanceOf(Saved.class);
+    assertThat(stream.connect(2).publish(2, texts.get(2))).isInstanceOf(Saved.class);
   }
 
   @Test
