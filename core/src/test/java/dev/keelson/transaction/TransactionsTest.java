@@ -807,15 +807,8 @@ class TransactionsTest {
 
   @Test
   void lostMessagesOfATransactionThatCommitsAfterTheirDisksAreBackAreReturned() {
-    use(Simulation.ofNodes(6));
-    cluster.runFor(seconds(3));
+    Holder holder = initAwayFromTheStreamsMajority();
     List<SimNode> majority = cluster.nodes().subList(4, 6);
-    majority.forEach(SimNode::crash);
-    cluster.runFor(seconds(10));
-    Holder holder = init("a", 5 * TIMEOUT_MILLIS);
-    majority.forEach(SimNode::start);
-    cluster.runFor(seconds(3));
-    placeOrdersOn(List.of(5, 6, 4));
     cluster.node(4).crash();
     cluster.runFor(seconds(3));
     write(holder, 0, "invoice");
@@ -835,15 +828,8 @@ class TransactionsTest {
 
   @Test
   void aTransactionInDoubtCommitsByItselfOnceADiskReturnsWithItsMarker() {
-    use(Simulation.ofNodes(6));
-    cluster.runFor(seconds(3));
+    Holder holder = initAwayFromTheStreamsMajority();
     List<SimNode> majority = cluster.nodes().subList(4, 6);
-    majority.forEach(SimNode::crash);
-    cluster.runFor(seconds(10));
-    Holder holder = init("a", 5 * TIMEOUT_MILLIS);
-    majority.forEach(SimNode::start);
-    cluster.runFor(seconds(3));
-    placeOrdersOn(List.of(5, 6, 4));
     write(holder, 0, "kept");
     cluster.runFor(seconds(1));
     cluster.node(4).crash();
@@ -865,6 +851,20 @@ class TransactionsTest {
 
     assertThat(read()).containsExactly("kept");
     assertThat(operator.returnedOf("placed")).containsExactly("lost");
+  }
+
+  /** Nodes 5 and 6 are the majority of the stream, and have no coordinator. */
+  private Holder initAwayFromTheStreamsMajority() {
+    use(Simulation.ofNodes(6));
+    cluster.runFor(seconds(3));
+    List<SimNode> majority = cluster.nodes().subList(4, 6);
+    majority.forEach(SimNode::crash);
+    cluster.runFor(seconds(10));
+    Holder holder = init("a", 5 * TIMEOUT_MILLIS);
+    majority.forEach(SimNode::start);
+    cluster.runFor(seconds(3));
+    placeOrdersOn(List.of(5, 6, 4));
+    return holder;
   }
 
   private void placeOrdersOn(List<Integer> replicas) {
