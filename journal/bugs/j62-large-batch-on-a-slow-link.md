@@ -23,3 +23,5 @@ It is now asked once any move has lasted 10 s while others wait. So leaders list
 **Tried, and undone.** The waiting thread deleted the `discarded` files, which are the only ones that can go with no write. But those can be [last copies](j7-discarded-copy-is-lost.md), and a moment's filling by another program would have cost them. The wait loses nothing.
 
 `LastByteTest` shows it, and is expected to fail: a deleted log's files go only once the write has found room.
+
+**Looked at again in 0.6.0,** by reading. A deleted log's files could go before the store's checkpoint, since the deletion is durable in the metadata by then. That would pass the test but help nobody, because the metadata's own write is one of those that wait.

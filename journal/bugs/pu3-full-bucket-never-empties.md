@@ -15,3 +15,5 @@
 **Given up.** An attempt swept them all the same. The bucket emptied, but a cluster that was restored from it had a hole at its start (`EVERY_MESSAGE_HAS_A_PLACE`). A restore cannot tell that from a loss, and a full bucket takes no note that would say so.
 
 **Test.** `LostBucketTest.deletingAStreamEmptiesAFullBucket` and `objectsThatHadExpiredBeforeTheBucketFilledUpLeaveIt`. `expiredObjectsLeaveAFullBucket` is expected to fail.
+
+**Looked at again in 0.6.0,** after [hidden streams](../hidden-streams.md). An erased stream now leaves a full bucket at once, with no grace. Expired objects still stay, since the last point names them, and nothing new was built for that.
