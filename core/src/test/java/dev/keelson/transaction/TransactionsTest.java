@@ -1191,6 +1191,42 @@ class TransactionsTest {
     return holder;
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStreamFromTheBucketHasACommitOnlyIfTheEarlierReleaseLeftAnObjectForIt(boolean hasLeft) {
+    Holder holder = writeAndDeleteTheStream();
+    long partitionId = List.copyOf(cluster.metadata().hiddenTopics()).getFirst().partitionId(0);
+    SimNode leader = cluster.leaderOf(partitionId);
+    var open = new ArrayList<Transaction.Open>();
+    leader
+        .loop()
+        .execute(
+            () -> requireNonNull(leader.leadership(partitionId)).openTransactions(open::addAll));
+    leader.disk().setCapacityBytes(leader.disk().usedBytes() + (1 << 20));
+    cluster.await("its replicas to go", () -> cluster.metadata().placement(partitionId) == null);
+    leader.disk().setCapacityBytes(1L << 40);
+    cluster.runFor(seconds(3));
+    after(end(holder, true));
+    cluster.runFor(seconds(1));
+    if (hasLeft) {
+      cluster
+          .bucket()
+          .objects
+          .put(
+              "%016x/partitions/%d/commit-%s"
+                  .formatted(
+                      cluster.metadata().clusterId(),
+                      partitionId,
+                      open.getFirst().transaction().toHex()),
+              new byte[0]);
+    }
+
+    restoreTheStream();
+    cluster.runFor(seconds(90));
+
+    assertThat(read()).isEqualTo(hasLeft ? List.of("credit") : List.of());
+  }
+
   private void restoreTheStream() {
     cluster.restore(
         (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, "orders", "orders", reply));

@@ -33,7 +33,7 @@ class DeletedStreamTest {
     UUID id = stream.topicId();
     SimNode node = stream.leader();
     delete(stream);
-    node.disk().setCapacityBytes(node.disk().usedBytes());
+    node.disk().setCapacityBytes(node.disk().usedBytes() + (1 << 20));
     stream.cluster.await(
         "its replicas to go", () -> stream.cluster.metadata().topicEvenIfHidden(id) == null);
     node.disk().setCapacityBytes(1L << 40);
@@ -77,6 +77,22 @@ class DeletedStreamTest {
     stream.cluster.runFor(seconds(60));
     assertThat(SoundBackupTest.isHealthy(stream.cluster)).isTrue();
     assertThat(restored(stream.cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void aFinalPointOfTheEarlierReleaseIsStillRead() {
+    var stream = RestoreTest.withLongGrace().withHistory(5);
+    drop(stream);
+    String folder =
+        "%016x/partitions/%d/".formatted(stream.cluster.metadata().clusterId(), stream.partitionId);
+    var points = stream.bucket.objects.subMap(folder + "point-", folder + "point-none");
+    String newest = points.firstKey();
+    stream.bucket.objects.put(newest.replace("/point-", "/final-"), points.get(newest));
+    points.clear();
+
+    undelete(stream, NAME);
+
+    stream.assertWhole();
   }
 
   @Test
