@@ -203,7 +203,7 @@ public final class Subscriber {
 
   private void logRefusal(Interest interest, ReasonCode code) {
     String event =
-        "Refused the subscription of %s's client '%s' to '%s'"
+        "Refused the subscription of %s's client '%s' to '%.200s'"
             .formatted(name.user(), name.clientId(), interest.text());
     if (code.equals(TOO_WIDE)) {
       List<String> advice = coverage.adviceFor(interest.filter());
