@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * behind an error code, keep Kafka's encoding at the client's version.
  *
  * @param connection stands for the client's connection, or is {@link #OPERATOR}. If no connection
- *     is known, as in release 0.3.0, it is the node's id.
+ *     is known, it is the node's id.
  * @param earliestNanos see {@link Requester#earliestNanos}. It travels as an age.
  * @param wasFresh whether it was under {@link #FRESH_NANOS} old when its node took it
  * @param nonce random, and the same each time this request is sent
@@ -202,7 +202,7 @@ record Envelope(
 
   /** Reads what follows the address. The result shares no bytes with {@code message}. */
   static Envelope decode(ByteBuffer message, long nowNanos) {
-    message.get(); // A flag that only release 0.3.0 reads.
+    message.get(); // A flag that is no longer used.
     var in = new Decoder(message);
     int connection = in.integer();
     long nonce = in.bits();
@@ -286,7 +286,7 @@ record Envelope(
     return ByteBuffer.allocate(Short.BYTES).putShort(0, error.code());
   }
 
-  /** The answer of a node that lacks the coordinator. Earlier releases ignore the last byte. */
+  /** The answer of a node that lacks the coordinator. */
   static ByteBuffer turnedAway() {
     return ByteBuffer.allocate(Short.BYTES + 1).putShort(0, Errors.NOT_COORDINATOR.code());
   }

@@ -96,7 +96,7 @@ public interface Partitions {
    */
   void findByTime(long partitionId, long timeMillis, Consumer<OptionalLong> done);
 
-  /** Asks the leader, wherever it is. Null if it cannot answer now. It needs feature level 6. */
+  /** Asks the leader, wherever it is. Null if it cannot answer now. */
   void findMilestones(long partitionId, Consumer<@Nullable Milestones> done);
 
   /**

@@ -5,8 +5,6 @@ package dev.keelson.schema;
  * cluster's feature level has reached the feature's own. Ask {@code Metadata.isOn}.
  */
 public enum Feature {
-
-  // Level 7, since 0.6.0.
   PRODUCER_RESTARTS(7, "a device is told if an old compacted stream cannot judge its number"),
   FORWARDED_TRIMS(7, "kafkajs deletes records through any node"),
   LATE_WRITES(7, "a late write of kafkajs cannot be committed with its next transaction"),

@@ -108,7 +108,7 @@ public sealed interface StateReply {
    * The search goes on after the topic {@code last}, or has ended if that is empty.
    *
    * @param nextBytes the weight of the next message, if the asker's room did not hold it, or else
-   *     0. The search has then not ended. A keeper of release 0.4.0 pays no heed to the room.
+   *     0. The search has then not ended.
    */
   record RetainedPage(List<StoredMessage> messages, String last, int nextBytes)
       implements StateReply {

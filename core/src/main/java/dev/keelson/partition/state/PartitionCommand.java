@@ -27,7 +27,7 @@ public sealed interface PartitionCommand {
   /** Forgets all producers but the {@code kept} most recent. Level 5 has {@link ForgetIdle}. */
   record ForgetProducers(int kept) implements PartitionCommand {}
 
-  /** Drops idle producers from memory. It needs feature level 5. */
+  /** Drops idle producers from memory. */
   record ForgetIdle(ForgottenBelow below) implements PartitionCommand {}
 
   /**
@@ -43,7 +43,7 @@ public sealed interface PartitionCommand {
    */
   record ProducersOf(int user) implements PartitionCommand {}
 
-  /** Offers an object to the {@link ArchiveIndex}, and sets its clock. It needs feature level 5. */
+  /** Offers an object to the {@link ArchiveIndex}, and sets its clock. */
   record Uploaded(ArchivedObject object, long clockMillis) implements PartitionCommand {}
 
   /**
@@ -59,25 +59,24 @@ public sealed interface PartitionCommand {
   /** Moves the start offset back, over messages that the bucket still has. */
   record Untrim(long offset) implements PartitionCommand {}
 
-  /** No {@link Untrim} goes below this offset, so the objects there may go. It needs level 6. */
+  /** No {@link Untrim} goes below this offset, so the objects there may go. */
   record Floor(long offset) implements PartitionCommand {}
 
   /**
-   * From here on, no numbered batch is stored whose {@link BatchSender#spread} is lower. It needs
-   * feature level 5.
+   * From here on, no numbered batch is stored whose {@link BatchSender#spread} is lower.
    */
   record KeysSpread(int partitions) implements PartitionCommand {}
 
   /**
    * From here on, no numbered batch is stored that was admitted by metadata older than {@code
-   * version}. It needs feature level 5.
+   * version}.
    */
   record AdmitSince(long version) implements PartitionCommand {}
 
-  /** From here on, no batch is stored with a lower fence of this lane. It needs feature level 6. */
+  /** From here on, no batch is stored with a lower fence of this lane. */
   record RaiseFence(long fence) implements PartitionCommand {}
 
-  /** The batches from here on were stored by leaders that knew this. It needs feature level 6. */
+  /** The batches from here on were stored by leaders that knew this. */
   record Passed(Milestone milestone) implements PartitionCommand {}
 
   /** Has no effect. With it, release 0.5.0 noted how far it had appended a returned stream. */

@@ -43,14 +43,14 @@ public enum Service {
   WITNESS,
   VOUCH,
   LOG_DIGEST(0),
-  /** Asks every node to bring back expired messages. Only feature level 5 sends it. */
+  /** Asks every node to bring back expired messages. */
   UNTRIM,
   TRANSACTIONS(0),
-  /** A step of a cut across the partitions with transactions. Only feature level 5 sends it. */
+  /** A step of a cut across the partitions with transactions. */
   CUT,
   /** Leaders lend each other the room of an absent node. It takes wire version 6. */
   ABSENT_ROOM,
-  /** Asks a leader for its partition's milestones. Only feature level 6 sends it. */
+  /** Asks a leader for its partition's milestones. */
   MILESTONES(0),
   /** Tells a new voter of the other voters' runs. It takes wire version 6. */
   INTRODUCTION,
