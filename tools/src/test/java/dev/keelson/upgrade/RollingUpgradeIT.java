@@ -73,7 +73,7 @@ class RollingUpgradeIT {
       useEveryNode();
       // Only a controller of the previous release carries this out before the raise.
       boolean isDoomedDeleted = keelson(3, "stream delete doomed --yes").exitCode() == 0;
-      
+
       upgrade(cluster.node(2), load);
       assertThat(keelson(1, "feature raise --yes --to " + NEW_LEVEL).err())
           .contains("Not every node supports");

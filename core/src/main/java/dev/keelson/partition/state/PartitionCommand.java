@@ -62,9 +62,7 @@ public sealed interface PartitionCommand {
   /** No {@link Untrim} goes below this offset, so the objects there may go. */
   record Floor(long offset) implements PartitionCommand {}
 
-  /**
-   * From here on, no numbered batch is stored whose {@link BatchSender#spread} is lower.
-   */
+  /** From here on, no numbered batch is stored whose {@link BatchSender#spread} is lower. */
   record KeysSpread(int partitions) implements PartitionCommand {}
 
   /**
