@@ -31,3 +31,5 @@ With a message that timed out in place of the refusal, the real client sent the 
 `messageWhoseAnswerWasLostIsStoredOnceThoughAnotherIsRefused` shows the bug, and `equalMessageAfterARefusalIsNotTakenForARetry` is the second world.
 
 **Checked again** by another model, by reading. The argument holds: the node gets the same bytes in both worlds, and each answer is wrong in one.
+
+**Refuted since.** A fourth answer, "unknown", is true in both worlds. [That fix has yet to be tried](../limits-checked.md#refuted-and-still-open).
