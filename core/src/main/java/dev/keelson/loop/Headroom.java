@@ -18,15 +18,15 @@ public final class Headroom {
   private static final long LONGEST_COUNTED_NANOS = Nanos.millis(100);
 
   /** Sending a peer what it has missed, beyond what its partitions grow by. */
-  public final Pace sending = new Pace(8e6);
+  public final Pace sending = new Pace(8e6, true);
 
   /** Taking the same from peers. */
-  public final Pace receiving = new Pace(8e6);
+  public final Pace receiving = new Pace(8e6, true);
 
   /** Consumers' reads from the disk, beyond a few times what is being published. */
-  public final Pace replay = new Pace(16e6);
+  public final Pace replay = new Pace(16e6, false);
 
-  public final Pace scrub = new Pace(4e6);
+  public final Pace scrub = new Pace(4e6, false);
 
   private final List<Pace> paces = List.of(sending, receiving, replay, scrub);
   private final LongAdder publishes = new LongAdder();
@@ -36,6 +36,13 @@ public final class Headroom {
 
   /** What few ticks exceed without background work. */
   private double usualWaitNanos;
+
+  private volatile boolean isCatchingUp;
+
+  /** Whether this node is catching up, or helping a peer to. Any thread may ask. */
+  public boolean isCatchingUp() {
+    return isCatchingUp;
+  }
 
   /** Any loop may call. */
   public void onPublishSaved(long waitNanos) {
@@ -65,5 +72,6 @@ public final class Headroom {
       usualWaitNanos = isQuiet ? levelNanos : Math.min(usualWaitNanos, levelNanos);
     }
     paces.forEach(pace -> pace.adjust(nowNanos, areLate || isDiskBehind));
+    isCatchingUp = sending.isInUse() || receiving.isInUse();
   }
 }

@@ -20,7 +20,11 @@ public final class Pace {
   /** Urgent work is charged but never waits, so its debt must not hold the rest up for long. */
   private static final long LONGEST_DEBT_NANOS = Nanos.millis(500);
 
+  /** Work that has a deadline gets twice the floor each time that it has been held back so long. */
+  private static final long DEADLINE_NANOS = Nanos.seconds(30);
+
   private final double slowestBytesPerSecond;
+  private final boolean hasDeadline;
   private final AtomicLong paidUntilNanos = new AtomicLong();
   private final AtomicLong spentBytes = new AtomicLong();
   private volatile double bytesPerSecond;
@@ -28,8 +32,10 @@ public final class Pace {
   // These belong to the control loop.
   private double usedBytesPerSecond;
   private long adjustedAtNanos;
+  private long heldBackNanos;
 
-  Pace(double slowestBytesPerSecond) {
+  Pace(double slowestBytesPerSecond, boolean hasDeadline) {
+ this.hasDeadline = hasDeadline;
     this.slowestBytesPerSecond = slowestBytesPerSecond;
     bytesPerSecond = FIRST_TIMES_SLOWEST * slowestBytesPerSecond;
   }
@@ -55,20 +61,31 @@ public final class Pace {
   }
 
   boolean isQuiet() {
-    return Math.min(bytesPerSecond, usedBytesPerSecond) < 2 * slowestBytesPerSecond;
+    return Math.min(bytesPerSecond, usedBytesPerSecond) < floorBytesPerSecond() + slowestBytesPerSecond;
+  }
+
+  boolean isInUse() {
+    return usedBytesPerSecond > slowestBytesPerSecond / 2;
+  }
+
+  private double floorBytesPerSecond() {
+    return slowestBytesPerSecond * Math.min(FIRST_TIMES_SLOWEST, Math.pow(2, (double) (heldBackNanos / DEADLINE_NANOS)));
   }
 
   /** A rate that is not used has not been shown to be harmless, so it stays near what is used. */
   void adjust(long nowNanos, boolean isStrained) {
     double lately =
         1e9 * (double) spentBytes.getAndSet(0) / (double) Math.max(1, nowNanos - adjustedAtNanos);
-    adjustedAtNanos = nowNanos;
     usedBytesPerSecond += (lately - usedBytesPerSecond) / 4;
+    long elapsedNanos = nowNanos - adjustedAtNanos;
+    boolean isHeldBack = hasDeadline && isInUse() && bytesPerSecond < (FIRST_TIMES_SLOWEST + 1) * slowestBytesPerSecond;
+    heldBackNanos = Math.clamp(heldBackNanos + (isHeldBack ? elapsedNanos : -4 * elapsedNanos), 0, 3 * DEADLINE_NANOS);
+    adjustedAtNanos = nowNanos;
     double rate = bytesPerSecond;
     double provenRate =
         Math.max(1.5 * usedBytesPerSecond, FIRST_TIMES_SLOWEST * slowestBytesPerSecond);
     if (isStrained) {
-      rate = Math.max(slowestBytesPerSecond, SLOW_DOWN * rate);
+      rate = Math.max(floorBytesPerSecond(), SLOW_DOWN * rate);
     } else if (rate < provenRate) {
       rate = SPEED_UP * rate + STEP_BYTES_PER_SECOND;
     } else {

@@ -56,6 +56,20 @@ class HeadroomTest {
     assertThat(megabytesInSecond(10, _ -> 4)).isBetween(7.0, 9.0);
   }
 
+  @Test
+  void catchUpThatIsHeldBackForLongGetsAHigherFloorUntilItEnds() {
+    isDiskBehind = true;
+
+    assertThat(megabytesInSecond(35, _ -> 4)).isBetween(15.0, 17.0);
+    assertThat(megabytesInSecond(120, _ -> 4)).isBetween(30.0, 34.0);
+
+    for (int tick = 0; tick < 40 * 30; tick++) {
+      nowNanos += millis(25);
+      headroom.tick(nowNanos, false);
+    }
+    assertThat(megabytesInSecond(10, _ -> 4)).isBetween(7.0, 9.0);
+  }
+
   private double megabytesInSecond(int second, DoubleUnaryOperator waitMillisAtRate) {
     double megabytes = 0;
     for (int tick = 0; tick < 40 * second; tick++) {
@@ -72,4 +86,5 @@ class HeadroomTest {
     }
     return megabytes;
   }
+
 }

@@ -31,6 +31,12 @@ final class Replicator {
   private static final int MAX_READS = 2;
 
   /**
+   * A follower that is behind keeps its turn for this much. A partition that has caught up is safe
+   * again, and its new entries no longer have to be read from the disk, so few go at a time.
+   */
+  private static final int TURN_BYTES = 4 << 20;
+
+  /**
    * A read that a commit waits for is sent even if the credit has run out meanwhile, up to this.
    */
   private static final long MAX_OVERDRAFT_BYTES = 4 << 20;
@@ -51,6 +57,7 @@ final class Replicator {
     private int grownBytes;
 
     private int lastEntryBytes;
+    private long turnBytes;
 
     /** Whether it has had to catch up since it last had nothing to be sent. */
     private boolean wasBehind;
@@ -249,13 +256,25 @@ final class Replicator {
     for (int idle = 0;
         idle < behind.size() && creditBytes() > 0 && (mayHaveUrgent || isCatchUpAllowed()); ) {
       FollowerCursor cursor = behind.removeFirst();
+      long turnBytes = cursor.turnBytes;
       idle = !cursor.hasEntriesToSend() || catchUp(cursor) ? 0 : idle + 1;
       requeue(cursor);
+      if (cursor.turnBytes > turnBytes) {
+        keepTurn(cursor);
+      }
     }
     othersCreditBytes = 0;
     flow.askForAck();
     if (!live.isEmpty() || (mayHaveUrgent && !behind.isEmpty())) {
       lookForCredit.ask();
+    }
+  }
+
+  private void keepTurn(FollowerCursor cursor) {
+    if (cursor.turnBytes < TURN_BYTES && behind.removeLastOccurrence(cursor)) {
+      behind.addFirst(cursor);
+    } else {
+      cursor.turnBytes = 0;
     }
   }
 
@@ -391,6 +410,7 @@ final class Replicator {
         && (mayBeSent(cursor) || (cursor.isUrgent() && creditBytes() > -MAX_OVERDRAFT_BYTES))) {
       flow.wasRead(RaftCodec.encodedBytes(found.entries()), loop.nanos() - beganNanos);
       sendPaced(cursor, found.entries());
+      keepTurn(cursor);
     }
     drain.ask();
   }
@@ -404,7 +424,9 @@ final class Replicator {
   }
 
   private void sendPaced(FollowerCursor cursor, List<Entry> entries) {
-    flow.sent(RaftCodec.encodedBytes(entries));
+    int bytes = RaftCodec.encodedBytes(entries);
+    flow.sent(bytes);
+    cursor.turnBytes += bytes;
     cursor.send(entries);
   }
 }

@@ -322,6 +322,9 @@ public final class Wal {
     usualSyncNanos += (Math.min(workers.size() * MAX_GAP_NANOS, tookNanos) - usualSyncNanos) / 8;
     int gaps = (int) Math.min(workers.size(), usualSyncNanos / MIN_RELAY_GAP_NANOS);
     gapNanos = gaps < 2 ? MIN_GAP_NANOS : usualSyncNanos / gaps;
+    if (control.loops().headroom().isCatchingUp()) {
+      gapNanos = MAX_GAP_NANOS; // This leaves a volume's operations to the reads and the segments.
+    }
     maxPendingSyncs = tookNanos < QUICK_SYNC_NANOS ? Math.max(2, gaps) : 2;
   }
 
