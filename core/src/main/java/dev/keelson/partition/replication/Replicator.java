@@ -30,6 +30,9 @@ final class Replicator {
   private static final int CHUNK_BYTES = 128 << 10;
   private static final int MAX_READS = 2;
 
+  /** A volume counts operations, so a read is no smaller than this, however narrow the link. */
+  private static final int LEAST_READ_BYTES = 192 << 10;
+
   /**
    * A follower that is behind keeps its turn for this much. A partition that has caught up is safe
    * again, and its new entries no longer have to be read from the disk, so few go at a time.
@@ -59,6 +62,9 @@ final class Replicator {
     private int lastEntryBytes;
     private long turnBytes;
 
+    /** What has been read from the disk, and not yet sent. */
+    private List<Entry> readAhead = List.of();
+
     /** Whether it has had to catch up since it last had nothing to be sent. */
     private boolean wasBehind;
 
@@ -84,6 +90,22 @@ final class Replicator {
 
     private List<Entry> cached(int maxBytes) {
       return replica.cached(follower.nextIndex(), replica.raft().sendableIndex(), maxBytes);
+    }
+
+    private List<Entry> takeReadAhead(int maxBytes) {
+      if (readAhead.isEmpty() || readAhead.getFirst().index() != follower.nextIndex()) {
+        return List.of();
+      }
+      int count = 1;
+      for (long bytes = readAhead.getFirst().payload().remaining(); count < readAhead.size(); count++) {
+        bytes += readAhead.get(count).payload().remaining();
+        if (bytes > maxBytes) {
+          break;
+        }
+      }
+      List<Entry> taken = readAhead.subList(0, count);
+      readAhead = count == readAhead.size() ? List.of() : readAhead.subList(count, readAhead.size());
+      return taken;
     }
 
     private void send(List<Entry> entries) {
@@ -149,6 +171,10 @@ final class Replicator {
   private final int shards;
   private final ArrayDeque<FollowerCursor> live = new ArrayDeque<>();
   private final ArrayDeque<FollowerCursor> behind = new ArrayDeque<>();
+
+  /** Those that were last read for. No others keep what was read ahead, which bounds its memory. */
+  private final ArrayDeque<FollowerCursor> lastRead = new ArrayDeque<>();
+
   private int reads;
   private @Nullable Fitness peerFitness;
 
@@ -315,6 +341,8 @@ final class Replicator {
       cursor.queue = Queue.NONE;
       if (cursor.fromDisk) {
         cursor.fromDisk = false;
+        cursor.readAhead = List.of();
+        lastRead.remove(cursor);
         events.accept(
             new NodeEvent(NodeEvent.Kind.CATCH_UP_ENDED, cursor.replica.partitionId(), peer));
       }
@@ -370,7 +398,10 @@ final class Replicator {
       flow.sent(replica.raft().sendSnapshot(cursor.follower));
       return true;
     }
-    List<Entry> entries = cursor.cached(pacedChunkBytes(cursor));
+    List<Entry> entries = cursor.takeReadAhead(pacedChunkBytes(cursor));
+    if (entries.isEmpty()) {
+      entries = cursor.cached(pacedChunkBytes(cursor));
+    }
     if (!entries.isEmpty()) {
       sendPaced(cursor, entries);
       return true;
@@ -386,6 +417,7 @@ final class Replicator {
     }
     long index = cursor.follower.nextIndex();
     long beganNanos = loop.nanos();
+    int sendBytes = pacedChunkBytes(cursor);
     reads++;
     cursor.busyUntilNanos = Long.MAX_VALUE;
     cursor
@@ -393,13 +425,13 @@ final class Replicator {
         .log()
         .readFromIndex(
             index,
-            pacedChunkBytes(cursor),
+            cursor.isUrgent() ? sendBytes : Math.max(LEAST_READ_BYTES, sendBytes),
             cursor.isUrgent() ? Priority.URGENT : Priority.BACKGROUND,
-            read -> onRead(cursor, index, beganNanos, read));
+            read -> onRead(cursor, index, sendBytes, beganNanos, read));
     return true;
   }
 
-  private void onRead(FollowerCursor cursor, long index, long beganNanos, Read read) {
+  private void onRead(FollowerCursor cursor, long index, int sendBytes, long beganNanos, Read read) {
     reads--;
     cursor.busyUntilNanos = 0;
     if (!(read instanceof Read.Entries found)) {
@@ -408,11 +440,22 @@ final class Replicator {
         && cursor.follower.nextIndex() == index
         && !cursor.needsSnapshot()
         && (mayBeSent(cursor) || (cursor.isUrgent() && creditBytes() > -MAX_OVERDRAFT_BYTES))) {
-      flow.wasRead(RaftCodec.encodedBytes(found.entries()), loop.nanos() - beganNanos);
-      sendPaced(cursor, found.entries());
+      keepReadAhead(cursor, found.entries());
+      List<Entry> entries = cursor.takeReadAhead(sendBytes);
+      flow.wasRead(RaftCodec.encodedBytes(entries), loop.nanos() - beganNanos);
+      sendPaced(cursor, entries);
       keepTurn(cursor);
     }
     drain.ask();
+  }
+
+  private void keepReadAhead(FollowerCursor cursor, List<Entry> entries) {
+    cursor.readAhead = entries;
+    lastRead.remove(cursor);
+    lastRead.addLast(cursor);
+    if (lastRead.size() > MAX_READS + 1) {
+      lastRead.removeFirst().readAhead = List.of();
+    }
   }
 
   private int chunkBytes() {
