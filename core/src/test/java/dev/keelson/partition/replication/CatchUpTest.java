@@ -1,5 +1,7 @@
 package dev.keelson.partition.replication;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -70,6 +72,27 @@ class CatchUpTest {
     cluster.runFor(seconds(2));
 
     assertThat(backlogOf(cluster, far)).isZero();
+  }
+
+  /** Each byte is written a little more than twice, the load is 4 MB/s, and 60 MB are missed. */
+  @Test
+  void manyPartitionsCatchUpWithMostOfWhatACappedVolumeHasLeft() {
+    var cluster = Simulation.setup(3).shards(8).store(CatchUpTest::store).start().withStreams("scans", 20);
+    SimNode behind = cluster.nodes().getLast();
+    List<SimProducer> producers =
+        IntStream.range(0, 20).mapToObj(i -> cluster.producer("scans" + i).window(5).sendSteadily(40, 5_000)).toList();
+    fallBehind(cluster, behind, seconds(15));
+    cluster.nodes().forEach(node -> node.disk().setCaps(40_000_000, 2_200));
+
+    int tenths = 0;
+    while (backlogOf(cluster, behind) > 20 && ++tenths < 300) {
+      cluster.runFor(millis(100));
+    }
+
+    double leftBytesPerSecond = 40e6 / 2.1 - 4e6;
+    assertThat(60e6 / (tenths / 10.0)).isGreaterThan(0.7 * leftBytesPerSecond);
+    assertThat(producers.stream().flatMap(each -> each.timings().stream()))
+        .allMatch(timing -> timing.waitNanos() < millis(20));
   }
 
   private static void fallBehind(Simulation cluster, SimNode node, long forNanos) {

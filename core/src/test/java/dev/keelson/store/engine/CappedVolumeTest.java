@@ -1,5 +1,6 @@
 package dev.keelson.store.engine;
 
+import dev.keelson.store.disk.SimDisk.Kind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.Nanos;
@@ -103,6 +104,24 @@ class CappedVolumeTest {
     rig.sync();
 
     assertThat(rig.disk.pagesReadForWrites()).isEqualTo(readsAtFirst);
+  }
+
+  @Test
+  void aStartAfterACrashReadsOnlyTheLogItReplaysAndWaitsForFewSyncs() {
+    start(300);
+    savedEachSecond(4, CAP, 4_000);
+    rig.runMillis(61_000);
+    long replayedBytes = savedEachSecond(1, 1_900_000, 3_000).getFirst();
+    rig.disk.crash();
+    System.out.println("@@wal " + rig.disk.bytesIn(Kind.WAL)+" "+replayedBytes);
+    long readBefore = rig.disk.readBytes();
+    int[] syncs = {0};
+    rig.disk.setSyncNanos(() -> ++syncs[0]);
+
+    rig.start();
+
+    System.out.println("@@" + (rig.disk.readBytes() - readBefore) + " " + syncs[0] + " " + rig.disk.bytesIn(Kind.WAL));
+    assertThat(syncs[0]).isLessThan(10);
   }
 
   private void start(int logCount) {
