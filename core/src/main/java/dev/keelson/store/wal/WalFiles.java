@@ -138,7 +138,8 @@ public final class WalFiles {
       fileLifeNanos = loop.nanos() - enteredAtNanos;
       enteredAtNanos = loop.nanos();
     }
-    if (!preparing && spares.size() < WANTED_SPARES) {
+    // On a saturated volume each sync waits its turn, and these would take the segments' turns.
+    if (!preparing && spares.size() < WANTED_SPARES && !window.isSaturated(loop.nanos())) {
       preparing = true;
       maintenance.call(
           () ->
@@ -148,7 +149,7 @@ public final class WalFiles {
           number -> {
             preparing = number != NO_ROOM;
             if (preparing) {
-              prepare(number, window.isSaturated(loop.nanos()) ? settings.walFileBytes() - 1 : 0);
+              prepare(number, 0);
             }
           });
     }

@@ -38,7 +38,8 @@ public final class WalWindow {
   private boolean isStalling;
   private long probeDueNanos;
   private long quickestProbeNanos;
-  private volatile int probesLeft;
+  private int probesLeft;
+  private volatile boolean isProbing;
   private volatile long bytes = WIDEST_BYTES;
   private volatile long sentBytes;
   private volatile long saturatedUntilNanos;
@@ -50,7 +51,7 @@ public final class WalWindow {
   }
 
   boolean isProbing() {
-    return probesLeft > 0;
+    return isProbing;
   }
 
   /** Two syncs share the window, so that the device has work while one of them is answered. */
@@ -85,7 +86,7 @@ public final class WalWindow {
         latencyNanos = quickestProbeNanos;
         isStalling = latencyNanos > STALL_NANOS && sent <= NARROWEST_BYTES;
         probeDueNanos = nowNanos + QUEUES_BETWEEN_PROBES * queueNanos();
-        probesLeft = probesLeft - 1;
+        isProbing = --probesLeft > 0;
       }
       return;
     }
@@ -110,6 +111,7 @@ public final class WalWindow {
     if (isSaturated(nowNanos) && nowNanos >= probeDueNanos && bytes < WIDEST_BYTES) {
       quickestProbeNanos = Long.MAX_VALUE;
       probesLeft = SYNCS_PER_PROBE;
+ isProbing = true;
     }
   }
 

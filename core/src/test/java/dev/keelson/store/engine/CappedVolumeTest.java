@@ -107,21 +107,31 @@ class CappedVolumeTest {
   }
 
   @Test
-  void aStartAfterACrashReadsOnlyTheLogItReplaysAndWaitsForFewSyncs() {
+  void aStartWaitsForFewSyncsHoweverManySegmentsItWrites() {
     start(300);
-    savedEachSecond(4, CAP, 4_000);
-    rig.runMillis(61_000);
-    long replayedBytes = savedEachSecond(1, 1_900_000, 3_000).getFirst();
+    savedEachSecond(1, 1_900_000, 3_000);
     rig.disk.crash();
-    System.out.println("@@wal " + rig.disk.bytesIn(Kind.WAL)+" "+replayedBytes);
-    long readBefore = rig.disk.readBytes();
     int[] syncs = {0};
     rig.disk.setSyncNanos(() -> ++syncs[0]);
 
     rig.start();
 
-    System.out.println("@@" + (rig.disk.readBytes() - readBefore) + " " + syncs[0] + " " + rig.disk.bytesIn(Kind.WAL));
+    assertThat(rig.disk.files(Kind.SEGMENT)).hasSize(300);
     assertThat(syncs[0]).isLessThan(10);
+  }
+
+  @Test
+  void aStartThatFindsItsLogAtTheMarkReadsNoSpareFile() {
+    start(1);
+    savedEachSecond(4, CAP, 4_000);
+    rig.runMillis(61_000);
+    rig.disk.crash();
+    long logBytes = rig.disk.bytesIn(Kind.WAL);
+    long readBefore = rig.disk.readBytes();
+
+    rig.start();
+
+    assertThat(rig.disk.readBytes() - readBefore).isLessThan(logBytes / 2);
   }
 
   private void start(int logCount) {
