@@ -1,5 +1,6 @@
 package dev.keelson.store.log;
 
+import dev.keelson.store.wal.WalWindow;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.Pace;
@@ -47,6 +48,9 @@ public final class Scrubber {
   /** A step shares its thread with syncs, and may be this much longer to make up for them. */
   private static final int MAX_STEP_FACTOR = 8;
 
+  /** On a saturated volume each read waits its turn, and the segments' syncs lose theirs. */
+  private static final int INTERVALS_BETWEEN_SATURATED_STEPS = 5;
+
   private record LogSegment(DiskLog log, Segment segment) {}
 
   private final Loop loop;
@@ -54,6 +58,7 @@ public final class Scrubber {
   private final SegmentFiles files;
   private final StoreContents contents;
   private final FreeSpace space;
+  private final WalWindow window;
   private final long stepBytes;
   private final long flushIntervalNanos;
   private final Set<Long> awaitingReminder = new HashSet<>();
@@ -73,7 +78,9 @@ public final class Scrubber {
       DiskWorkers.Worker worker,
       SegmentFiles files,
       StoreContents contents,
-      FreeSpace space) {
+      FreeSpace space,
+ WalWindow window) {
+ this.window = window;
     this.loop = loop;
     this.worker = worker;
     this.rotation = loop.random().nextDouble();
@@ -185,6 +192,9 @@ public final class Scrubber {
     }
 
     long nextBytes() {
+      if (window.isSaturated(loop.nanos())) {
+        return stepBytes;
+      }
       long owedBytes = (long) (bytesPerNano * (double) (loop.nanos() - dueNanos));
       long allowedBytes = pace.bytesIn(flushIntervalNanos / STEPS_PER_INTERVAL);
       return Math.clamp(Math.min(owedBytes, allowedBytes), stepBytes, MAX_STEP_FACTOR * stepBytes);
@@ -194,6 +204,9 @@ public final class Scrubber {
     long pauseNanosAfter(long bytes) {
       dueNanos += (long) ((double) Math.max(bytes, stepBytes) / bytesPerNano);
       pace.spend(bytes, loop.nanos());
+      if (window.isSaturated(loop.nanos())) {
+        dueNanos = Math.max(dueNanos, loop.nanos() + INTERVALS_BETWEEN_SATURATED_STEPS * flushIntervalNanos);
+      }
       return Math.max(dueNanos - loop.nanos(), pace.delayNanos(loop.nanos()));
     }
   }

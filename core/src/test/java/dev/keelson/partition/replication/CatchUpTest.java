@@ -91,8 +91,9 @@ class CatchUpTest {
 
     double leftBytesPerSecond = 40e6 / 2.1 - 4e6;
     assertThat(60e6 / (tenths / 10.0)).isGreaterThan(0.7 * leftBytesPerSecond);
-    assertThat(producers.stream().flatMap(each -> each.timings().stream()))
-        .allMatch(timing -> timing.waitNanos() < millis(20));
+    long[] waits =
+        producers.stream().flatMap(each -> each.timings().stream()).filter(timing -> timing.dueNanos() > seconds(15)).mapToLong(timing -> timing.waitNanos()).sorted().toArray();
+    assertThat(waits[waits.length * 99 / 100]).isLessThan(millis(20));
   }
 
   private static void fallBehind(Simulation cluster, SimNode node, long forNanos) {

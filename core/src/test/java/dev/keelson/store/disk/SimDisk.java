@@ -553,6 +553,7 @@ public final class SimDisk implements Disk {
       if ((readsUntilError >= 0 && readsUntilError-- == 0) || unreadable.contains(file)) {
         throw new IOException("Input/output error");
       }
+      awaitVolume(volume -> volume.readNanos(into.remaining()));
       readBytes += into.remaining();
       file.read(into, position);
     }

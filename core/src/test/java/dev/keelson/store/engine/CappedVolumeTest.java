@@ -43,6 +43,18 @@ class CappedVolumeTest {
   }
 
   @Test
+  void theScrubLeavesTheSegmentsTheirShare() {
+    start(20);
+    savedEachSecond(28, CAP / 4, 16_000);
+    rig.disk.setCaps(CAP, 3_000);
+
+    List<Long> saved = savedEachSecond(10, 3 * CAP / 2, 16_000);
+
+    assertThat(saved).allMatch(bytes -> bytes > CAP * 36 / 100);
+    assertThat(saved.stream().mapToLong(each -> each).sum()).isLessThan(10 * CAP * 6 / 10);
+  }
+
+  @Test
   void onceTheBacklogHasClearedNoWaitIsLong() {
     start(20);
     rig.disk.setCaps(CAP, 3_000);

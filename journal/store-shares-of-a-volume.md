@@ -1,0 +1,75 @@
+# Shares of a saturated volume
+
+**The problem.** [A burst stopped all writes](bugs/ra2-burst-stops-writes.md), and a catch-up used a third of what a volume had left.
+All figures are from the model of a capped volume. No real volume was tried. Unless they say "three runs", they are single runs on a busy machine, and rough.
+
+**The roofline.** A byte goes to the log, with 4% of checksums and marks, and to a segment. With whole pages and checkpoints, a volume carries about 45% of its cap.
+For messages of 16 KB that is 280 a second at 10 MB/s and 850 at 30. For 60 KB at 125 it is about 1,000.
+
+## Overload
+
+A device serves whoever has the most queued, so a share is a matter of queue depth.
+
+| part | does |
+|---|---|
+| `WalWindow` | The log keeps only 50 ms of writes on their way, or twice the disk's own latency. A probe measures that latency now and then. |
+| `SegmentSyncer` | While records wait for that window, each piece of the segments is what the log has written since the last, and 5% more. |
+| `Store.isBacklogged` | Beyond three windows, a leader takes one entry at a time for each partition. Otherwise the backlog would be written twice more, in each checkpoint. What has committed without this disk does not count, so a frozen leader goes on. |
+| `Checkpointer.roomBytes` | The last limit gives room in step with the checkpoint's syncs. So a start may have to replay twice that limit. Near the reserve of space it still holds appends until the checkpoint ends. |
+
+| acknowledged in each second of a backlog | 0.5.0 | now |
+|---|---|---|
+| 10 MB/s, 16 KB | 293 to 1,049, and a stop if it lasts | 199 to 283, and 250 or more after four seconds; before the scrub gave way |
+| 30 MB/s, 16 KB | 907 to 2,543 in three runs, and a stop if it lasts | 832 to 928, after a first second of 1,197 |
+| 125 MB/s, 60 KB | stops of 6 and 3 s | 957 to 1,234, after a first second of 1,540 |
+
+**The price.** A short burst was absorbed at up to the whole cap. It now gets half, so its backlog lasts longer.
+
+**Each part by itself** was not timed on processes. These are the worst seconds of `CappedVolumeTest`'s four loads, in MB, where 3.6 is the roofline:
+
+| | worst seconds |
+|---|---|
+| the window and the shares, with drafts and paced syncs still sent whole | 1.6, 1.7, 1.7, 2.2 |
+| drafts and all syncs go through the syncer's pieces | 2.4, 2.4, 1.7, 2.9 |
+| a probe of 64 KB, a queue of twice the latency and not thrice, and at most two pieces owed | 3.0, 3.3, 3.3, 3.3 |
+
+### Wrong guesses
+
+- **Any small sync shows the disk's latency.** It also waits behind a piece, so the estimate grew to 99 ms, and acknowledgments came in lumps.
+- **The window can grow by steps.** A disk that turned to 500 ms then took a quarter of its load for six seconds. A stall now opens the window at once.
+- **The scrub is small.** It shares the syncer's thread, and each of its reads waits a turn on the volume. From half a minute after a start, the log therefore got 1,600 a second at 125 MB/s, and later 540. On a saturated volume the scrub now takes one step in 10 s.
+- **I first blamed the log's spare files** for that, which take three turns each. To let a saturated log make its own changed nothing, and was kept.
+- **A limit on each partition's share at the leader,** or on each link's credit, was only reasoned about. Neither bounds what a follower's log queues.
+
+### What is left
+
+- At 10 MB/s and 55% of the lasting rate, p99 during a checkpoint was 100 to 130 ms, against 70 to 85 in 0.5.0. It was not traced, nor measured again. It began when the scrub does.
+- Thousands of partitions were overloaded only by arithmetic, and a hundred in the simulator.
+
+## The read before a sync
+
+A write that ends inside a page which is not cached makes the kernel read that page, under the writer's lock: 670 to 850 times a second on ext4.
+A frame that begins a page now fills the rest of it with zeros. The next frame begins in those zeros, as it would in a new file, so the format is the same, and no sector of a frame is written twice.
+The device writes whole pages anyway, so this costs no bytes. To start each frame on a page would cost 2 KB a sync, and need a new format. The model counts such reads now, and `CappedVolumeTest` finds none.
+
+## Catch-up
+
+With 2,500 partitions at 25 MB/s, a volume of 125 has about 32 MB/s left, and more while the segments' writes can be put off.
+
+| | gains, MB/s | p99 in its later seconds, ms |
+|---|---|---|
+| 0.5.0, three runs | 12; 18; 18 | 14 to 29 |
+| with the changes above | 22 | 16 to 33 |
+| a few partitions at a time, and syncs 2 ms apart meanwhile | 17, and 4 with smaller segments | 13 to 33 |
+| and reads of 192 KB at least | 38 | 11 to 19 |
+| the same, three runs | 43; 37; 41 | 10 to 19 |
+
+I had guessed that the pace was too timid. But each read was cut to half of a shard's window, as little as 16 KB, which by arithmetic used up the leaders' operations. Large reads were the whole gain. The third row's changes were not timed apart from them afterwards.
+The first second or two after the node's start still have a p99 of 90 to 150 ms, against 35 to 96 in 0.5.0.
+
+The floor doubles for each 30 s that a catch-up is held back, up to 32 MB/s. A deadline by the backlog's size would leave a rebuild of terabytes unpaced for hours.
+
+## A plain publish
+
+15,000 a second on 250 streams, with no caps, three runs in turn: p99 was 9.9; 7.3; 6.5 ms before and 7.1; 7.1; 9.5 after. Messages for a CPU-second were 5,929; 6,710; 6,987 and 6,562; 6,913; 5,979. So no difference showed.
+The later build had other changes of the release too, and lacked those to the scrub and the spare files.
