@@ -66,6 +66,7 @@ With 2,500 partitions at 25 MB/s, a volume of 125 has about 32 MB/s left, and mo
 
 I had guessed that the pace was too timid. But each read was cut to half of a shard's window, as little as 16 KB, which by arithmetic used up the leaders' operations. Large reads were the whole gain. The third row's changes were not timed apart from them afterwards.
 The first second or two after the node's start still have a p99 of 90 to 150 ms, against 35 to 96 in 0.5.0.
+The simulator shows a p99 of 123 ms on volumes of 40 MB/s, once it charges for reads. The first pace of 32 MB/s is the suspect. That is open, as SC1b.
 
 The floor doubles for each 30 s that a catch-up is held back, up to 32 MB/s. A deadline by the backlog's size would leave a rebuild of terabytes unpaced for hours.
 
