@@ -35,7 +35,7 @@ public final class Pace {
   private long heldBackNanos;
 
   Pace(double slowestBytesPerSecond, boolean hasDeadline) {
- this.hasDeadline = hasDeadline;
+    this.hasDeadline = hasDeadline;
     this.slowestBytesPerSecond = slowestBytesPerSecond;
     bytesPerSecond = FIRST_TIMES_SLOWEST * slowestBytesPerSecond;
   }
@@ -61,7 +61,8 @@ public final class Pace {
   }
 
   boolean isQuiet() {
-    return Math.min(bytesPerSecond, usedBytesPerSecond) < floorBytesPerSecond() + slowestBytesPerSecond;
+    return Math.min(bytesPerSecond, usedBytesPerSecond)
+        < floorBytesPerSecond() + slowestBytesPerSecond;
   }
 
   boolean isInUse() {
@@ -69,7 +70,8 @@ public final class Pace {
   }
 
   private double floorBytesPerSecond() {
-    return slowestBytesPerSecond * Math.min(FIRST_TIMES_SLOWEST, Math.pow(2, (double) (heldBackNanos / DEADLINE_NANOS)));
+    return slowestBytesPerSecond
+        * Math.min(FIRST_TIMES_SLOWEST, Math.pow(2, (double) (heldBackNanos / DEADLINE_NANOS)));
   }
 
   /** A rate that is not used has not been shown to be harmless, so it stays near what is used. */
@@ -78,8 +80,13 @@ public final class Pace {
         1e9 * (double) spentBytes.getAndSet(0) / (double) Math.max(1, nowNanos - adjustedAtNanos);
     usedBytesPerSecond += (lately - usedBytesPerSecond) / 4;
     long elapsedNanos = nowNanos - adjustedAtNanos;
-    boolean isHeldBack = hasDeadline && isInUse() && bytesPerSecond < (FIRST_TIMES_SLOWEST + 1) * slowestBytesPerSecond;
-    heldBackNanos = Math.clamp(heldBackNanos + (isHeldBack ? elapsedNanos : -4 * elapsedNanos), 0, 3 * DEADLINE_NANOS);
+    boolean isHeldBack =
+        hasDeadline
+            && isInUse()
+            && bytesPerSecond < (FIRST_TIMES_SLOWEST + 1) * slowestBytesPerSecond;
+    heldBackNanos =
+        Math.clamp(
+            heldBackNanos + (isHeldBack ? elapsedNanos : -4 * elapsedNanos), 0, 3 * DEADLINE_NANOS);
     adjustedAtNanos = nowNanos;
     double rate = bytesPerSecond;
     double provenRate =

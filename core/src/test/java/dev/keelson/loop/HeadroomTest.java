@@ -86,5 +86,4 @@ class HeadroomTest {
     }
     return megabytes;
   }
-
 }

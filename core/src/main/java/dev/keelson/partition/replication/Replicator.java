@@ -97,14 +97,17 @@ final class Replicator {
         return List.of();
       }
       int count = 1;
-      for (long bytes = readAhead.getFirst().payload().remaining(); count < readAhead.size(); count++) {
+      for (long bytes = readAhead.getFirst().payload().remaining();
+          count < readAhead.size();
+          count++) {
         bytes += readAhead.get(count).payload().remaining();
         if (bytes > maxBytes) {
           break;
         }
       }
       List<Entry> taken = readAhead.subList(0, count);
-      readAhead = count == readAhead.size() ? List.of() : readAhead.subList(count, readAhead.size());
+      readAhead =
+          count == readAhead.size() ? List.of() : readAhead.subList(count, readAhead.size());
       return taken;
     }
 
@@ -431,7 +434,8 @@ final class Replicator {
     return true;
   }
 
-  private void onRead(FollowerCursor cursor, long index, int sendBytes, long beganNanos, Read read) {
+  private void onRead(
+      FollowerCursor cursor, long index, int sendBytes, long beganNanos, Read read) {
     reads--;
     cursor.busyUntilNanos = 0;
     if (!(read instanceof Read.Entries found)) {

@@ -113,7 +113,8 @@ public final class DiskStore implements Store {
     for (ShardLoop shard : loop.loops().shards()) {
       DiskWorkers own = workers.reportingTo(shard);
       StoreContents logs = contents.get(shard.index());
-      var scrubber = new Scrubber(shard, settings, own.maintenance, files, logs, space, wal.window());
+      var scrubber =
+          new Scrubber(shard, settings, own.maintenance, files, logs, space, wal.window());
       var reader = new LogReader(shard, own, files, wal.memory(), scrubber);
       Consumer<Runnable> checkpointSoon =
           done -> loop.execute(() -> flusher.checkpointNow(() -> shard.execute(done)));

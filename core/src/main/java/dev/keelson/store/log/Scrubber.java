@@ -1,6 +1,5 @@
 package dev.keelson.store.log;
 
-import dev.keelson.store.wal.WalWindow;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.Pace;
@@ -13,6 +12,7 @@ import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.Segment.Point;
 import dev.keelson.store.segment.SegmentFiles;
+import dev.keelson.store.wal.WalWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -79,8 +79,8 @@ public final class Scrubber {
       SegmentFiles files,
       StoreContents contents,
       FreeSpace space,
- WalWindow window) {
- this.window = window;
+      WalWindow window) {
+    this.window = window;
     this.loop = loop;
     this.worker = worker;
     this.rotation = loop.random().nextDouble();
@@ -205,7 +205,9 @@ public final class Scrubber {
       dueNanos += (long) ((double) Math.max(bytes, stepBytes) / bytesPerNano);
       pace.spend(bytes, loop.nanos());
       if (window.isSaturated(loop.nanos())) {
-        dueNanos = Math.max(dueNanos, loop.nanos() + INTERVALS_BETWEEN_SATURATED_STEPS * flushIntervalNanos);
+        dueNanos =
+            Math.max(
+                dueNanos, loop.nanos() + INTERVALS_BETWEEN_SATURATED_STEPS * flushIntervalNanos);
       }
       return Math.max(dueNanos - loop.nanos(), pace.delayNanos(loop.nanos()));
     }

@@ -111,7 +111,7 @@ public final class WalWindow {
     if (isSaturated(nowNanos) && nowNanos >= probeDueNanos && bytes < WIDEST_BYTES) {
       quickestProbeNanos = Long.MAX_VALUE;
       probesLeft = SYNCS_PER_PROBE;
- isProbing = true;
+      isProbing = true;
     }
   }
 

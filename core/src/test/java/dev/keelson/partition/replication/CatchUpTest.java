@@ -1,18 +1,18 @@
 package dev.keelson.partition.replication;
 
-import dev.keelson.KnownBug;
-import java.util.stream.IntStream;
-import java.util.List;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.store.StoreSettings;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A catch-up shares its links with live publishes. All limits are in simulated time. */
@@ -77,10 +77,13 @@ class CatchUpTest {
 
   /** Each byte is written a little more than twice, the load is 4 MB/s, and 60 MB are missed. */
   private static List<SimProducer> catchUpOnCappedVolumes() {
-    var cluster = Simulation.setup(3).shards(8).store(CatchUpTest::store).start().withStreams("scans", 20);
+    var cluster =
+        Simulation.setup(3).shards(8).store(CatchUpTest::store).start().withStreams("scans", 20);
     SimNode behind = cluster.nodes().getLast();
     List<SimProducer> producers =
-        IntStream.range(0, 20).mapToObj(i -> cluster.producer("scans" + i).window(5).sendSteadily(40, 5_000)).toList();
+        IntStream.range(0, 20)
+            .mapToObj(i -> cluster.producer("scans" + i).window(5).sendSteadily(40, 5_000))
+            .toList();
     fallBehind(cluster, behind, seconds(15));
     cluster.nodes().forEach(node -> node.disk().setCaps(40_000_000, 2_200));
 
@@ -103,7 +106,12 @@ class CatchUpTest {
   @KnownBug(id = "SC1b", failsWith = "the p99 of publishes")
   void publishesStayQuickWhileASmallVolumeCatchesUp() {
     long[] waits =
-        catchUpOnCappedVolumes().stream().flatMap(each -> each.timings().stream()).filter(timing -> timing.dueNanos() > seconds(15)).mapToLong(timing -> timing.waitNanos()).sorted().toArray();
+        catchUpOnCappedVolumes().stream()
+            .flatMap(each -> each.timings().stream())
+            .filter(timing -> timing.dueNanos() > seconds(15))
+            .mapToLong(timing -> timing.waitNanos())
+            .sorted()
+            .toArray();
     assertThat(waits[waits.length * 99 / 100]).as("the p99 of publishes").isLessThan(millis(20));
   }
 

@@ -1,12 +1,12 @@
 package dev.keelson.store.engine;
 
-import dev.keelson.store.disk.SimDisk.Kind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
+import dev.keelson.store.disk.SimDisk.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
