@@ -324,9 +324,10 @@ public final class SimAdmin {
             .seen(metadata.version(), topic.settings().cleanupPolicy(), simulation.nanos());
       }
       if (topic.isHidden() && !createdBy.containsKey(topic.name())) {
-condemned.add(topic.name()); // It was deleted in the cluster from which this one was restored.
-}
-if (createdBy.putIfAbsent(topic.name(), metadata.version()) == null) {
+        condemned.add(
+            topic.name()); // It was deleted in the cluster from which this one was restored.
+      }
+      if (createdBy.putIfAbsent(topic.name(), metadata.version()) == null) {
         topic
             .partitionIds()
             .forEach(partitionId -> topicByPartition.put(partitionId, topic.name()));
