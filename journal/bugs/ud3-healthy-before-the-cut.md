@@ -20,6 +20,7 @@ The look for a lost cut, and the special case for a silent bucket, are gone.
 And at first a partition's writer of points was made at its first review. A new stream that had messages by then counted as unseen, and `BadBucketTest` showed the extra requests. It is now made as the term begins.
 
 **Cost.** Two requests for each change of a partition's leader. The status is degraded until they are answered, and after a change of the controller's leader until it has made a cut. The alerts wait five minutes, so none fires.
+With 1,000 partitions on three nodes and a bucket 30 ms away, a slow disk left the status degraded for 5 to 7 s, and so did its recovery. At first it said "60 seconds behind" meanwhile, which was not true. It now says "may be behind". The metric still gives 60 s, so that the alert fires if that lasts.
 A change of a stream's settings shows at the next review, up to a second after its answer.
 
 **Tests.** In `SoundBackupTest`: `aNewBucketIsNotHealthyBeforeItHasACut`, `aStreamWithTransactionsIsNotHealthyBeforeACutHasItsFirstUploads` and `aLostBucketIsNotHealthyAgainJustBecauseItsLeadersHaveChanged` failed before the fix. `aCompactedStreamIsNotHealthyBeforeItsFirstUploads` was written with it.

@@ -227,10 +227,14 @@ public record NodeStatus(
       String problem = archive.problem();
       if (problem != null) {
         long millis = archive.behindMillis();
-        String what =
-            millis < 1_000
-                ? "node %d cannot use the archive".formatted(node)
-                : "the archive is %s behind node %d".formatted(Words.span(millis), node);
+        String what;
+        if (archive.isOnlyUnchecked()) {
+          what = "the archive may be behind node " + node;
+        } else if (millis < 1_000) {
+          what = "node %d cannot use the archive".formatted(node);
+        } else {
+          what = "the archive is %s behind node %d".formatted(Words.span(millis), node);
+        }
         notices.add(new Notice(true, what + ": " + problem));
       }
       if (archive.isSearching()) {

@@ -16,6 +16,8 @@ public record ArchiveHealth(Loop loop, Cluster cluster, @Nullable Archive archiv
   /** A single failed request is soon made good, and is not worth a degraded status. */
   private static final int RETRIES_BEFORE_REPORT = 5;
 
+  private static final String UNCHECKED = "it has yet to see there the backup of all that it leads";
+
   /** Why this node does not archive as it should, or null. */
   public @Nullable String problem() {
     if (archive == null) {
@@ -35,9 +37,16 @@ public record ArchiveHealth(Loop loop, Cluster cluster, @Nullable Archive archiv
       return "the controller does not keep the metadata there up to date. Give every node the same --archive";
     }
     if (isLate) {
-      return "its uploads have yet to catch up";
+      return Nanos.millis(archive.knownBehindMillis()) > lateNanos
+          ? "its uploads have yet to catch up"
+          : UNCHECKED;
     }
     return client.isHanging() ? "it does not answer" : null;
+  }
+
+  /** Whether the bucket may well be up to date, as it usually is just after a change of leader. */
+  public boolean isOnlyUnchecked() {
+    return UNCHECKED.equals(problem());
   }
 
   public long behindMillis() {

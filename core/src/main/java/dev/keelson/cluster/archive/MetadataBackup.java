@@ -222,11 +222,15 @@ public final class MetadataBackup {
                   .newest()
                   .filter(newest -> before == null || newest.version() >= before.version())
                   .isEmpty();
-          if (isNew || isLost) {
-            return replace(folder, isLost ? null : before, snapshot, mark, audit);
+          Snapshot whole =
+              isNew || isLost
+                  ? replace(folder, isLost ? null : before, snapshot, mark, audit)
+                  : snapshot;
+          // A new leader's snapshot may have the version of an older one, which is then listed first.
+          if (before == null || !(isNew || isLost)) {
+            folder.confirm(mark);
           }
-          folder.confirm(mark);
-          return snapshot;
+          return whole;
         },
         result -> {
           isBusy = false;

@@ -320,17 +320,20 @@ public final class Archive {
     }
   }
 
+  /** As {@link #knownBehindMillis}, but what has yet to be seen in the bucket counts as overdue. */
+  public long behindMillis() {
+    long losses = client.losses();
+    boolean hasSeenAll = seenAfterLosses.values().stream().allMatch(seen -> seen == losses);
+    return Math.max(knownBehindMillis(), hasSeenAll ? 0 : client.settings().overdueMillis());
+  }
+
   /**
    * The age of the oldest message that the bucket lacks, of the partitions that this node leads.
    */
-  public long behindMillis() {
+  public long knownBehindMillis() {
     long nowNanos = control.nanos();
-    long losses = client.losses();
-    return Math.max(
-        Nanos.toMillis(nowNanos - waitingSinceNanos.values().stream().reduce(nowNanos, Math::min)),
-        seenAfterLosses.values().stream().anyMatch(seen -> seen != losses)
-            ? client.settings().overdueMillis()
-            : 0);
+    return Nanos.toMillis(
+        nowNanos - waitingSinceNanos.values().stream().reduce(nowNanos, Math::min));
   }
 
   /** Says whether a partition that this node leads has yet to look for given-up objects. */

@@ -45,8 +45,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A healthy status means that the backup restores, and nothing deletes the only copy. */
 class SoundBackupTest {
   static TieredStream atProductionPace() {
+    return atProductionPace(3);
+  }
+
+  private static TieredStream atProductionPace(int nodes) {
     return new TieredStream(
-        Simulation.setup(3)
+        Simulation.setup(nodes)
             .archive(
                 bucket -> {
                   bucket.intervalNanos = ArchiveSettings.INTERVAL_NANOS;
@@ -503,6 +507,33 @@ class SoundBackupTest {
     awaitHealthy(cluster);
 
     assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void aRollingRestartIsNotTakenForTwoCopiesOfTheBucket() {
+    Simulation cluster = atProductionPace(4).cluster;
+    cluster.runFor(seconds(70));
+    for (int i = 0; i < 8; i++) {
+      requireNonNull(cluster.currentLeaderOf(Cluster.CONTROLLER_PARTITION)).restart();
+      cluster.runUntil(() -> clientOf(cluster.node(4)).isAbandoned(), seconds(20));
+
+      assertThat(healthOf(cluster.node(4)).problem()).isNull();
+    }
+  }
+
+  @Test
+  void aNewLeaderThatHasYetToLookDoesNotSayHowFarBehindTheBucketIs() {
+    var stream = atProductionPace();
+    Simulation cluster = stream.cluster;
+    put(stream, "depot", "open");
+    cluster.runFor(seconds(70));
+    stream.leader().crash();
+    cluster.await("a new leader", () -> !isHealthy(cluster));
+
+    assertThat(cluster.nodes())
+        .filteredOn(node -> node.isRunning() && healthOf(node).problem() != null)
+        .allMatch(node -> healthOf(node).isOnlyUnchecked());
+    awaitHealthy(cluster);
   }
 
   private static void awaitHealthy(Simulation cluster) {
