@@ -226,7 +226,8 @@ public final class MetadataBackup {
               isNew || isLost
                   ? replace(folder, isLost ? null : before, snapshot, mark, audit)
                   : snapshot;
-          // A new leader's snapshot may have the version of an older one, which is then listed first.
+          // A new leader's snapshot may have the version of an older one, which is then listed
+          // first.
           if (before == null || !(isNew || isLost)) {
             folder.confirm(mark);
           }
