@@ -193,7 +193,15 @@ final class StreamCommand {
   }
 
   private static Stream<DeletedStream> deletedStreams(ApiClient client) throws IOException {
-    return ApiClient.as(DeletedStreams.class, client.get(DELETED_STREAMS)).streams().stream();
+    try {
+      return ApiClient.as(DeletedStreams.class, client.get(DELETED_STREAMS)).streams().stream();
+    } catch (ApiException e) {
+      if (e.isNotFound()) {
+        throw new CommandFailure(
+            "That node runs 0.5.0, which cannot erase streams or list the deleted ones. Give --server a node that has been upgraded.");
+      }
+      throw e;
+    }
   }
 
   @Command(
@@ -352,6 +360,8 @@ final class StreamCommand {
       @Mixin Confirmation confirmation)
       throws IOException {
     ApiClient client = api.client();
+    // A node of 0.5.0 would ignore the order to erase. It has no such list, so this fails first.
+    boolean hasDeleted = erases && deletedStreams(client).anyMatch(each -> each.name().equals(name));
     // If the stream is gone, this asks whether its deletion is pending, and spares any namesake.
     JsonNode etag = TextNode.valueOf("\"none\"");
     try {
@@ -360,9 +370,7 @@ final class StreamCommand {
           contentsOf(ApiClient.as(StreamView.class, now)) + (erases ? ", for good" : ""));
       etag = now.path("etag");
     } catch (ApiException e) {
-      if (e.isNotFound()
-          && erases
-          && deletedStreams(client).anyMatch(each -> each.name().equals(name))) {
+      if (e.isNotFound() && hasDeleted) {
         throw new CommandFailure(
             "%s is deleted already. Erase it with `keelson stream erase %s`."
                 .formatted(name, name));
@@ -437,10 +445,10 @@ final class StreamCommand {
         RestoreProgress.follow(
             api, () -> client.send("POST", path + "/undelete?as=" + ApiClient.escape(as), null));
     String lack =
-        answer.hasNonNull("mayLack")
-            ? "\n\n" + RestoreProgress.ends(answer) + "\n" + answer.path("mayLack").asText()
-            : " It is as it was when it was deleted.";
-    api.print(answer, "Restored " + as + "." + lack);
+        answer.path("partitions").isEmpty()
+            ? " It is as it was when it was deleted."
+            : "\n\n" + RestoreProgress.ends(answer) + "\n" + answer.path("mayLack").asText("");
+    api.print(answer, ("Restored " + as + "." + lack).strip());
   }
 
   private static void restoreExpired(ApiOptions api, ApiClient client, StreamView before)

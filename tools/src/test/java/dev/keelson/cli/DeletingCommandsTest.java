@@ -54,6 +54,39 @@ class DeletingCommandsTest {
     assertThat(ran.err()).contains("1 member");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "stream delete scans --erase --yes",
+        "stream erase scans --yes",
+        "stream list --deleted"
+      })
+  void nodeThatWouldOnlyDeleteIsNotAskedToErase(String line) {
+    answer = "{\"settings\":{},\"partitions\":[]}";
+    node.createContext(
+        "/v1/deleted-streams",
+        exchange -> {
+          exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
+          exchange.sendResponseHeaders(404, 2);
+          exchange.getResponseBody().write("{}".getBytes(UTF_8));
+          exchange.close();
+        });
+
+    assertThat(keelson(line).err()).contains("0.5.0", "--server");
+    assertThat(methods).doesNotContain("DELETE");
+  }
+
+  @Test
+  void streamThatWasRestoredFromTheBucketIsNotCalledExact() {
+    answer =
+        """
+        {"done":true,"partitions":[{"stream":"scans","partition":0,"endOffset":5,"resumeOffset":9}]}""";
+
+    assertThat(keelson("stream restore scans --as scans").output())
+        .contains("ENDS AT", "are lost")
+        .doesNotContain("as it was");
+  }
+
   @Test
   void retentionThatMayMeanMonthsIsRefused() {
     assertThat(keelson("stream set scans --retention 6M").err()).contains("minutes or months");
