@@ -361,7 +361,8 @@ final class StreamCommand {
       throws IOException {
     ApiClient client = api.client();
     // A node of 0.5.0 would ignore the order to erase. It has no such list, so this fails first.
-    boolean hasDeleted = erases && deletedStreams(client).anyMatch(each -> each.name().equals(name));
+    boolean hasDeleted =
+        erases && deletedStreams(client).anyMatch(each -> each.name().equals(name));
     // If the stream is gone, this asks whether its deletion is pending, and spares any namesake.
     JsonNode etag = TextNode.valueOf("\"none\"");
     try {
