@@ -70,8 +70,8 @@ public final class Pace {
   }
 
   private double floorBytesPerSecond() {
-    return slowestBytesPerSecond
-        * Math.min(FIRST_TIMES_SLOWEST, Math.pow(2, (double) (heldBackNanos / DEADLINE_NANOS)));
+    int doublings = (int) (heldBackNanos / DEADLINE_NANOS);
+    return slowestBytesPerSecond * Math.min(FIRST_TIMES_SLOWEST, 1 << doublings);
   }
 
   /** A rate that is not used has not been shown to be harmless, so it stays near what is used. */
