@@ -16,6 +16,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +173,42 @@ class GatewayTest {
   }
 
   @Test
+  void leaderWhoseReadsHangHoldsUpNoOtherLeadersBacklog() {
+    var placed = new ArrayList<>(Collections.nCopies(40, List.of(1, 2, 3)));
+    placed.addFirst(List.of(2, 3, 1));
+    cluster.withTopics(List.of(new NewTopic("old", 41, 3, TopicSettings.DEFAULT, placed)));
+    for (int partition = 40; partition >= 0; partition--) {
+      for (int i = 0; i < (partition == 0 ? 300 : 5); i++) {
+        publish("old", partition, "x".repeat(10_000));
+      }
+    }
+    cluster.runFor(seconds(16));
+    cluster.node(1).disk().hangReads();
+    long[] read = new long[41];
+
+    long endNanos = cluster.nanos() + millis(1_500); // Before node 1 is found to be slow.
+    while (read[0] < 300 && cluster.nanos() < endNanos) {
+      kafkajs.send(11, fetch("old", read).setMaxWaitMs(100));
+      for (PartitionData part : kafkajs.fetched()) {
+        read[part.partitionIndex()] += KafkaRequests.values(part.records()).size();
+      }
+    }
+
+    assertThat(read[0]).isEqualTo(300);
+  }
+
+  /** Java 2.3 has kafkajs's handshake and version, and discards a first answer that lacks any. */
+  @Test
+  void fetchThatOpensASessionIsToldOfEveryPartition() {
+    kafkajs.ask(2, new ApiVersionsRequestData(), new ApiVersionsResponseData());
+
+    for (int i = 0; i < 3; i++) {
+      kafkajs.send(11, fetch("scans", offsets).setMaxWaitMs(100).setSessionEpoch(0));
+      assertThat(kafkajs.fetched()).hasSize(PARTITIONS);
+    }
+  }
+
+  @Test
   void highWatermarkCoversWhatWasSavedAfterAnEarlierLongPollEnded() {
     assertThat(read(100)).isEmpty();
     publish(0, "a");
@@ -221,7 +258,11 @@ class GatewayTest {
   }
 
   private void publish(int partition, String value) {
-    var request = KafkaRequests.produce("scans", KafkaRequests.batch(value));
+    publish("scans", partition, value);
+  }
+
+  private void publish(String topic, int partition, String value) {
+    var request = KafkaRequests.produce(topic, KafkaRequests.batch(value));
     request.topicData().iterator().next().partitionData().getFirst().setIndex(partition);
     var response = new Client(4).ask(7, request, new ProduceResponseData());
     assertThat(KafkaRequests.errorOf(response)).isEqualTo(Errors.NONE);

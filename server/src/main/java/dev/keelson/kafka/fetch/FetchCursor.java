@@ -132,7 +132,7 @@ final class FetchCursor {
 
   private @Nullable ByteBuffer emptyEnding;
   private boolean reading;
-  private long readBeganIn;
+  private WaitingReads.@Nullable Read waitingRead;
 
   /** Its place in the line for room for a large batch, if any. */
   private Loop.@Nullable Timer reservation;
@@ -297,6 +297,13 @@ final class FetchCursor {
   /** Whether the last read had to wait, for the disk or for memory. */
   boolean isCold() {
     return cold;
+  }
+
+  /** The node whose disk a read would use, as far as is known here. */
+  int readingNode() {
+    LeaderAndEpoch leader =
+        reader instanceof ForwardedReader ? context.routing().leaderOf(reader.partitionId()) : null;
+    return leader == null ? context.routing().self() : leader.node();
   }
 
   boolean isClosed() {
@@ -522,7 +529,7 @@ final class FetchCursor {
       case Routing.Here here -> watch(here.leadership().reader(), false);
       case Routing.Route _ when triesFollower -> {
         reading = true;
-        readBeganIn = poll.diskReadBegan();
+        waitingRead = poll.diskReadBegan(readingNode(), 0);
         context.partitions().openFollower(partitionId, opened -> onFollower(opened, forwards));
       }
       case Routing.Route _ when forwards ->
@@ -548,7 +555,7 @@ final class FetchCursor {
   private void onFollower(@Nullable PartitionReader opened, boolean forwards) {
     reading = false;
     if (closed) {
-      poll.diskReadEnded(readBeganIn);
+      endWaitingRead();
       return;
     }
     boolean isWell =
@@ -560,7 +567,7 @@ final class FetchCursor {
       hasTriedFollower = true;
       poll.revisit(this);
     }
-    poll.diskReadEnded(readBeganIn);
+    endWaitingRead();
   }
 
   /** False if no other node is known to lead. One that seems down may only be cut off from here. */
@@ -688,7 +695,7 @@ final class FetchCursor {
     serving.read(offset, bytes, poll.isolation(), result -> found(serving, offset, result));
     if (reading) {
       cold = true;
-      readBeganIn = poll.diskReadBegan();
+      waitingRead = poll.diskReadBegan(readingNode(), bytes);
     }
   }
 
@@ -738,7 +745,14 @@ final class FetchCursor {
     if (cold) {
       // Every forwarded read waits. Only one that leaves more behind it may be of the disk.
       cold = isBehind() || !(reader instanceof ForwardedReader);
-      poll.diskReadEnded(readBeganIn);
+      endWaitingRead();
+    }
+  }
+
+  private void endWaitingRead() {
+    if (waitingRead != null) {
+      poll.diskReadEnded(waitingRead);
+      waitingRead = null;
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
+import org.apache.kafka.common.requests.FetchMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ final class LongPoll {
   /** Of more cursors than this in line for a visit, few would get theirs in one fetch. */
   private static final int MAX_CONFIRMED_AHEAD = 1_024;
 
-  /** Beyond this many reads from disk, only cursors that have been keeping up try a small one. */
+  /** Beyond this many reads at one node, only cursors that have been keeping up try a small one. */
   private static final int LARGE_DISK_READS = 2;
 
   private static final int LARGE_READS_AHEAD = 3;
@@ -95,8 +96,8 @@ final class LongPoll {
 
   private long notBeforeNanos;
   private int stagedBytes;
-  private int diskReads;
 
+  private final WaitingReads diskReads = new WaitingReads();
   private final FetchRounds rounds;
   private final DiskWait diskWait;
   private final NearReplicas near;
@@ -133,7 +134,7 @@ final class LongPoll {
             Math.min(Math.min(request.minBytes(), request.maxBytes()), MAX_MIN_BYTES),
             request.maxBytes(),
             loop.nanos(),
-            listed == null || call.shows(Quirk.TAKES_PARTIAL_FETCH),
+            listed == null || takesPartialAnswer(call, sessionId),
             listed);
     isolation = request.isolation();
     deadlineNanos = loop.nanos() + waitNanos;
@@ -150,6 +151,11 @@ final class LongPoll {
     call.onInterrupt(answer);
     call.onRequestBehind(makeWay);
     serve();
+  }
+
+  /** Java 2.3 looks like kafkajs, but opens a session, and discards a partial first answer. */
+  private static boolean takesPartialAnswer(Call call, int sessionId) {
+    return call.shows(Quirk.TAKES_PARTIAL_FETCH) && sessionId == FetchMetadata.INVALID_SESSION_ID;
   }
 
   /** Serves the fetch in progress once, however many partitions change meanwhile. */
@@ -238,7 +244,7 @@ final class LongPoll {
 
   private void answerOrWait(Fetch current) {
     long dueNanos =
-        diskReads > 0 && stagedBytes == 0
+        !diskReads.isEmpty() && stagedBytes == 0
             ? Math.max(deadlineNanos, current.startNanos() + DiskWait.USUAL_LIMIT_NANOS)
             : deadlineNanos;
     // When memory is wanted, no fetch may sit on what it has read while it waits for more.
@@ -246,7 +252,7 @@ final class LongPoll {
         stagedBytes
                 >= Math.min(
                     current.minBytes(), context.responseBudget().isWanted() ? 1 : roomBytes())
-            && (stagedBytes > 0 || diskReads == 0);
+            && (stagedBytes > 0 || diskReads.isEmpty());
     if (awaitsRounds() || (readsOn && stagedBytes == 0)) {
       return;
     } else if (!urgent && diskWait.waits()) {
@@ -297,9 +303,10 @@ final class LongPoll {
       }
       FetchCursor cursor = toVisit.remove();
       cursor.unmarkForVisit();
-      if (diskReads < largeReads) {
+      int reads = diskReads.isEmpty() ? 0 : diskReads.countAt(cursor.readingNode());
+      if (reads < largeReads && diskReads.hasRoomForLarge()) {
         cursor.visit(call, roomBytes - stagedBytes);
-      } else if (diskReads < MAX_DISK_READS && !cursor.isCold()) {
+      } else if (reads < MAX_DISK_READS && !cursor.isCold()) {
         cursor.visit(call, Math.min(roomBytes - stagedBytes, SMALL_ANSWER_BYTES));
       } else {
         revisit(cursor);
@@ -512,14 +519,15 @@ final class LongPoll {
   }
 
   /** Returns what {@link #diskReadEnded} must be given. */
-  long diskReadBegan() {
-    diskReads++;
-    return diskWait.onReadBegan();
+  WaitingReads.Read diskReadBegan(int node, int bytes) {
+    var read = new WaitingReads.Read(node, bytes, diskWait.onReadBegan());
+    diskReads.add(read);
+    return read;
   }
 
-  void diskReadEnded(long beganIn) {
-    diskWait.onReadEnded(beganIn);
-    diskReads--;
+  void diskReadEnded(WaitingReads.Read read) {
+    diskWait.onReadEnded(read.beganIn());
+    diskReads.remove(read);
     onReadEnded();
   }
 
