@@ -33,9 +33,9 @@ The tests make such data with `Stories.unlinkProducerKeys` and `WatchedLog.compa
 The old writers of checkpoints and of the metadata's notes are gone. So the first start marks a folder's checkpoint as of level 5, and 0.2.0 and 0.3.0 then refuse the folder.
 Keeping their way back would have kept about 40 lines, and two layouts in every test of the store. 0.4.0 and 0.5.0 can still take the folder back until every node has started.
 
-The fuzzer no longer reaches the reader of checkpoints from below level 5, since nothing can write one. The fixtures of levels 1 to 4 do.
+Nothing can write a checkpoint from below level 5 any more, so the fuzzer makes one from a newer one (`OldCheckpoints`). The fixtures of levels 1 to 4 have real ones.
 
 ## A test that had passed by luck
 
 `KeyedPublishTest.replicaThatReturnsAfterARecoveryBelievesInNoLostNumber` let two given-up nodes back at the same moment. With its stream made 5 s later, they met each other first,
-and committed in the old history, which the checker reports. The test now lets one back first.
+and committed in the old history, which the checker reports. That is the limit J3: on 0.5.0 the old test fails in the same way with 2 of 20 seeds. The test now lets one back first.

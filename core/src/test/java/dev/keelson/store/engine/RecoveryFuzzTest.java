@@ -1,5 +1,6 @@
 package dev.keelson.store.engine;
 
+import static dev.keelson.store.checkpoint.OldCheckpoints.HEADER_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -11,6 +12,7 @@ import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.store.UnusableFolderException;
+import dev.keelson.store.checkpoint.OldCheckpoints;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.SimDisk;
@@ -26,6 +28,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Whatever its files hold, the store starts, allocates little, works, and starts again. An input is
@@ -35,11 +39,24 @@ import org.junit.jupiter.api.Test;
  */
 public class RecoveryFuzzTest {
   private static final int EDIT_BYTES = 12;
-  private static final int CHECKPOINT_HEADER_BYTES = 20;
   private static final long MAX_ALLOCATED_BYTES = 64 << 20;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final SimDisk.Backup USED = usedFolder(false);
   private static final SimDisk.Backup USED_WITH_CHANGES = usedFolder(true);
+  private static final SimDisk.Backup OF_LEVEL_FOUR = withOldCheckpoint(USED);
+
+  @Test
+  void theFolderOfLevelFourHasWhatItsOriginalHas() {
+    assertThat(endsIn(OF_LEVEL_FOUR)).hasSize(3).isEqualTo(endsIn(USED));
+  }
+
+  private static List<Long> endsIn(SimDisk.Backup folder) {
+    StoreRig rig = new StoreRig(1);
+    rig.disk.revertTo(folder);
+    rig.start();
+    assertThat(rig.store.note("before")).isNotNull();
+    return rig.store.logs().stream().map(StoredLog::endOffset).toList();
+  }
 
   @Test
   void survivesRandomEdits() throws IOException {
@@ -51,14 +68,14 @@ public class RecoveryFuzzTest {
     }
   }
 
-  @Test
-  void survivesAPositionThatIsForgedJustBelowItsLimit() throws IOException {
+  @ParameterizedTest(name = "at byte {0}")
+  @ValueSource(ints = {40, 48})
+  void survivesAPositionThatIsForgedJustBelowItsLimit(int positionAt) throws IOException {
     var input = ByteBuffer.allocate(1 + EDIT_BYTES).put((byte) 1);
     byte checkpoint = 8;
-    char positionAt = 48;
 
     fuzzerTestOneInput(
-        input.put(checkpoint).putChar(positionAt).put((byte) 7).putLong((1L << 62) - 1).array());
+        input.put(checkpoint).putChar((char) positionAt).put((byte) 7).putLong((1L << 62) - 1).array());
   }
 
   /** The index lets the first check skip the earlier damage, but not once the segment is cut. */
@@ -96,15 +113,16 @@ public class RecoveryFuzzTest {
   }
 
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
-    startAfterEdits(input, false);
-    startAfterEdits(input, true);
+    startAfterEdits(input, OF_LEVEL_FOUR, false);
+    startAfterEdits(input, USED, true);
+    startAfterEdits(input, USED_WITH_CHANGES, true);
   }
 
-  private static void startAfterEdits(byte[] input, boolean hasChanges) throws IOException {
+  private static void startAfterEdits(byte[] input, SimDisk.Backup folder, boolean hasSections) throws IOException {
     StoreRig rig = new StoreRig(1);
     // At this stride the used folder's segments are just long enough to be read by their indexes.
     rig.settings = SimDisk.settings(1, StoreRig.MEMORY_BYTES, 64);
-    rig.disk.revertTo(hasChanges ? USED_WITH_CHANGES : USED);
+    rig.disk.revertTo(folder);
     ByteBuffer edits = ByteBuffer.wrap(input);
     boolean fixChecksums = edits.hasRemaining() && (edits.get() & 3) != 0;
     List<String> names = rig.disk.list();
@@ -112,7 +130,7 @@ public class RecoveryFuzzTest {
       edit(rig.disk, names.get(Byte.toUnsignedInt(edits.get()) % names.size()), edits);
     }
     if (fixChecksums) {
-      fixChecksums(rig.disk);
+      fixChecksums(rig.disk, hasSections);
     }
 
     long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
@@ -161,14 +179,16 @@ public class RecoveryFuzzTest {
     }
   }
 
-  static void fixChecksums(SimDisk disk) throws IOException {
+  static void fixChecksums(SimDisk disk, boolean hasSections) throws IOException {
     for (String name : disk.list()) {
       try (Disk.File file = disk.open(name)) {
         ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
         file.read(bytes, 0);
-        if (disk.files(Kind.CHECKPOINT).contains(name)) {
+        if (hasSections && disk.files(Kind.CHECKPOINT).contains(name)) {
           fixSectionChecksums(bytes);
-
+        } else if (disk.files(Kind.CHECKPOINT).contains(name)) {
+          int end = bytes.limit() - Integer.BYTES;
+          bytes.putInt(end, Checksum.of(bytes, HEADER_BYTES, end - HEADER_BYTES));
         } else if (disk.files(Kind.WAL).contains(name)) {
           fixSectorChecksums(bytes);
         }
@@ -178,7 +198,7 @@ public class RecoveryFuzzTest {
   }
 
   private static void fixSectionChecksums(ByteBuffer bytes) {
-    for (int body = CHECKPOINT_HEADER_BYTES + Long.BYTES; body < bytes.limit(); ) {
+    for (int body = HEADER_BYTES + Long.BYTES; body < bytes.limit(); ) {
       long length = bytes.getLong(body - Long.BYTES);
       if (length < 0 || length > bytes.limit() - body - Integer.BYTES) {
         return;
@@ -214,6 +234,17 @@ public class RecoveryFuzzTest {
       log.append(new Entry(index, index / 4, Entry.Kind.DATA, 1, index, ByteBuffer.allocate(8)));
       log.commit(index - 1);
     }
+  }
+
+  private static SimDisk.Backup withOldCheckpoint(SimDisk.Backup folder) {
+    SimDisk disk = new StoreRig(1).disk;
+    disk.revertTo(folder);
+    try {
+      OldCheckpoints.rewriteIn(disk);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return disk.backup();
   }
 
   /** Small, so that most bytes mean something, and with every kind of record. */

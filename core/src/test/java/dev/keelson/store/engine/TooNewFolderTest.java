@@ -99,7 +99,7 @@ class TooNewFolderTest {
         }
       }
     }
-    RecoveryFuzzTest.fixChecksums(rig.disk);
+    RecoveryFuzzTest.fixChecksums(rig.disk, true);
   }
 
   private void assertRefused(Range levels, String reason) {
