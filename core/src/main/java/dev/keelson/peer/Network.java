@@ -25,6 +25,9 @@ public interface Network {
   /** Starts to connect. Frames sent meanwhile wait; a failure is reported as a close. */
   Connection dial(Address address, Handler handler);
 
+  /** The wrong node has answered a dial. If the name has other IP addresses, the next is used. */
+  default void passOver(Address address) {}
+
   /** One end of a connection. */
   interface Connection {
     /**

@@ -76,6 +76,11 @@ public final class FaultyNetwork implements Network {
     return connection;
   }
 
+  @Override
+  public void passOver(Address address) {
+    network.passOver(address);
+  }
+
   /** A frame that is held back, or with no bytes a close. */
   private record Held(long dueNanos, Hold hold, @Nullable ByteBuffer frame) {}
 

@@ -182,6 +182,7 @@ final class Handshaker {
 
   private void onAnswer(Handshake handshake, Address address, Hello hello) {
     if (!policy.admits(hello) || hello.node() != handshake.node) {
+      network.passOver(address);
       handshake.abandon();
       return;
     }

@@ -38,6 +38,21 @@ class NewAddressesTest {
     assertThat(cluster.readAll("scans")).containsExactly("parcel");
   }
 
+  @Test
+  void anAddressAtWhichAnotherNodeAnswersIsPassedOver() {
+    var cluster = Simulation.ofNodes(4).withStream("scans");
+    var former = cluster.node(3).host();
+    cluster.node(3).crash();
+    cluster.runFor(seconds(5));
+    assertThat(cluster.node(1).host().passedOver).isEmpty();
+
+    cluster.readdress(cluster.node(4), 3);
+    cluster.node(4).start();
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.node(1).host().passedOver).containsExactly(former);
+  }
+
   /** Copied folders elect no controller, so nothing spreads the new addresses. */
   @ParameterizedTest
   @CsvSource({"5,1,5", "5,1,1", "5,4,5", "8,1,8", "8,4,2", "20,1,20"})

@@ -90,6 +90,9 @@ public final class SimNetwork {
 
   /** One machine. It outlives the processes that run on it. */
   public final class Host {
+    /** The machines at which this one's dials have met the wrong node. */
+    public final Set<Host> passedOver = new HashSet<>();
+
     final Set<SimSocket> sockets = new LinkedHashSet<>();
     long nanosPerByte = 1;
     long readBytes;
@@ -376,6 +379,11 @@ public final class SimNetwork {
     @Override
     public Connection dial(Address address, Handler handler) {
       return SimSocket.dial(SimNetwork.this, this, host(address), handler);
+    }
+
+    @Override
+    public void passOver(Address address) {
+      host.passedOver.add(host(address));
     }
   }
 }

@@ -78,6 +78,14 @@ final class PeerNames {
     }
   }
 
+  /** The same for the address that is in use. */
+  void passOver(Address peer) {
+    Name name = names.get(peer);
+    if (name != null && name.chosen != null) {
+      passOver(peer, name.chosen);
+    }
+  }
+
   /** The names that were dialled lately, and that DNS did not resolve in time. */
   List<String> unresolved() {
     return names.values().stream()

@@ -138,6 +138,11 @@ public final class TcpNetwork implements Network {
         .forEach(Wire::abort);
   }
 
+  @Override
+  public void passOver(Address address) {
+    names.passOver(address);
+  }
+
   /** The peers' names for which DNS has lately given no address. */
   public List<String> unresolvedNames() {
     return names.unresolved();

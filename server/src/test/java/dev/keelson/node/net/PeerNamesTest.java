@@ -77,6 +77,16 @@ class PeerNamesTest {
     assertThat(found).containsExactly("192.0.2.1", "192.0.2.2", "192.0.2.2", "192.0.2.3");
   }
 
+  @Test
+  void theAddressInUseIsLeftWhenTheWrongNodeAnswers() {
+    names.passOver(PEER);
+    dialWhileDnsHas("192.0.2.1", "192.0.2.2");
+    names.passOver(PEER);
+    dialWhileDnsHas("192.0.2.1", "192.0.2.2");
+
+    assertThat(found).containsExactly("192.0.2.1", "192.0.2.2");
+  }
+
   private void dialWhileDnsHas(String... addresses) {
     inDns = List.of(addresses);
     dial();
