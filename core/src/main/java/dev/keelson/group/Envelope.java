@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param wasFresh whether it was under {@link #FRESH_NANOS} old when its node took it
  * @param nonce random, and the same each time this request is sent
  * @param metadataVersion the coordinator waits until it knows at least as much of the topics
- * @param seen see {@link LateRequests}. Null from an earlier release.
- * @param origin the node that sent it off, perhaps through a relay. Null from an earlier release.
+ * @param seen see {@link LateRequests}
+ * @param origin the node that sent it off, perhaps through a relay
  * @param after in a request for all groups or all of a group's offsets: asks for one of the {@link
  *     Pieces}, which follows this key's group, or its topic and partition
  */
@@ -51,8 +51,8 @@ record Envelope(
     boolean wasFresh,
     long nonce,
     long metadataVersion,
-    @Nullable Long seen,
-    @Nullable Integer origin,
+    long seen,
+    int origin,
     @Nullable GroupRecordKey after,
     short version,
     ApiMessage request) {
@@ -164,7 +164,6 @@ record Envelope(
     }
   }
 
-  /** {@link #seen} must not be null. */
   Encoded encode() {
     var fields = new Encoder().number(connection).bits(nonce).number(metadataVersion);
     fields.text(caller.clientId()).text(caller.host()).text(caller.user());
@@ -210,8 +209,8 @@ record Envelope(
     var caller = new Caller(in.text(), in.text(), in.text());
     ApiMessage request = ApiMessageType.fromApiKey((short) in.integer()).newRequest();
     short version = (short) in.integer();
-    Long seen = in.tagged(1, in::bits);
-    Integer origin = in.tagged(2, in::integer);
+    long seen = in.required(1, in::bits);
+    int origin = in.required(2, in::integer);
     List<UUID> topicIds = in.tagged(3, () -> in.list(in::uuid), List.of());
     long earliestNanos = nowNanos - in.tagged(4, in::bits, 0L);
     boolean wasFresh = in.tagged(5, in::flag, true);
@@ -256,7 +255,7 @@ record Envelope(
 
   /** Whether another node has passed it on without knowing how old it may be. */
   boolean isUndatedAt(int node) {
-    return origin != null && origin != node && connection == origin;
+    return origin != node && connection == origin;
   }
 
   /** Whether this is a heartbeat that asks the coordinator to remember nothing. */

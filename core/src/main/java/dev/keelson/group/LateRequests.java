@@ -4,7 +4,6 @@ import dev.keelson.cluster.metadata.Hash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -55,7 +54,7 @@ final class LateRequests {
 
   /** Whether the request may be carried out. If so, it is counted. */
   boolean admit(Envelope envelope, int lastHop) {
-    long from = (long) Objects.requireNonNullElse(envelope.origin(), lastHop) << 32 | lastHop;
+    long from = (long) envelope.origin() << 32 | lastHop;
     Subject subject = subjectOf(envelope);
     if (subject == null) {
       return true;
@@ -63,12 +62,9 @@ final class LateRequests {
     int group = placeOf(subject.group(), "");
     List<Integer> members = new ArrayList<>(2);
     subject.members().forEach(id -> members.add(placeOf(subject.group(), id)));
-    Long seen = envelope.seen();
-    if (seen != null) {
-      for (int place : members.isEmpty() ? List.of(group) : members) {
-        if ((latestFrom[place] == from ? latestFromOther[place] : latest[place]) > seen) {
-          return false;
-        }
+    for (int place : members.isEmpty() ? List.of(group) : members) {
+      if ((latestFrom[place] == from ? latestFromOther[place] : latest[place]) > envelope.seen()) {
+        return false;
       }
     }
     count++;

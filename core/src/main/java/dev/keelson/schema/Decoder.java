@@ -67,6 +67,13 @@ public final class Decoder {
     return value;
   }
 
+  /** As {@link #tagged(int, Supplier)}, for a field that every peer sends. */
+  public <T> T required(int tag, Supplier<T> read) {
+    T value = tagged(tag, read);
+    require(value != null, "a field is missing");
+    return Objects.requireNonNull(value);
+  }
+
   /** Reads to the end of a record, and returns {@code record}, which was built from its fields. */
   public <T> T end(T record) {
     end();

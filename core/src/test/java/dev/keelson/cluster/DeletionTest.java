@@ -363,19 +363,20 @@ class DeletionTest {
             List.of(new Command.NewTopic("one", 1, 1, TopicSettings.DEFAULT))));
     Topic one = requireNonNull(rig.metadata().topic("one"));
     int holder = requireNonNull(rig.metadata().placement(one.partitionId(0))).preferredLeader();
+    int incarnation = requireNonNull(rig.metadata().node(holder)).incarnation();
     long before = rig.cache.version();
     rig.submit(new Command.DeleteTopics(List.of(one.id())));
     rig.cache.replace(
         ((MetadataUpdate.Snapshot) MetadataUpdate.decode(rig.snapshot())).toMetadata());
 
     rig.decide(
-        new ControllerRequest.Checkpointed(holder, before, null, ControllerRequest.Ends.UNKNOWN));
+        new ControllerRequest.Checkpointed(holder, before, incarnation, ControllerRequest.Ends.UNKNOWN));
     assertThat(rig.decide(rig.firstSending(createTopic("one"))))
         .containsExactly(new ControllerReply.NotNow());
 
     rig.decide(
         new ControllerRequest.Checkpointed(
-            holder, rig.cache.version(), null, ControllerRequest.Ends.UNKNOWN));
+            holder, rig.cache.version(), incarnation, ControllerRequest.Ends.UNKNOWN));
     assertThat(rig.submit(createTopic("one"))).containsExactly(Verdict.DONE);
   }
 }

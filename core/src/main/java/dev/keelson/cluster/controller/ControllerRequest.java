@@ -81,8 +81,8 @@ public sealed interface ControllerRequest {
     }
   }
 
-  /** See {@link Change.Checkpointed}. Earlier releases give no incarnation, or no ends. */
-  record Checkpointed(int node, long version, @Nullable Integer incarnation, Ends ends)
+  /** See {@link Change.Checkpointed}. */
+  record Checkpointed(int node, long version, int incarnation, Ends ends)
       implements ControllerRequest {}
 
   /** See {@link Change.Prepared}. {@code raiseVersion} says which raise is meant. */
@@ -204,7 +204,7 @@ public sealed interface ControllerRequest {
                   grants,
                   one -> out.number(one.version()).list(one.partitionIds(), out::number).end());
       case Merge merge -> merge.write(out.constant(Kind.MERGE));
-      case Checkpointed(int node, long version, var incarnation, Ends ends) ->
+      case Checkpointed(int node, long version, int incarnation, Ends ends) ->
           out.constant(Kind.CHECKPOINTED)
               .number(node)
               .number(version)
@@ -245,7 +245,7 @@ public sealed interface ControllerRequest {
               new Checkpointed(
                   in.integer(),
                   in.number(),
-                  in.tagged(1, in::integer),
+                  in.required(1, in::integer),
                   in.tagged(2, () -> Ends.read(in), Ends.UNKNOWN));
         };
     return in.end(request);

@@ -155,8 +155,7 @@ final class DeletionRules {
 
   void checkpointed(ControllerRequest.Checkpointed report) {
     Node node = delta.node(report.node());
-    Integer incarnation = report.incarnation();
-    if ((node != null && incarnation != null && incarnation != node.incarnation())
+    if ((node != null && report.incarnation() != node.incarnation())
         || !pending().awaits(report.node(), report.version())) {
       return;
     }

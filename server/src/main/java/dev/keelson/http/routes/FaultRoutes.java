@@ -43,7 +43,7 @@ public final class FaultRoutes {
       @Nullable Long syncDelayMillis, @Nullable Double percent, @Nullable Boolean stall) {
     Fault fault() {
       if (Objects.equals(stall, true) && syncDelayMillis == null && percent == null) {
-        return new Fault(true, 0, 0, null);
+        return new Fault(true, 0, 0);
       }
       double share = Objects.requireNonNullElse(percent, 100.0);
       if (stall != null
@@ -55,7 +55,7 @@ public final class FaultRoutes {
             "Give {\"stall\":true}, or a syncDelayMillis from 1 to %d and perhaps a percent."
                 .formatted(MAX_DELAY_MILLIS));
       }
-      return new Fault(false, Nanos.millis(syncDelayMillis), share, null);
+      return new Fault(false, Nanos.millis(syncDelayMillis), share);
     }
   }
 
@@ -95,23 +95,25 @@ public final class FaultRoutes {
     }
   }
 
-  /** {@code record} is null from an earlier release, which reports the change by itself. */
-  record Fault(boolean stall, long delayNanos, double percent, @Nullable AuditRecord record) {
-    static final Fault NONE = new Fault(false, 0, 0, null);
+  record Fault(boolean stall, long delayNanos, double percent) {
+    static final Fault NONE = new Fault(false, 0, 0);
 
     boolean heals() {
       return !stall && delayNanos == 0;
     }
+  }
 
-    ByteBuffer encodeWith(AuditRecord started) {
-      var out = new Encoder().flag(stall).number(delayNanos).real(percent);
-      return out.ignorable(1, started, null, each -> each.write(out)).end().written();
+  /** A fault on its way to its node, which saves the record first. */
+  record Order(Fault fault, AuditRecord record) {
+    ByteBuffer encode() {
+      var out = new Encoder().flag(fault.stall).number(fault.delayNanos).real(fault.percent);
+      return out.ignorable(1, record, null, each -> each.write(out)).end().written();
     }
 
-    static Fault decode(ByteBuffer message) {
+    static Order decode(ByteBuffer message) {
       var in = new Decoder(message);
-      return in.end(
-          new Fault(in.flag(), in.number(), in.real(), in.tagged(1, () -> AuditRecord.read(in))));
+      var fault = new Fault(in.flag(), in.number(), in.real());
+      return in.end(new Order(fault, in.required(1, () -> AuditRecord.read(in))));
     }
   }
 
@@ -139,10 +141,10 @@ public final class FaultRoutes {
         .rpc()
         .respond(
             Service.FAULT,
-            Fault::decode,
-            (_, fault, reply) ->
+            Order::decode,
+            (_, order, reply) ->
                 apply(
-                    fault,
+                    order,
                     result -> reply.accept(ByteBuffer.wrap(new byte[] {(byte) result.ordinal()}))));
   }
 
@@ -209,7 +211,7 @@ public final class FaultRoutes {
         .call(
             node,
             Service.FAULT,
-            fault.encodeWith(exchange.startRecord()),
+            new Order(fault, exchange.startRecord()).encode(),
             TIMEOUT_NANOS,
             in -> Result.values()[in.get()],
             result -> answer(exchange, node, result));
@@ -227,7 +229,8 @@ public final class FaultRoutes {
     }
   }
 
-  private void apply(Fault fault, Consumer<Result> done) {
+  private void apply(Order order, Consumer<Result> done) {
+    Fault fault = order.fault;
     Consumer<FaultLayer> action =
         own -> {
           FaultyDisk disk = own.disk();
@@ -239,20 +242,17 @@ public final class FaultRoutes {
             disk.slow(fault.delayNanos, fault.percent);
           }
         };
-    change(fault.record, fault.heals(), action, done);
+    change(order.record, fault.heals(), action, done);
   }
 
   private void change(
-      @Nullable AuditRecord record,
+      AuditRecord record,
       boolean heals,
       Consumer<FaultLayer> action,
       Consumer<Result> done) {
     FaultLayer own = layer;
     if (own == null) {
       done.accept(Result.NO_FAULT_LAYER);
-    } else if (record == null) {
-      action.accept(own);
-      done.accept(Result.DONE);
     } else if (heals) {
       healings++;
       action.accept(own);

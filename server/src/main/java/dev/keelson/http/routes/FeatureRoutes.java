@@ -23,7 +23,7 @@ public record FeatureRoutes(Cluster cluster) {
   record LevelRequest(@Nullable Integer level) {
     Command.SetFeatureLevel command() {
       if (level == null) {
-        throw Problem.badRequest("Give the level, as in {\"level\":5}.");
+        throw Problem.badRequest("Give the level, as in {\"level\":7}.");
       }
       return new Command.SetFeatureLevel(level);
     }
