@@ -370,7 +370,8 @@ class DeletionTest {
         ((MetadataUpdate.Snapshot) MetadataUpdate.decode(rig.snapshot())).toMetadata());
 
     rig.decide(
-        new ControllerRequest.Checkpointed(holder, before, incarnation, ControllerRequest.Ends.UNKNOWN));
+        new ControllerRequest.Checkpointed(
+            holder, before, incarnation, ControllerRequest.Ends.UNKNOWN));
     assertThat(rig.decide(rig.firstSending(createTopic("one"))))
         .containsExactly(new ControllerReply.NotNow());
 

@@ -75,7 +75,12 @@ public class RecoveryFuzzTest {
     byte checkpoint = 8;
 
     fuzzerTestOneInput(
-        input.put(checkpoint).putChar((char) positionAt).put((byte) 7).putLong((1L << 62) - 1).array());
+        input
+            .put(checkpoint)
+            .putChar((char) positionAt)
+            .put((byte) 7)
+            .putLong((1L << 62) - 1)
+            .array());
   }
 
   /** The index lets the first check skip the earlier damage, but not once the segment is cut. */
@@ -118,7 +123,8 @@ public class RecoveryFuzzTest {
     startAfterEdits(input, USED_WITH_CHANGES, true);
   }
 
-  private static void startAfterEdits(byte[] input, SimDisk.Backup folder, boolean hasSections) throws IOException {
+  private static void startAfterEdits(byte[] input, SimDisk.Backup folder, boolean hasSections)
+      throws IOException {
     StoreRig rig = new StoreRig(1);
     // At this stride the used folder's segments are just long enough to be read by their indexes.
     rig.settings = SimDisk.settings(1, StoreRig.MEMORY_BYTES, 64);

@@ -246,10 +246,7 @@ public final class FaultRoutes {
   }
 
   private void change(
-      AuditRecord record,
-      boolean heals,
-      Consumer<FaultLayer> action,
-      Consumer<Result> done) {
+      AuditRecord record, boolean heals, Consumer<FaultLayer> action, Consumer<Result> done) {
     FaultLayer own = layer;
     if (own == null) {
       done.accept(Result.NO_FAULT_LAYER);
