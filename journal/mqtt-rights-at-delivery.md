@@ -14,10 +14,11 @@ and nodes with subscribers no longer ask the controller once a second.
 | `fleet/7/scan/#` under the rule `fleet/{key}/scan/#=scans` | It used to read a stream `fleet` as well, so every user of rules would have been refused. | A filter that a rule maps wholly matches no other stream. |
 | A clean session with `+/7` | Cursors everywhere: exact, but any user could make a node read all streams. Begin at the end when a grant is noticed: a silent gap. | It reads what it may, and is closed when an old stream opens. |
 | A client repeats a saved `+/7` | Refuse it: most clients subscribe at each connect, and some exit on a refusal, so the upgrade would stop them. | Accept it, and begin at the ends of streams that have opened. |
-| When is a saved subscription narrowed? | When its client returns. That was built first. The obvious answer to the status, a grant of `*`, then replayed every stream to each device that was away. | Also by the session's keeper, within seconds of a new node leading its partition. |
-| A stream that was granted under 0.5.0 while the session was away | One search by time: right with honest clocks, but it skips what a slow clock dated. The end: skips everything. | From its start. It repeats, and never skips. |
+| How is a saved subscription narrowed? | By the rights when its client returns: the obvious answer to the status, a grant of `*`, then replayed every stream to each device that was away. By the rights when its keeper first sees it: that needed a rewrite of stored sessions and confirmed rules, and a grant just before the upgrade did the same harm. Both were built. | By its offsets: it follows the streams in which it has a place. The time of the narrowing then does not matter. |
+| A stream that was granted under 0.5.0 while the session was away | One search by time: right with honest clocks, but it skips what a slow clock dated. From its start: built first, and [replays old commands](bugs/mt1-no-place-in-an-old-stream.md). | It stays outside until the client subscribes again, and the status lists the session. |
+| The same for a share | A session of 0.5.0 does not know where its share has places, and a keeper of 0.5.0 cannot be asked. | The member proposes the ends, and the keeper takes them only where it has no offset. |
 
-**What it costs.** The last row is a replay that 0.5.0 usually avoided. The same goes for an old stream that a change of `--mqtt-rules` brings under a saved filter.
+**What it costs.** In the last two rows, what was stored between the grant and the new beginning is not sent, though 0.5.0 would have sent it. An old stream that a change of `--mqtt-rules` brings under a saved filter is still replayed.
 A subscription that has lost its right to a stream goes on reading it, and passes over each message.
 
 **A hole that this opened.** A session can have a share that its keeper lacks: the SUBSCRIBE was cut short, or the two records expired moments apart, or a recovery lost one. Its next connection made the share anew from offset 0, and got the stream's whole history.

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -33,9 +34,10 @@ import java.util.stream.Stream;
  * its filter can match, whatever the rights do later, and each message is judged as it is sent. To
  * make one, the client must be allowed to read all those streams.
  *
- * <p>A <i>narrowed</i> subscription follows only the streams that the client could read when it was
- * narrowed, and those that the client may read when they appear. Only a session that ends with its
- * connection can make one. The others were saved by release 0.5.0 or earlier.
+ * <p>A <i>narrowed</i> subscription follows only the streams that the client may read and in which
+ * it has a place: the session has offsets there, or the stream is new. Only a session that ends
+ * with its connection can make one. The others were saved by release 0.5.0 or earlier, which kept
+ * no offsets in a stream until the client could read it.
  */
 public final class Coverage {
   static final int MAX_PARTITIONS = 10_000;
@@ -49,8 +51,13 @@ public final class Coverage {
   /** What a subscription would follow if it were made now, with the partitions' streams. */
   record Reach(boolean isWhole, NavigableMap<Long, String> partitions) {}
 
-  /** The streams that narrowed subscriptions are to follow from now on, by their filters. */
-  public record Growth(Map<String, Set<String>> streams, boolean opensAnOldStream) {}
+  /**
+   * How narrowed subscriptions are to grow.
+   *
+   * @param streams what each is to follow from now on as well, by its filter
+   * @param whole the filters of those that lack nothing any more
+   */
+  record Growth(Map<String, List<String>> streams, Set<String> whole, boolean opensAnOldStream) {}
 
   private final Cluster cluster;
   private final TopicMap topics;
@@ -58,9 +65,6 @@ public final class Coverage {
 
   /** The names of the streams that each narrowed subscription follows. */
   private final Map<String, Set<String>> narrowed = new TreeMap<>();
-
-  /** The subscriptions that an earlier release has saved, until their narrowing is final. */
-  private final Set<String> unjudged = new HashSet<>();
 
   /** The narrowed subscriptions that this connection has made, and that end with it. */
   private final Set<String> fleeting = new HashSet<>();
@@ -84,7 +88,7 @@ public final class Coverage {
   }
 
   /** Whether the client may read some keys, at least, of every stream that could match. */
-  public boolean mayReadEach(TopicFilter filter) {
+  boolean mayReadEach(TopicFilter filter) {
     Set<String> streams = topics.streamsFor(filter);
     return streams == null
         ? rights.allowSomeKeyOfEveryStream(READ)
@@ -125,7 +129,6 @@ public final class Coverage {
 
   void onUnsubscribed(String text) {
     narrowed.remove(text);
-    unjudged.remove(text);
     fleeting.remove(text);
   }
 
@@ -133,49 +136,46 @@ public final class Coverage {
    * Looks for more streams that narrowed subscriptions should follow. This changes nothing, since
    * the caller must first make sure that the rights were known meanwhile.
    *
-   * @param hasPlace whether a subscription knows where to begin in a stream: it is new, or the
-   *     session has an offset there
+   * @param hasPlace whether a subscription knows where to begin in a partition
    */
-  public Growth growthOf(Collection<Interest> interests, BiPredicate<Interest, Topic> hasPlace) {
-    var streams = new TreeMap<String, Set<String>>();
+  Growth growthOf(Collection<Interest> interests, BiPredicate<Interest, Long> hasPlace) {
+    var streams = new TreeMap<String, List<String>>();
+    var whole = new TreeSet<String>();
     boolean opensAnOldStream = false;
     for (Interest each : interests) {
-      String text = each.text();
-      boolean isUnjudged = unjudged.contains(text);
-      if (isUnjudged ? mayReadEach(each.filter()) : !narrowed.containsKey(text)) {
+      Set<String> followed = narrowed.get(each.text());
+      if (followed == null) {
         continue;
       }
-      var more = new TreeSet<String>();
-      Set<String> followed = narrowed.getOrDefault(text, Set.of());
+      Predicate<Long> isPlaced = id -> hasPlace.test(each, id);
+      var more = new ArrayList<String>();
       for (Topic stream : readableStreamsOf(each.filter()).toList()) {
-        if (isUnjudged || hasPlace.test(each, stream)) {
+        if (followed.contains(stream.name())) {
+          continue;
+        } else if (stream.partitionIds().stream().allMatch(isPlaced)) {
           more.add(stream.name());
         } else {
-          opensAnOldStream |= fleeting.contains(text) && !followed.contains(stream.name());
+          opensAnOldStream |= fleeting.contains(each.text());
         }
       }
-      streams.put(text, more);
+      streams.put(each.text(), more);
+      if (canBeWhole(each.filter(), isPlaced)) {
+        whole.add(each.text());
+      }
     }
-    return new Growth(streams, opensAnOldStream);
+    return new Growth(streams, whole, opensAnOldStream);
   }
 
-  /**
-   * A narrowing is final only if the controller has confirmed the rules, since a node that has yet
-   * to hear of a grant would leave that stream out for good.
-   */
-  public void apply(Growth growth, boolean areRulesConfirmed) {
-    List.copyOf(unjudged).stream()
-        .filter(text -> !growth.streams.containsKey(text))
-        .forEach(this::onUnsubscribed);
+  /** Whether the client may read all that the filter can match, and has a place everywhere. */
+  public boolean canBeWhole(TopicFilter filter, Predicate<Long> hasPlace) {
+    return mayReadEach(filter)
+        && Stream.concat(streamsOf(filter), hiddenStreamsOf(filter))
+            .allMatch(each -> each.partitionIds().stream().allMatch(hasPlace));
+  }
+
+  void apply(Growth growth) {
     growth.streams.forEach(this::follow);
-    if (areRulesConfirmed) {
-      unjudged.clear();
-    }
-  }
-
-  /** If not, the session is saved as an earlier release would, and is judged again. */
-  boolean isFinal() {
-    return unjudged.isEmpty();
+    growth.whole.forEach(this::onUnsubscribed);
   }
 
   private void follow(String text, Collection<String> streams) {
@@ -200,16 +200,14 @@ public final class Coverage {
     return partitionsOf(streamsNamed(names));
   }
 
-  /** Some of the hidden partitions that a filter would match if they were restored. */
-  Map<Long, String> hiddenPartitionsOf(TopicFilter filter) {
-    Set<String> names = topics.streamsFor(filter);
-    Metadata metadata = cluster.metadata();
-    Stream<Topic> streams =
-        names == null
-            ? metadata.hiddenTopicsNamed(null).stream()
-            : names.stream().flatMap(name -> metadata.hiddenTopicsNamed(name).stream());
+  /**
+   * Some of the hidden partitions that a filter would match if they were restored, in the streams
+   * that have a partition with an id of {@code firstId} or more.
+   */
+  Map<Long, String> hiddenPartitionsOf(TopicFilter filter, long firstId) {
     var found = new TreeMap<Long, String>();
-    served(streams)
+    hiddenStreamsOf(filter)
+        .filter(each -> each.partitionIds().getLast() >= firstId)
         .limit(MAX_HIDDEN_PARTITIONS)
         .filter(
             each ->
@@ -217,6 +215,15 @@ public final class Coverage {
                     && rights.allowSomeKey(READ, each.name()))
         .forEach(each -> each.partitionIds().forEach(id -> found.put(id, each.name())));
     return found;
+  }
+
+  private Stream<Topic> hiddenStreamsOf(TopicFilter filter) {
+    Set<String> names = topics.streamsFor(filter);
+    Metadata metadata = cluster.metadata();
+    return served(
+        names == null
+            ? metadata.hiddenTopicsNamed(null).stream()
+            : names.stream().flatMap(name -> metadata.hiddenTopicsNamed(name).stream()));
   }
 
   private static NavigableMap<Long, String> partitionsOf(Stream<Topic> streams) {
@@ -248,7 +255,7 @@ public final class Coverage {
   }
 
   /** Filters that begin with a wildcard follow the same streams, which are written once. */
-  public void write(Encoder out) {
+  void write(Encoder out) {
     var filtersByStreams = new LinkedHashMap<Set<String>, List<String>>();
     narrowed.forEach(
         (text, names) -> {
@@ -276,7 +283,15 @@ public final class Coverage {
     saved.forEach(this::follow);
   }
 
-  public void resumeUnjudged(Collection<Interest> interests) {
-    interests.forEach(each -> unjudged.add(each.text()));
+  /**
+   * For subscriptions that an earlier release has saved. They begin with no stream, and {@linkplain
+   * #growthOf grow}. Returns false if every stream was always open to them, so that they are whole.
+   */
+  boolean narrowAll(Collection<Interest> interests) {
+    if (rights.equals(Rights.ALL)) {
+      return false;
+    }
+    interests.forEach(each -> follow(each.text(), List.of()));
+    return true;
   }
 }

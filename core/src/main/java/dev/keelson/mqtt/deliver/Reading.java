@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -338,15 +339,33 @@ final class Reading {
                     start -> out.text(start.getKey()).number(start.getValue().longValue())));
   }
 
+  private record SavedCursor(
+      long partitionId,
+      String stream,
+      long offset,
+      long historyId,
+      List<Map.Entry<String, Long>> starts) {
+    static List<SavedCursor> allIn(Decoder in) {
+      return in.list(
+          () ->
+              new SavedCursor(
+                  in.number(),
+                  in.text(),
+                  in.number(),
+                  in.number(),
+                  in.list(() -> Map.entry(in.text(), in.number()))));
+    }
+  }
+
   void readCursors(Decoder in) {
-    List<Cursor> _ =
-        in.list(
-            () -> {
-              Cursor cursor = cursorAt(in.number(), in.text(), in.number());
-              cursor.historyId = in.number();
-              in.list(() -> Map.entry(in.text(), in.number()))
-                  .forEach(start -> cursor.starts.put(start.getKey(), start.getValue()));
-              return cursor;
-            });
+    for (SavedCursor saved : SavedCursor.allIn(in)) {
+      Cursor cursor = cursorAt(saved.partitionId, saved.stream, saved.offset);
+      cursor.historyId = saved.historyId;
+      saved.starts.forEach(start -> cursor.starts.put(start.getKey(), start.getValue()));
+    }
+  }
+
+  static Set<Long> partitionIdsIn(Decoder in) {
+    return SavedCursor.allIn(in).stream().map(SavedCursor::partitionId).collect(Collectors.toSet());
   }
 }

@@ -82,6 +82,7 @@ public final class Subscriber {
   private final Reading own;
   private final Bookmarks bookmarks = new Bookmarks();
   private final EndSearch keyEnds;
+  private final EndSearch shareEnds;
   private final Map<String, ShareMember> shares = new TreeMap<>();
 
   /**
@@ -97,8 +98,11 @@ public final class Subscriber {
   private long savedNanos;
   private boolean hasNews;
   private boolean isWide;
-  private boolean isConfirmingRules;
-  private boolean areRulesConfirmed;
+
+  /** An earlier release has saved the session, and with it no offsets of its shares. */
+  private boolean lacksShareOffsets;
+
+  private boolean hasFoundShareOffsets;
   private boolean isClosed;
 
   /**
@@ -122,6 +126,16 @@ public final class Subscriber {
               hasNews = true;
             },
             outflow::sendMore);
+    shareEnds =
+        new EndSearch(
+            sources,
+            client,
+            () -> shares.values().stream().flatMap(ShareMember::unplacedIds).distinct(),
+            (id, end) -> {
+              shares.values().forEach(each -> each.place(id, end.offset()));
+              hasFoundShareOffsets = true;
+            },
+            () -> client.execute(this::review));
     savedNanos = sources.loops().nanos();
   }
 
@@ -188,7 +202,7 @@ public final class Subscriber {
     ReasonCode code = judge(interest, reach.isWhole(), partitions, Map.of());
     var surveyed = new TreeSet<>(partitions.keySet());
     if (!has(interest.text())) {
-      surveyed.addAll(coverage.hiddenPartitionsOf(interest.filter()).keySet());
+      surveyed.addAll(coverage.hiddenPartitionsOf(interest.filter(), 0).keySet());
     }
     findEnds(
         code.isFailure() ? Set.of() : surveyed,
@@ -303,11 +317,15 @@ public final class Subscriber {
 
   /** Otherwise a restore would bring the subscription all that those streams had before it. */
   private void beginInHidden(Reading reading, Interest interest, Map<Long, Long> ends) {
-    Map<Long, String> hidden = coverage.hiddenPartitionsOf(interest.filter());
+    Map<Long, String> hidden = coverage.hiddenPartitionsOf(interest.filter(), 0);
     hidden.keySet().retainAll(ends.keySet());
     if (hasRoomFor(weight().plus(reading.weightWith(interest, hidden, ends)))) {
       hidden.forEach(
-          (id, stream) -> reading.begin(interest, id, stream, requireNonNull(ends.get(id))));
+          (id, stream) -> {
+            long end = requireNonNull(ends.get(id));
+            addCursor(reading, id, stream, end);
+            reading.begin(interest, id, stream, end);
+          });
     }
   }
 
@@ -396,9 +414,8 @@ public final class Subscriber {
    */
   private void review() {
     SettledMetadata.Mark metadata = sources.settled().mark();
-    boolean isDue =
-        metadata.contentVersion() != reviewedVersion || (areRulesConfirmed && !coverage.isFinal());
-    if (metadata.version() < metadataVersion || !isDue || !widenCoverage()) {
+    boolean isDue = metadata.contentVersion() != reviewedVersion || hasFoundShareOffsets;
+    if (isClosed || metadata.version() < metadataVersion || !isDue || !widenCoverage()) {
       return;
     }
     var missing = new LinkedHashMap<Reading, Map<Long, String>>();
@@ -421,6 +438,9 @@ public final class Subscriber {
     List.copyOf(own.cursors.values()).forEach(this::noteFateOf);
 
     missing.forEach(this::extend);
+    if (metadata.nextPartitionId() > nextPartitionId) {
+      markNewHiddenPartitions();
+    }
 
     reviewedVersion = metadata.contentVersion();
     metadataVersion = metadata.version();
@@ -428,39 +448,58 @@ public final class Subscriber {
     outflow.unacknowledged.enter(sources.state().historyOf(name));
     recount();
     keyEnds.goOn();
+    shareEnds.goOn();
   }
 
   /** Returns whether the review can go on. */
   private boolean widenCoverage() {
-    Coverage.Growth growth =
-        coverage.growthOf(
-            interests(),
-            (interest, stream) ->
-                stream.partitionId(0) >= nextPartitionId
-                    || bookmarks.has(stream.partitionId(0))
-                    || readingOf(interest).cursors.containsKey(stream.partitionId(0)));
+    if (lacksShareOffsets) {
+      shareEnds.reset();
+      shares.values().forEach(this::noteUnplaced);
+    }
+    Coverage.Growth growth = coverage.growthOf(interests(), this::hasPlace);
     if (!client.areRightsKnown()) {
       return false;
     } else if (growth.opensAnOldStream()) {
       client.close(STREAM_OPENED);
       return false;
     }
-    hasNews |= !coverage.isFinal();
-    coverage.apply(growth, areRulesConfirmed);
+    coverage.apply(growth);
+    hasNews |= lacksShareOffsets;
+    hasFoundShareOffsets = false;
+    lacksShareOffsets &=
+        shares.values().stream().flatMap(ShareMember::unplacedIds).findAny().isPresent();
     return true;
   }
 
-  private void confirmRules() {
-    if (!coverage.isFinal() && !areRulesConfirmed && !isConfirmingRules) {
-      isConfirmingRules = true;
-      client.confirmMetadata(
-          isConfirmed -> {
-            isConfirmingRules = false;
-            areRulesConfirmed = isConfirmed;
-            if (isConfirmed && !isClosed) {
-              review();
-            }
-          });
+  private boolean hasPlace(Interest interest, long partitionId) {
+    return partitionId >= nextPartitionId
+        || bookmarks.has(partitionId)
+        || readingOf(interest).cursors.containsKey(partitionId);
+  }
+
+  /**
+   * Only the keeper knows in which old partitions the share has a place. So the member proposes
+   * their ends, as a SUBSCRIBE does, and the keeper uses those only where it has none.
+   */
+  private void noteUnplaced(ShareMember member) {
+    for (Interest each : member.reading.interests.values()) {
+      member.unplaced.clear();
+      member.unplaced.putAll(reachOf(each).partitions());
+      member.unplaced.putAll(coverage.hiddenPartitionsOf(each.filter(), 0));
+      member.unplaced.keySet().removeIf(id -> id >= nextPartitionId);
+    }
+  }
+
+  /**
+   * These came and were hidden since the last review. By the time of a restore, their ids would no
+   * longer show that they are newer than the subscriptions.
+   */
+  private void markNewHiddenPartitions() {
+    for (Interest each : interests()) {
+      coverage.hiddenPartitionsOf(each.filter(), nextPartitionId).keySet().stream()
+          .filter(id -> id >= nextPartitionId)
+          .forEach(id -> bookmarks.put(id, 0));
     }
   }
 
@@ -475,18 +514,22 @@ public final class Subscriber {
     }
   }
 
-  /** The keeper of a shared subscription has its places, so the session has no bookmarks for it. */
   private void extend(Reading reading, Map<Long, String> partitions) {
     partitions.forEach(
         (id, stream) -> {
           long backAt = sources.settled().offsetOfRestore(id);
-          long offset = id >= nextPartitionId ? 0 : backAt;
-          reading.cursorAt(id, stream, reading.equals(own) ? bookmarks.take(id, offset) : offset);
+          addCursor(reading, id, stream, id >= nextPartitionId ? 0 : backAt);
         });
     if (reading.equals(own)) {
       outflow.keyOrder.onAdded(List.copyOf(partitions.keySet()));
     }
     reading.retune();
+  }
+
+  /** The keeper of a shared subscription has its places, so it takes no bookmark. */
+  private void addCursor(Reading reading, long partitionId, String stream, long otherwise) {
+    long offset = reading.equals(own) ? bookmarks.take(partitionId, otherwise) : otherwise;
+    reading.cursorAt(partitionId, stream, offset);
   }
 
   private List<Interest> interests() {
@@ -525,7 +568,7 @@ public final class Subscriber {
       return;
     }
     keyEnds.goOn();
-    confirmRules();
+    shareEnds.goOn();
     if (own.endedFilters.removeIf(each -> !outflow.unacknowledged.mayNeed(each))) {
       own.retune();
       recount();
@@ -616,9 +659,9 @@ public final class Subscriber {
         .end();
   }
 
-  /** Null while the subscriptions that an earlier release has saved are yet to be judged. */
+  /** Null while the session must still be read as one that an earlier release has saved. */
   public @Nullable Consumer<Encoder> coverageWriter() {
-    return coverage.isFinal() ? coverage::write : null;
+    return lacksShareOffsets ? null : coverage::write;
   }
 
   /**
@@ -626,7 +669,7 @@ public final class Subscriber {
    */
   public void setCoverage(@Nullable Map<String, List<String>> narrowed) {
     if (narrowed == null) {
-      coverage.resumeUnjudged(interests());
+      lacksShareOffsets = coverage.narrowAll(interests());
     } else {
       coverage.resume(narrowed);
     }
@@ -646,11 +689,26 @@ public final class Subscriber {
     return outflow.retained.read(in, List.copyOf(own.interests.values()));
   }
 
-  /** Reads only the subscriptions. */
-  public static List<Interest> interestsIn(Decoder in) {
-    in.number();
-    in.number();
-    return in.list(() -> Interest.read(in));
+  /**
+   * The beginning of what a subscriber has written.
+   *
+   * @param ownPartitions those in which the subscriptions that are not shared have an offset
+   */
+  public record Outline(List<Interest> interests, long nextPartitionId, Set<Long> ownPartitions) {
+    public static Outline read(Decoder in) {
+      long nextPartitionId = in.number();
+      in.number();
+      List<Interest> interests = in.list(() -> Interest.read(in));
+      List<String> _ = in.list(in::text);
+      return new Outline(interests, nextPartitionId, Reading.partitionIdsIn(in));
+    }
+
+    /** A share's keeper always has one. */
+    public boolean hasPlace(Interest interest, long partitionId) {
+      return interest.isShared()
+          || partitionId >= nextPartitionId
+          || ownPartitions.contains(partitionId);
+    }
   }
 
   public Subscriber read(Decoder in) {
@@ -688,6 +746,7 @@ public final class Subscriber {
   public void close() {
     isClosed = true;
     keyEnds.reset();
+    shareEnds.reset();
     if (client.expirySeconds() > 0 && charged.savedBytes() > SMALL_SAVED_BYTES) {
       long bytes = charged.bytesWhileSaving();
       MemoryAccount.Share memory = sources.memory();

@@ -1,6 +1,5 @@
 package dev.keelson.mqtt.state;
 
-import dev.keelson.cluster.Cluster;
 import dev.keelson.loop.Nanos;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -8,23 +7,15 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps looking through one partition's sessions for narrowed subscriptions, so that the status can
- * list them, whether or not their clients are connected. It also narrows those that an earlier
- * release has saved. If that waited for the client, a stream that was granted meanwhile would have
- * to be sent from its start.
+ * list them, whether or not their clients are connected.
  */
 public final class NarrowedSessions {
   public static final int MAX_LISTED = 10;
 
   private static final int LOOKS_PER_TICK = 512;
-
-  /** To narrow a session visits every stream, and counts as so many looks. */
-  private static final int LOOKS_PER_NARROWING = 32;
 
   private static final long GAP_NANOS = Nanos.seconds(5);
 
@@ -32,9 +23,6 @@ public final class NarrowedSessions {
   public interface Reader {
     /** The filters that are narrowed, or must be. */
     List<String> narrowedIn(String user, ByteBuffer contents);
-
-    /** The contents once they are narrowed by the present rules, or null if they are already. */
-    @Nullable ByteBuffer narrow(String user, ByteBuffer contents);
   }
 
   /** One narrowed filter of a session. */
@@ -54,25 +42,15 @@ public final class NarrowedSessions {
   }
 
   private final Map<SessionName, StoredSession> sessions;
-  private final BiConsumer<SessionName, ByteBuffer> rewrite;
   private final Reader reader;
-  private final Cluster cluster;
-  private BooleanSupplier areRulesConfirmed;
   private Iterator<SessionName> unseen = Collections.emptyIterator();
   private Tally sofar = Tally.NONE;
   private long nextRoundNanos = Long.MIN_VALUE;
   private volatile Tally last = Tally.NONE;
 
-  NarrowedSessions(
-      Map<SessionName, StoredSession> sessions,
-      BiConsumer<SessionName, ByteBuffer> rewrite,
-      Reader reader,
-      Cluster cluster) {
+  NarrowedSessions(Map<SessionName, StoredSession> sessions, Reader reader) {
     this.sessions = sessions;
-    this.rewrite = rewrite;
     this.reader = reader;
-    this.cluster = cluster;
-    areRulesConfirmed = cluster.confirmMetadata();
   }
 
   /** As of the last round that has ended. Any loop may ask. */
@@ -88,37 +66,23 @@ public final class NarrowedSessions {
       unseen = List.copyOf(sessions.keySet()).iterator();
       sofar = Tally.NONE;
     }
-    for (int looks = 0; looks < LOOKS_PER_TICK && unseen.hasNext(); ) {
-      looks += lookAt(unseen.next());
+    for (int looks = 0; looks < LOOKS_PER_TICK && unseen.hasNext(); looks++) {
+      lookAt(unseen.next());
     }
     if (!unseen.hasNext()) {
       last = sofar;
-      if (last.count > 0) {
-        areRulesConfirmed = cluster.confirmMetadata();
-      }
       nextRoundNanos = nowNanos + GAP_NANOS;
     }
   }
 
-  /** Returns how many looks that counts as. */
-  private int lookAt(SessionName name) {
+  private void lookAt(SessionName name) {
     StoredSession session = sessions.get(name);
     if (session == null || name.isForEndedShares()) {
-      return 1;
+      return;
     }
     List<String> filters = reader.narrowedIn(name.user(), session.contents());
-    if (filters.isEmpty()) {
-      return 1;
+    if (!filters.isEmpty()) {
+      sofar = sofar.plus(new Tally(1, List.of(new Found(name, filters.getFirst()))));
     }
-    sofar = sofar.plus(new Tally(1, List.of(new Found(name, filters.getFirst()))));
-    ByteBuffer narrowed =
-        session.isHeld() || !areRulesConfirmed.getAsBoolean()
-            ? null
-            : reader.narrow(name.user(), session.contents());
-    if (narrowed == null) {
-      return 1;
-    }
-    rewrite.accept(name, narrowed);
-    return LOOKS_PER_NARROWING;
   }
 }

@@ -143,12 +143,6 @@ final class SessionKeeper {
     return Collections.unmodifiableMap(sessions);
   }
 
-  /** For a session that nobody holds. It expires no later for this. */
-  void rewrite(SessionName name, ByteBuffer contents) {
-    StoredSession old = requireNonNull(sessions.get(name));
-    put(name, old.with(old.revision(), contents, nowMillis()));
-  }
-
   private long nowMillis() {
     return clock.millis();
   }

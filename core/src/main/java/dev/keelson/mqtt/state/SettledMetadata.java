@@ -1,6 +1,7 @@
 package dev.keelson.mqtt.state;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
@@ -47,6 +48,14 @@ public final class SettledMetadata {
     return placement == null || placement.recovery().restoredTerm() == 0
         ? 0
         : placement.recovery().knownCuts().getFirst().resumeOffset();
+  }
+
+  /** Whether the partition was restored from the bucket, or a recovery may have lacked it. */
+  boolean mayHaveReturned(long partitionId) {
+    Placement placement = cluster.metadata().placement(partitionId);
+    return placement == null
+        || placement.recovery().restoredTerm() != 0
+        || partitionId < History.idOf(cluster.metadata());
   }
 
   /** Whether what is remembered about the partition may be dropped. */

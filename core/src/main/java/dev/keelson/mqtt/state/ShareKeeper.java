@@ -145,7 +145,8 @@ final class ShareKeeper {
 
   /**
    * Where the share begins in a partition that is new to it. A member that joins proposes the end,
-   * and would pass over what has waited for the others.
+   * and would pass over what has waited for the others since the partition came back. But one that
+   * was there all along was closed to a narrowed share, which is owed nothing of it.
    */
   private long startOf(Share share, SharePosition proposed, boolean joinsOthers) {
     long id = proposed.partitionId();
@@ -154,7 +155,7 @@ final class ShareKeeper {
     } else if (id >= share.nextPartitionId) {
       return 0;
     }
-    return joinsOthers ? metadata.offsetOfRestore(id) : proposed.offset();
+    return joinsOthers && metadata.mayHaveReturned(id) ? metadata.offsetOfRestore(id) : proposed.offset();
   }
 
   /** Returns whether an offset has moved. */

@@ -79,7 +79,7 @@ final class StateLeader {
     retained = new RetainedKeeper(clock, log, room, streams, metadata);
     this.isRevoked = isRevoked;
     narrowed =
-        new NarrowedSessions(sessions.all(), sessions::rewrite, narrowing, displaced.cluster());
+        new NarrowedSessions(sessions.all(), narrowing);
     shares = new ShareKeeper(clock, log, room, metadata);
     log.load(
         this::replay,

@@ -8,15 +8,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.access.StoredAccounts;
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.MqttSettings;
+import dev.keelson.mqtt.position.SharePosition;
 import dev.keelson.mqtt.position.ShareProgress;
+import dev.keelson.mqtt.state.MqttState;
 import dev.keelson.mqtt.state.SessionHold;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.state.SessionTerms;
+import dev.keelson.mqtt.topic.TopicMap;
+import dev.keelson.mqtt.topic.TopicRule;
 import dev.keelson.schema.Encoder;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -33,11 +40,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What subscriptions bring when rules change, and what becomes of those that 0.5.0 has saved. */
 class MqttGrantTest {
-  private final Simulation cluster =
-      Simulation.ofNodes(3).withStream("orders").withStream("payroll");
-  private final SimMqtt mqtt = SimMqtt.secured(cluster);
+  private final Simulation cluster;
+  private final SimMqtt mqtt;
 
   MqttGrantTest() {
+    cluster =
+        Simulation.setup(3)
+            .archive(bucket -> bucket.graceNanos = Nanos.seconds(600))
+            .archive(true)
+            .start()
+            .withStream("orders")
+            .withStream("payroll");
+    mqtt = SimMqtt.secured(cluster);
     change(StoredAccounts.put("seven", PASSWORD));
     change(StoredAccounts.put(reading("orders/7")));
   }
@@ -273,7 +287,7 @@ class MqttGrantTest {
 
   /** Stores a session in the format of 0.5.0. It has read nothing of {@code orders} yet. */
   private void saveAsOldRelease(String filter) {
-    truck(1).subscribe(1, filter.replace("+", "orders")).leave();
+    truck(1).subscribe(1, "orders/7").leave();
     var out = new Encoder().number(0); // No message of its own is unreleased.
     out.tagged(
         1,
@@ -301,11 +315,15 @@ class MqttGrantTest {
     node.loop()
         .execute(
             () -> {
-              SessionHold hold =
-                  mqtt.listenerOf(node)
-                      .broker
-                      .state()
-                      .hold(new SessionName("seven", "truck"), node.loop());
+              MqttState state = mqtt.listenerOf(node).broker.state();
+              var name = new SessionName("seven", "truck");
+              if (filter.startsWith("$share")) {
+                var place = new SharePosition(cluster.partitionOf("orders"), 0, true, false);
+                var progress = new ShareProgress(List.of(place), false);
+                var share = new SessionName("seven", filter);
+                state.report(share, name.hash(), true, 3_600, progress, node.loop(), _ -> {});
+              }
+              SessionHold hold = state.hold(name, node.loop());
               hold.claim(terms, () -> false, _ -> hold.leave(terms, contents, false));
             });
     cluster.runFor(Nanos.seconds(1));
@@ -323,14 +341,12 @@ class MqttGrantTest {
   @ParameterizedTest
   @ValueSource(strings = {"+/7", "$share/g/+/7"})
   void aSavedSubscriptionIsNarrowedToWhatItsUserMayReadAndSkipsNothingThere(String filter) {
-    cluster.withStream("granted");
     produce("payroll", "old", 0);
-    change(StoredAccounts.put(reading("granted")));
     change(StoredAccounts.put(reading("created")));
     change(StoredAccounts.put(reading("created-later")));
     saveAsOldRelease(filter); // As if it had left before those grants.
     cluster.withStream("created");
-    Stream.of("orders", "granted", "created").forEach(each -> produce(each, "m", -60_000));
+    Stream.of("orders", "created").forEach(each -> produce(each, "m", -60_000));
     assertThat(notices())
         .singleElement()
         .asString()
@@ -338,15 +354,14 @@ class MqttGrantTest {
 
     SimMqttClient truck = truck(2);
     assertThat(truck.takeAll())
-        .containsExactlyInAnyOrder(
-            "PUBLISH orders/7 m", "PUBLISH granted/7 m", "PUBLISH created/7 m");
+        .containsExactlyInAnyOrder("PUBLISH orders/7 m", "PUBLISH created/7 m");
     truck.leave();
     change(StoredAccounts.put(reading("payroll")));
     cluster.withStream("created-later");
-    Stream.of("granted", "created-later", "payroll").forEach(each -> produce(each, "n", 0));
+    Stream.of("created", "created-later", "payroll").forEach(each -> produce(each, "n", 0));
 
     assertThat(truck(3).takeAll())
-        .containsExactlyInAnyOrder("PUBLISH granted/7 n", "PUBLISH created-later/7 n");
+        .containsExactlyInAnyOrder("PUBLISH created/7 n", "PUBLISH created-later/7 n");
     assertThat(notices()).hasSize(1);
   }
 
@@ -363,6 +378,111 @@ class MqttGrantTest {
 
     assertThat(truck.takeAll()).containsExactly("PUBLISH payroll/7 new");
     assertThat(notices()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"payroll", "*/7"})
+  void aStreamThatWasGrantedWhileASavedSessionWasAwayWaitsForItsNextSubscribe(String granted) {
+    produce("payroll", "old", 0);
+    change(StoredAccounts.put(reading(granted)));
+    saveAsOldRelease("+/7"); // As if it had left before that grant.
+    produce("orders", "owed", 0);
+    assertThat(notices()).hasSize(1);
+
+    SimMqttClient truck = truck(2);
+    assertThat(truck.takeAll()).containsExactly("PUBLISH orders/7 owed");
+    assertThat(notices()).hasSize(1);
+
+    truck.subscribe(1, "+/7");
+    produce("payroll", "new", 0);
+    assertThat(truck.takeAll()).containsExactly("PUBLISH payroll/7 new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"payroll", "*/7"})
+  void aSavedShareBeginsAtTheEndOfAStreamThatWasGrantedWhileItsWorkersWereAway(String granted) {
+    produce("payroll", "old", 0);
+    change(StoredAccounts.put(reading(granted)));
+    saveAsOldRelease("$share/g/+/7");
+    produce("orders", "owed", 0);
+    cluster.runFor(Nanos.seconds(7));
+
+    SimMqttClient worker = truck(2);
+    assertThat(worker.takeAll()).containsExactly("PUBLISH orders/7 owed");
+    produce("payroll", "new", 0);
+    assertThat(worker.takeAll()).containsExactly("PUBLISH payroll/7 new");
+  }
+
+  @Test
+  void aSavedShareWaitsForAPartitionThatIsDownAndSkipsNothingThere() {
+    cluster.submit(
+        new Command.Reassign(
+            List.of(new Command.Reassignment(cluster.partitionOf("orders"), List.of(3)))));
+    cluster.runFor(Nanos.seconds(10));
+    saveAsOldRelease("$share/g/orders/7");
+    produce("orders", "owed", 0);
+    cluster.node(3).crash();
+    cluster.runFor(Nanos.seconds(10));
+    SimMqttClient worker = truck(2);
+    cluster.runFor(Nanos.seconds(3));
+    worker.leave();
+
+    cluster.node(3).start();
+    cluster.runFor(Nanos.seconds(10));
+
+    assertThat(truck(1).takeAll()).containsExactly("PUBLISH orders/7 owed");
+    assertThat(notices()).isEmpty();
+  }
+
+  @Test
+  void aWorkerThatJoinsANarrowedShareAfterAGrantGetsNoOldJobs() {
+    produce("payroll", "old", 0);
+    saveAsOldRelease("$share/g/+/7");
+    produce("orders", "owed", 0);
+    cluster.runFor(Nanos.seconds(12));
+    change(StoredAccounts.put(reading("*/7")));
+
+    SimMqttClient van =
+        mqtt.connect(2, as("seven").clientId("van").build()).subscribe(1, "$share/g/+/7");
+    produce("payroll", "new", 0);
+
+    assertThat(van.takeAll())
+        .containsExactlyInAnyOrder("PUBLISH orders/7 owed", "PUBLISH payroll/7 new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"+/7", "$share/g/+/7"})
+  void aNarrowedSubscriptionGetsAStreamThatCameAndWentWhileItWasAway(String filter) {
+    change(StoredAccounts.put(reading("jobs")));
+    saveAsOldRelease(filter);
+    cluster.withStream("jobs");
+    produce("jobs", "owed", 0);
+    change(new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("jobs")).id())));
+    cluster.runFor(Nanos.seconds(12));
+    SimMqttClient visit = truck(2);
+    assertThat(visit.takeAll()).isEmpty();
+    visit.leave();
+
+    cluster.restore((restores, reply) -> restores.restoreDeleted(Actor.KEELSON, "jobs", "jobs", reply));
+    cluster.runFor(Nanos.seconds(3));
+
+    assertThat(truck(3).takeAll()).containsExactly("PUBLISH jobs/7 owed");
+  }
+
+  @Test
+  @KnownBug(id = "MT1", failsWith = "old command")
+  void aNewTopicRuleReplaysNoOldCommands() {
+    change(StoredAccounts.put(reading("*")));
+    produce("orders", "old command", 0);
+    truck(2).subscribe(1, "fleet/7/orders").leave();
+
+    var rules = new TopicMap(List.of(TopicRule.parse("fleet/{key}/orders=orders")));
+    mqtt.settings = new MqttSettings(rules, 1);
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.runFor(Nanos.seconds(10));
+    produce("orders", "new", 0);
+
+    assertThat(truck(3).takeAll()).containsExactly("PUBLISH fleet/7/orders new");
   }
 
   @Test

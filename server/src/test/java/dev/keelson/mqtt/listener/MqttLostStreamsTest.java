@@ -304,6 +304,21 @@ class MqttLostStreamsTest {
   }
 
   @Test
+  void aLaterSubscriptionTakesNothingFromAnEarlierOneInAStreamThatCameAndWent() {
+    SimMqtt mqtt = withBackup();
+    deleteOrders(mqtt.cluster);
+    truck(mqtt, 1).subscribe(1, "orders/7").leave();
+    mqtt.publish("orders/7", "owed");
+    mqtt.publish("orders/8", "old");
+    deleteOrders(mqtt.cluster);
+    truck(mqtt, 2).subscribe(1, "orders/8").leave();
+
+    restoreOrders(mqtt.cluster, "orders");
+
+    assertThat(truck(mqtt, 3).takeAll()).containsExactly("PUBLISH orders/7 owed");
+  }
+
+  @Test
   void aNewWorkerGetsARestoredStreamThatCameAndWentWhileTheOthersWereAway() {
     SimMqtt mqtt = withBackup();
     deleteOrders(mqtt.cluster);

@@ -42,6 +42,9 @@ final class SimMqtt {
 
   private @Nullable SimMqttClient publisher;
 
+  /** For the nodes that start from now on. */
+  MqttSettings settings;
+
   SimMqtt(Simulation cluster) {
     this(cluster, MqttSettings.DEFAULT, 16 << 20);
   }
@@ -57,6 +60,7 @@ final class SimMqtt {
 
   private SimMqtt(Simulation cluster, MqttSettings settings, long stateBytes, boolean isSecured) {
     this.cluster = cluster;
+    this.settings = settings;
     cluster.onEachProcess(
         node -> {
           Core core = node.core();
@@ -72,7 +76,7 @@ final class SimMqtt {
                   node.door(),
                   signIn == null ? null : signIn.accounts(),
                   node.loop());
-          var broker = new MqttBroker(parts, settings, memory, BUFFER_BYTES, stateBytes);
+          var broker = new MqttBroker(parts, this.settings, memory, BUFFER_BYTES, stateBytes);
           listeners.put(
               node.id(), new MqttListener(broker, signIn, memory, BUFFER_BYTES, List.of()));
         });
