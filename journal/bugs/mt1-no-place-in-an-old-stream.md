@@ -6,7 +6,7 @@ That is right for a partition that is newer than the subscription, or that a rec
 | trigger | what happened | now |
 |---|---|---|
 | A stream was granted under 0.5.0 while the session was away. The upgrade's own advice, to grant `*/{device}`, does that. | All of its history was sent. | The subscription is narrowed to where it has offsets. A share begins at the end. |
-| A new worker joins a narrowed share after a grant. | The keeper took each stream that it lacked for one that had come back, and sent all its old jobs. | It does so only for a partition that was restored from the bucket, or is older than a recovery of the controller. |
+| A new worker joins a narrowed share after a grant. | The keeper took each stream that it lacked for one that had come back, and sent all its old jobs. | It does so only for a partition that was restored from the bucket, or that a recovery before the share may have lacked. Those are still replayed if they were only closed to the share (MT2, **open**). |
 | A stream came and was hidden while the session was away. The client then subscribes to another of its topics, and the stream is restored. | The new subscription put the cursor at the end, and the earlier one skipped its messages. | Such partitions get a bookmark at 0 when the session returns. |
 | The same, with a narrowed subscription and no second one. | The restored stream looked old, and stayed outside. | The same bookmark. |
 | A change of `--mqtt-rules` brings an existing stream under a saved filter. | All of its history is sent. | **Open.** |

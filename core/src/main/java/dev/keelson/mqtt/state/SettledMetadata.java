@@ -5,6 +5,7 @@ import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
+import java.util.stream.Stream;
 
 /**
  * How far the metadata had got when it was last whole. It changes in place, so a shard could
@@ -50,12 +51,17 @@ public final class SettledMetadata {
         : placement.recovery().knownCuts().getFirst().resumeOffset();
   }
 
-  /** Whether the partition was restored from the bucket, or a recovery may have lacked it. */
-  boolean mayHaveReturned(long partitionId) {
-    Placement placement = cluster.metadata().placement(partitionId);
+  /**
+   * Whether an older partition may have been absent when {@code thenNextId} was the next id: it has
+   * been restored from the bucket, or a recovery between the two ids may have lacked it.
+   */
+  boolean mayHaveBeenAbsent(long partitionId, long thenNextId) {
+    Metadata metadata = cluster.metadata();
+    Placement placement = metadata.placement(partitionId);
     return placement == null
         || placement.recovery().restoredTerm() != 0
-        || partitionId < History.idOf(cluster.metadata());
+        || Stream.concat(History.lineageOf(metadata).stream(), Stream.of(History.idOf(metadata)))
+            .anyMatch(history -> partitionId < history && history <= thenNextId);
   }
 
   /** Whether what is remembered about the partition may be dropped. */

@@ -434,13 +434,28 @@ class MqttGrantTest {
     assertThat(notices()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWorkerThatJoinsANarrowedShareAfterAGrantGetsNoOldJobs(boolean isRecovered) {
+    joinANarrowedShare(isRecovered);
+  }
+
   @Test
-  void aWorkerThatJoinsANarrowedShareAfterAGrantGetsNoOldJobs() {
+  @KnownBug(id = "MT2", failsWith = "payroll/7 old")
+  void aWorkerThatJoinsANarrowedShareThatIsNewerThanARecoveryGetsNoOldJobs() {
+    recoverOnNode3();
+    joinANarrowedShare(false);
+  }
+
+  private void joinANarrowedShare(boolean isRecovered) {
     produce("payroll", "old", 0);
     saveAsOldRelease("$share/g/+/7");
     produce("orders", "owed", 0);
     cluster.runFor(Nanos.seconds(12));
     change(StoredAccounts.put(reading("*/7")));
+    if (isRecovered) {
+      recoverOnNode3();
+    }
 
     SimMqttClient van =
         mqtt.connect(2, as("seven").clientId("van").build()).subscribe(1, "$share/g/+/7");

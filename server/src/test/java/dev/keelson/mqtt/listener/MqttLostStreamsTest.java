@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -142,6 +143,31 @@ class MqttLostStreamsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 10})
   void aSessionThatConnectedWhileTheControllerLackedAStreamGetsItAfterTheMerge(int staySeconds) {
+    SimMqtt mqtt =
+        loseAndMergeOrders(
+            lacking -> {
+              SimMqttClient visit = truck(lacking, 4);
+              lacking.cluster.runFor(seconds(staySeconds));
+              visit.leave();
+            });
+
+    assertThat(truck(mqtt, 4).takeAll())
+        .containsExactly(
+            "PUBLISH orders/7 before the recovery", "PUBLISH orders/7 after the merge");
+  }
+
+  @Test
+  void aNewWorkerGetsAStreamThatWasMergedWhileTheOthersWereAway() {
+    SimMqtt mqtt =
+        loseAndMergeOrders(
+            lacking -> lacking.resume(4, "worker", 1).subscribe(1, "$share/g/orders/#").leave());
+    mqtt.cluster.runFor(seconds(12));
+
+    assertThat(mqtt.connect(4).subscribe(1, "$share/g/orders/#").takeAll())
+        .contains("PUBLISH orders/7 after the merge");
+  }
+
+  private static SimMqtt loseAndMergeOrders(Consumer<SimMqtt> whileLacking) {
     Simulation cluster = Simulation.setup(6).start().awaitReady();
     var mqtt = new SimMqtt(cluster);
     var operator = new Operator(cluster);
@@ -161,19 +187,14 @@ class MqttLostStreamsTest {
     cluster.runFor(seconds(5));
     operator.recoverWithoutResuming(cluster.node(4), Scope.ALL);
     cluster.runFor(seconds(10));
-    SimMqttClient visit = truck(mqtt, 4);
-    cluster.runFor(seconds(staySeconds));
-    visit.leave();
+    whileLacking.accept(mqtt);
 
     voters.forEach(SimNode::start);
     cluster.await("the merge", () -> cluster.node(4).metadata().topic("orders") != null);
     operator.awaitWhole();
     operator.resumeCleanup(cluster.node(4));
     mqtt.publish("orders/7", "after the merge");
-
-    assertThat(truck(mqtt, 4).takeAll())
-        .containsExactly(
-            "PUBLISH orders/7 before the recovery", "PUBLISH orders/7 after the merge");
+    return mqtt;
   }
 
   @Test
