@@ -30,7 +30,8 @@ record Narrowing(Cluster cluster, TopicMap topics, @Nullable Accounts accounts)
     }
     var coverage = new Coverage(cluster, topics, accounts.streamRightsOf(user));
     return saved.outline().interests().stream()
-        .filter(each -> !coverage.canBeWhole(each.filter(), id -> saved.outline().hasPlace(each, id)))
+        .filter(
+            each -> !coverage.canBeWhole(each.filter(), id -> saved.outline().hasPlace(each, id)))
         .map(Interest::text)
         .toList();
   }

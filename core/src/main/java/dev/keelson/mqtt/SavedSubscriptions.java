@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param coverage see {@link Subscriber#setCoverage}
  */
-record SavedSubscriptions(Subscriber.Outline outline, @Nullable Map<String, List<String>> coverage) {
+record SavedSubscriptions(
+    Subscriber.Outline outline, @Nullable Map<String, List<String>> coverage) {
   static final int COVERAGE_TAG = 3;
   private static final Subscriber.Outline NONE = new Subscriber.Outline(List.of(), 0, Set.of());
 
@@ -35,6 +36,9 @@ record SavedSubscriptions(Subscriber.Outline outline, @Nullable Map<String, List
 
   /** The filters of the shared subscriptions. */
   static List<String> sharesIn(ByteBuffer contents) {
-    return in(contents).outline.interests().stream().filter(Interest::isShared).map(Interest::text).toList();
+    return in(contents).outline.interests().stream()
+        .filter(Interest::isShared)
+        .map(Interest::text)
+        .toList();
   }
 }

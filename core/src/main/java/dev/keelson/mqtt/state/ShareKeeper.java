@@ -155,7 +155,9 @@ final class ShareKeeper {
     } else if (id >= share.nextPartitionId) {
       return 0;
     }
-    return joinsOthers && metadata.mayHaveBeenAbsent(id, share.nextPartitionId) ? metadata.offsetOfRestore(id) : proposed.offset();
+    return joinsOthers && metadata.mayHaveBeenAbsent(id, share.nextPartitionId)
+        ? metadata.offsetOfRestore(id)
+        : proposed.offset();
   }
 
   /** Returns whether an offset has moved. */

@@ -78,8 +78,7 @@ final class StateLeader {
             done -> leadership.readIndex(leads -> loop.execute(() -> done.accept(leads))));
     retained = new RetainedKeeper(clock, log, room, streams, metadata);
     this.isRevoked = isRevoked;
-    narrowed =
-        new NarrowedSessions(sessions.all(), narrowing);
+    narrowed = new NarrowedSessions(sessions.all(), narrowing);
     shares = new ShareKeeper(clock, log, room, metadata);
     log.load(
         this::replay,

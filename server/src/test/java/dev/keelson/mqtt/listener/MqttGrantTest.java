@@ -472,13 +472,15 @@ class MqttGrantTest {
     saveAsOldRelease(filter);
     cluster.withStream("jobs");
     produce("jobs", "owed", 0);
-    change(new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("jobs")).id())));
+    change(
+        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("jobs")).id())));
     cluster.runFor(Nanos.seconds(12));
     SimMqttClient visit = truck(2);
     assertThat(visit.takeAll()).isEmpty();
     visit.leave();
 
-    cluster.restore((restores, reply) -> restores.restoreDeleted(Actor.KEELSON, "jobs", "jobs", reply));
+    cluster.restore(
+        (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, "jobs", "jobs", reply));
     cluster.runFor(Nanos.seconds(3));
 
     assertThat(truck(3).takeAll()).containsExactly("PUBLISH jobs/7 owed");
