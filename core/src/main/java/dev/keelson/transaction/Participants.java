@@ -50,6 +50,13 @@ public record Participants(List<Long> partitions, List<String> groups) {
     return numbers;
   }
 
+  /** One for each partition and each group. */
+  Stream<Participants> each() {
+    return Stream.concat(
+        partitions.stream().map(partitionId -> ofPartitions(List.of(partitionId))),
+        groups.stream().map(Participants::ofGroup));
+  }
+
   Participants plus(Participants more) {
     return new Participants(union(partitions, more.partitions), union(groups, more.groups));
   }

@@ -4,6 +4,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Transaction;
 import dev.keelson.transaction.TransactionRequest.Holder;
 import dev.keelson.transaction.TransactionRequest.Origin;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.Errors;
@@ -15,12 +16,28 @@ import org.jspecify.annotations.Nullable;
  * has given it up. Any loop may call, for one of the connection's requests at a time.
  */
 public final class ProducerConnection {
+  /**
+   * A write that may be late gets a retriable error, until the connection repeats such a write.
+   *
+   * @param writes a hash for each of the request's writes, which a retry has too
+   * @param isProof the client repeats a write on one connection only once that has been answered.
+   *     Otherwise both copies may be late.
+   */
+  public record Challenge(Errors refusal, List<Long> writes, boolean isProof) {
+    /** For a client that would hang at the error, or drop the write. */
+    public static final Challenge NONE = new Challenge(Errors.NONE, List.of(), false);
+  }
+
+  private final RefusedWrites refused = new RefusedWrites();
   private final long id;
   private final LongSupplier sinceHandshakeNanos;
   private volatile long requests;
 
   /** The last transaction to which this connection has written as a suspect. */
   private volatile @Nullable Transaction suspectIn;
+
+  /** The last transaction in which this connection has repeated a refused write. */
+  private volatile @Nullable Transaction repeatedIn;
 
   /** The transaction that was open when the client last looked for its coordinator here. */
   private volatile @Nullable Transaction lookedUp;
@@ -55,13 +72,15 @@ public final class ProducerConnection {
 
   /**
    * Gets the coordinator's leave to store a batch or an offset. Without {@code joins}, as in the
-   * older protocol, the producer must have added the participants itself. If the write may be from
-   * before the producer's last abort, the coordinator is told so first: see {@link Writers}.
+   * older protocol, the producer must have added the participants itself. A write that may be from
+   * before the producer's last abort must pass the challenge. Unless that is proof, the coordinator
+   * is then told of the doubt: see {@link Writers}.
    */
   public void admit(
       Holder holder,
       Participants participants,
       boolean joins,
+      Challenge challenge,
       Coordinator coordinator,
       Consumer<TransactionReply> done) {
     if (joins) {
@@ -73,15 +92,29 @@ public final class ProducerConnection {
         verdict -> {
           if (verdict.error() != Errors.NONE || followsLastAbort(verdict)) {
             done.accept(verdict);
-            return;
+          } else if (!passes(challenge, verdict)) {
+            done.accept(TransactionReply.of(challenge.refusal));
+          } else if (challenge.isProof) {
+            done.accept(verdict);
+          } else {
+            coordinator.ask(
+                new TransactionRequest.Verify(holder, participants, id, true),
+                noted -> {
+                  suspectIn = noted.error() == Errors.NONE ? noted.current() : suspectIn;
+                  done.accept(noted);
+                });
           }
-          coordinator.ask(
-              new TransactionRequest.Verify(holder, participants, id, true),
-              noted -> {
-                suspectIn = noted.error() == Errors.NONE ? noted.current() : suspectIn;
-                done.accept(noted);
-              });
         });
+  }
+
+  private boolean passes(Challenge challenge, TransactionReply verdict) {
+    if (challenge.equals(Challenge.NONE) || isSinceLastAbort(repeatedIn, verdict)) {
+      return true;
+    } else if (!refused.isRepeated(verdict.abortedBelow(), challenge.writes)) {
+      return false;
+    }
+    repeatedIn = verdict.current();
+    return true;
   }
 
   /** A suspect whose transaction has committed was sent after the abort, and so is what follows. */
@@ -89,10 +122,14 @@ public final class ProducerConnection {
     Transaction earlier = suspectIn;
     return verdict.abortedBelow() == 0
         || hadHandshakeWithin(verdict.abortedMillisAgo())
-        || (earlier != null
-            && earlier.producerId() == verdict.current().producerId()
-            && earlier.serial() >= verdict.abortedBelow()
-            && earlier.serial() < verdict.current().serial());
+        || (isSinceLastAbort(earlier, verdict) && !verdict.current().equals(earlier));
+  }
+
+  private static boolean isSinceLastAbort(@Nullable Transaction known, TransactionReply verdict) {
+    return known != null
+        && known.producerId() == verdict.current().producerId()
+        && known.serial() >= verdict.abortedBelow()
+        && known.serial() <= verdict.current().serial();
   }
 
   private boolean hadHandshakeWithin(long millis) {

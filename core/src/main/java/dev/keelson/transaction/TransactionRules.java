@@ -111,7 +111,10 @@ final class TransactionRules {
     if (id == null) {
       return TransactionReply.of(List.of());
     }
-    id.leavesWritesBehind |= request.leavesWritesBehind();
+    if (request.leavesWritesBehind() && !id.leavesWritesBehind) {
+      id.leavesWritesBehind = true;
+      saveWriters(id);
+    }
     return TransactionReply.of(List.of(id.describe(true)));
   }
 
@@ -119,18 +122,26 @@ final class TransactionRules {
     if (!id.participants.include(write.participants())) {
       return TransactionReply.of(Errors.INVALID_TXN_STATE);
     }
-    if (id.writers != null) {
-      id.writers.note(write.participants(), write.connection(), write.isSuspect());
-    }
+    boolean isNews =
+        id.writers != null
+            && id.writers.note(write.participants(), write.connection(), write.isSuspect());
     if (write.isSuspect() && !id.hasSuspect && id.abortedBelow > 0) {
       id.hasSuspect = true;
       ids.save(id);
+    } else if (isNews) {
+      saveWriters(id);
     }
     return id.admitting(clock.millis());
   }
 
+  private void saveWriters(TransactionalId id) {
+    if (id.storesWriters()) {
+      ids.save(id);
+    }
+  }
+
   /**
-   * Only the coordinator under which a transaction began knows all its writers. If two connections
+   * A new coordinator knows a transaction's writers only if they were stored. If two connections
    * have added to it, a late request may have added a participant that only late writes reach.
    */
   private boolean mayHaveLateWrite(TransactionalId id) {
@@ -219,6 +230,9 @@ final class TransactionRules {
           !id.isOpen() || origin.connection() == id.origin.connection() ? origin : Origin.NONE;
     }
     if (id.participants.include(more)) {
+      if (!origin.equals(Origin.NONE)) {
+        saveWriters(id); // The origin may have changed.
+      }
       return id.granted();
     }
     Participants all = id.participants.plus(more);

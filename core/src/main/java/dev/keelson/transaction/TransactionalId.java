@@ -94,10 +94,10 @@ final class TransactionalId {
   /** Whether the open transaction has a write that may be late: see {@link Writers}. */
   boolean hasSuspect;
 
-  /** Only while a transaction is open that began under this coordinator, and follows an abort. */
+  /** Only for an open transaction that follows an abort, unless they were not stored. */
   @Nullable Writers writers;
 
-  /** Whether the holder has said so since its last transaction ended. It is not stored. */
+  /** Whether the holder has said so since its last transaction ended. It goes with the writers. */
   boolean leavesWritesBehind;
 
   /** The holder's first transaction that this coordinator knows of. It is not stored. */
@@ -137,6 +137,14 @@ final class TransactionalId {
 
   boolean isOpen() {
     return participants.size() > 0;
+  }
+
+  /**
+   * Whether each change of the writers is saved, for the next coordinator. That costs a round of
+   * fsyncs, so it is done only where a suspect is known or likely.
+   */
+  boolean storesWriters() {
+    return writers != null && (hasSuspect || current.serial() == abortedBelow);
   }
 
   boolean isIdle() {
@@ -209,6 +217,8 @@ final class TransactionalId {
         .ignorable(2, abortedBelow, worstAbortedBelow(), out::number)
         .ignorable(3, abortedBelow == 0 ? savedMillis : abortedMillis, savedMillis, out::number)
         .ignorable(4, hasSuspect, false, out::flag)
+        .ignorable(5, storesWriters() ? writers : null, null, known -> known.write(out))
+        .ignorable(6, storesWriters() && leavesWritesBehind, false, out::flag)
         .end()
         .toArray();
   }
@@ -234,6 +244,8 @@ final class TransactionalId {
     id.abortedBelow = in.tagged(2, in::number, id.worstAbortedBelow());
     id.abortedMillis = in.tagged(3, in::number, id.savedMillis);
     id.hasSuspect = in.tagged(4, in::flag, false);
+    id.writers = in.tagged(5, () -> Writers.read(in));
+    id.leavesWritesBehind = in.tagged(6, in::flag, false);
     return in.end(id);
   }
 }

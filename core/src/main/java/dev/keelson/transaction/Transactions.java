@@ -30,6 +30,7 @@ import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.schema.Feature;
 import dev.keelson.transaction.TransactionReply.Description;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -132,6 +133,14 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   public boolean areOn() {
     return whyOff() == null;
+  }
+
+  /**
+   * Whether every coordinator refuses to commit a write that may be late, as those of 0.5.0 do not.
+   * Until then, a client that only sometimes hangs at a {@link ProducerConnection.Challenge} gets it.
+   */
+  public boolean judgeCommits() {
+    return cluster.metadata().isOn(Feature.LATE_WRITES);
   }
 
   /** A sentence for a client, or null if the cluster can have transactions. */

@@ -1,8 +1,11 @@
 package dev.keelson.transaction;
 
-import java.util.HashMap;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Objects;
 
 /**
  * Which connections have written to an open transaction that follows an abort in its epoch. The
@@ -27,8 +30,8 @@ final class Writers {
     }
   }
 
-  /** By a partition's ID, or a group's name. */
-  private final Map<Object, Written> written = new HashMap<>();
+  /** Each key is one partition or one group. */
+  private final Map<Participants, Written> written = new LinkedHashMap<>();
 
   private final long firstConnection;
 
@@ -37,10 +40,15 @@ final class Writers {
     this.firstConnection = firstConnection;
   }
 
-  void note(Participants some, long connection, boolean isSuspect) {
+  /** Returns whether that is news. */
+  boolean note(Participants some, long connection, boolean isSuspect) {
     var write = new Written(connection, false, isSuspect);
-    Stream.concat(some.partitions().stream(), some.groups().stream())
-        .forEach(participant -> written.merge(participant, write, Written::plus));
+    boolean isNews = false;
+    for (Participants one : some.each().toList()) {
+      Written before = written.get(one);
+      isNews |= !Objects.equals(before, written.merge(one, write, Written::plus));
+    }
+    return isNews;
   }
 
   /** Whether a suspect may be a write of the aborted transaction. */
@@ -49,5 +57,24 @@ final class Writers {
         .filter(Written::hasSuspect)
         .anyMatch(
             each -> each.isShared || (leavesWritesBehind && each.connection != firstConnection));
+  }
+
+  void write(Encoder out) {
+    out.bits(firstConnection)
+        .list(
+            List.copyOf(written.entrySet()),
+            each ->
+                each.getKey()
+                    .write(out)
+                    .bits(each.getValue().connection)
+                    .flag(each.getValue().isShared)
+                    .flag(each.getValue().hasSuspect));
+  }
+
+  static Writers read(Decoder in) {
+    var writers = new Writers(in.bits());
+    in.list(() -> Map.entry(Participants.read(in), new Written(in.bits(), in.flag(), in.flag())))
+        .forEach(each -> writers.written.put(each.getKey(), each.getValue()));
+    return writers;
   }
 }

@@ -13,6 +13,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimBatches;
@@ -166,6 +167,23 @@ class TransactionApisTest {
     assertThat(listOffset(0, IsolationLevel.READ_UNCOMMITTED)).isZero();
   }
 
+  /** The transaction may have been acknowledged since, with its marker held up. */
+  @Test
+  void aFollowerThatHasJustCaughtUpGivesNoStableOffsetForALongTransaction() {
+    var reader = new Client(cluster.followersOf(ORDERS).stream().filter(node -> node.id() != coordinator()).findFirst().orElseThrow());
+    reader.fetch(IsolationLevel.READ_COMMITTED);
+    reader.node.pause();
+    assertThat(produce(12, "open")).containsOnly(Errors.NONE);
+    cluster.runFor(seconds(9));
+    reader.node.resume();
+    cluster.runFor(seconds(12));
+
+    PartitionData fetched = new Client(reader.node).fetch(IsolationLevel.READ_COMMITTED);
+
+    assertThat(fetched.highWatermark()).isOne();
+    assertThat(fetched.lastStableOffset()).isEqualTo(-1);
+  }
+
   @Test
   void aPartitionThatCannotReachTheCoordinatorOfALongTransactionGivesNoStableOffset() {
     SimNode alone = client.node;
@@ -267,6 +285,7 @@ class TransactionApisTest {
     addPartition(3);
 
     sequence = 0;
+    assertThat(produce(11, "new")).as("perhaps late").containsOnly(Errors.NOT_ENOUGH_REPLICAS);
     assertThat(produce(11, "new")).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
     sequence = 1;
     assertThat(produce(11, "next")).containsOnly(Errors.NONE);
@@ -304,21 +323,24 @@ class TransactionApisTest {
   @Test
   void writesThatACutHeldUpAcrossAnAbortStayOutOfTheNextTransaction() {
     var cut = new Client(cluster.leaderOf(ORDERS));
+    List.of(client, cut).forEach(each -> each.introduce("apache-kafka-java", "3.9.1"));
     addPartition(3);
     cluster.runFor(seconds(3));
     end(3, false);
     addPartition(3);
     client.ask(3, addingGroup());
-    assertThat(produce(11, "good-1")).containsOnly(Errors.NONE);
+    assertThat(produce(11, "good-1")).containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produce(11, "good-1")).as("a retry").containsOnly(Errors.NONE);
 
     for (sequence = 0; sequence < 3; sequence++) {
       cut.ask(11, request("aborted").setTransactionalId("a"));
     }
     cut.ask(3, offsetCommit(7));
+    end(3, true);
 
-    assertThat(end(3, true)).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
-    assertThat(end(3, false)).containsOnly(Errors.NONE);
-    assertThat(committedValues()).doesNotContain("good-1", "aborted");
+    assertThat(KafkaRequests.values(client.fetch(IsolationLevel.READ_COMMITTED).records()))
+        .contains("good-1")
+        .doesNotContain("aborted");
     assertThat(fetchOffset(true).committedOffset()).isEqualTo(-1);
   }
 
@@ -351,18 +373,67 @@ class TransactionApisTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aNewCoordinatorRefusesACommitOnlyIfAWriteMayBeLate(boolean aborts) {
+  void aNewCoordinatorDoubtsWritesOnlyIfTheirEpochHasHadAnAbort(boolean aborts) {
     addPartition(3);
     end(3, !aborts);
-    addPartition(3);
-    produce(11, "next");
     cluster.nodes().forEach(SimNode::crash);
     cluster.nodes().forEach(SimNode::start);
     cluster.runFor(seconds(20));
-    client = new Client(cluster.node(1));
-    client.introduce("apache-kafka-java", "3.9.1");
+    var renewed = new Client(cluster.node(1));
 
-    assertThat(end(3, true)).containsOnly(aborts ? Errors.UNKNOWN_PRODUCER_ID : Errors.NONE);
+    renewed.ask(3, addingGroup());
+
+    assertThat(renewed.errorsOf(3, offsetCommit(7)))
+        .containsOnly(aborts ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.NONE);
+  }
+
+  /** The coordinator moves before the first write, between the two, or after both. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void aNewCoordinatorRefusesACommitOnlyIfAWriteMayBeLate(int movesAfter, boolean hasLateWrite) {
+    var adder = new Client(cluster.node(coordinator() % 3 + 1));
+    var late = new Client(adder.node);
+    client = adder;
+    addPartition(3);
+    end(3, false);
+    addPartition(3);
+    for (sequence = 0; sequence < 3; sequence++) {
+      if (sequence == movesAfter) {
+        cluster.node(coordinator()).crash();
+        cluster.runFor(seconds(10));
+      }
+      if (sequence < 2) {
+        Client writer = hasLateWrite && sequence == 1 ? late : adder;
+        assertThat(writer.errorsOf(7, request("m").setTransactionalId("a")))
+            .containsOnly(Errors.NONE);
+      }
+    }
+
+    assertThat(end(3, true)).containsOnly(hasLateWrite ? Errors.UNKNOWN_PRODUCER_ID : Errors.NONE);
+  }
+
+  /** As when a disk has slowed down. kafka-python has no handshake, but a version of its own. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 11})
+  void aProducerThatRepeatsItsWritesMayChangeConnectionsRightAfterAnAbort(int version) {
+    List<Client> both = List.of(client, new Client(cluster.followersOf(ORDERS).getFirst()));
+    if (version == 11) {
+      both.forEach(each -> each.introduce("apache-kafka-java", "3.9.1"));
+    }
+    addPartition(3);
+    end(3, false);
+    addPartition(3);
+
+    for (Client each : both) {
+      for (Errors expected : List.of(Errors.NOT_ENOUGH_REPLICAS, Errors.NONE)) {
+        assertThat(each.errorsOf(version, request("m" + sequence).setTransactionalId("a")))
+            .containsOnly(expected);
+      }
+      sequence++;
+    }
+
+    assertThat(end(3, true)).containsOnly(Errors.NONE);
+    assertThat(committedValues()).contains("m0", "m1");
   }
 
   @ParameterizedTest
@@ -376,6 +447,9 @@ class TransactionApisTest {
       client.ask(3, addingGroup());
       assertThat(batches.errorsOf(7, request("m" + sequence).setTransactionalId("a")))
           .containsOnly(Errors.NONE);
+      if (!software.equals("kafka-python")) {
+        offsets.ask(2, offsetCommit(sequence)); // The others repeat it if they are told to.
+      }
       assertThat(offsets.errorsOf(2, offsetCommit(sequence))).containsOnly(Errors.NONE);
       assertThat(end(1, sequence % 3 == 2)).containsOnly(Errors.NONE);
     }
@@ -389,6 +463,8 @@ class TransactionApisTest {
   void aProducerThatHasAbortedMovesToAnotherNodeInTheMiddleOfATransaction() {
     addPartition(3);
     end(3, false);
+    addPartition(3);
+    assertThat(produce(11, "one")).containsOnly(Errors.NOT_ENOUGH_REPLICAS);
     commitOneAndWriteTwo();
     var moved = new Client(cluster.followersOf(ORDERS).getFirst());
     moved.introduce("apache-kafka-java", "3.9.1");
@@ -410,7 +486,7 @@ class TransactionApisTest {
     Client own = client;
     client = late;
     addPartition(3);
-    produce(11, "aborted");
+    produce(7, "aborted");
     client = new Client(own.node);
     client.introduce("apache-kafka-java", "3.9.1");
 
@@ -553,11 +629,9 @@ class TransactionApisTest {
     end(1, false);
     client.ask(1, addingGroup());
 
-    client.ask(2, offsetCommit(3));
     late.ask(2, offsetCommit(7));
+    end(1, true);
 
-    assertThat(end(1, true)).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
-    end(1, false);
     assertThat(fetchOffset(true).committedOffset()).isEqualTo(-1);
   }
 
@@ -569,12 +643,24 @@ class TransactionApisTest {
       addPartition(3);
       end(3, false);
       addPartition(3);
-      cut.ask(11, request("aborted").setTransactionalId("a"));
-      sequence++;
-    }
-    produce(11, "own");
 
-    assertThat(end(3, true)).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
+      assertThat(cut.errorsOf(11, request("aborted").setTransactionalId("a")))
+          .containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+    }
+  }
+
+  @Test
+  void aRetryIsAdmittedHoweverManyWritesWereRefusedBehindIt() {
+    addPartition(3);
+    end(3, false);
+    cluster.runFor(seconds(1));
+    addPartition(3);
+    for (sequence = 0; sequence < 300; sequence++) {
+      assertThat(produce(11, "wide")).containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+    }
+
+    sequence = 0;
+    assertThat(produce(11, "wide")).containsOnly(Errors.NONE);
   }
 
   @Test
@@ -848,7 +934,7 @@ class TransactionApisTest {
     addPartition(3);
     var late = new Client(cluster.followersOf(ORDERS).getFirst());
     for (Client each : isFirst ? List.of(late, client) : List.of(client, late)) {
-      each.ask(11, request(each.equals(late) ? "aborted" : "own").setTransactionalId("a"));
+      each.ask(7, request(each.equals(late) ? "aborted" : "own").setTransactionalId("a"));
       sequence++;
     }
 
@@ -857,9 +943,42 @@ class TransactionApisTest {
     assertThat(committedValues()).as("a late batch").doesNotContain("aborted");
   }
 
-  /** The same bytes as "send, abort, send, commit" with no fault, if the first send was dropped. */
+  /** It cannot be told to repeat a batch, so this has the bytes of "send, abort, send, commit". */
   @Test
   @KnownBug(id = "TX4", failsWith = "a late batch")
+  void aLateBatchOfAnOlderLibrdkafkaStaysOutOfATransactionThatWritesNothingThere() {
+    var late = new Client(cluster.followersOf(ORDERS).getFirst());
+    List.of(client, late).forEach(each -> each.introduce("librdkafka", "1.9.2"));
+    addPartition(0);
+    end(1, false);
+    addPartition(0);
+    late.ask(7, request("aborted").setTransactionalId("a"));
+    end(1, true);
+
+    assertThat(committedValues()).as("a late batch").doesNotContain("aborted");
+  }
+
+  /** The coordinator may still run 0.5.0, and then commits whatever a node has stored. */
+  @Test
+  void duringAnUpgradeANodeKeepsOutEachLateWriteByItself() {
+    use(Simulation.setup(3).racks(3).releases(_ -> Release.ofThisBuild("simulated").limitedTo(6)).start());
+    var late = new Client(cluster.leaderOf(ORDERS));
+    var lateOffsets = new Client(cluster.leaderOf(ORDERS));
+    late.introduce("librdkafka", "1.9.2");
+    addPartition(0);
+    end(1, false);
+    addPartition(0);
+    client.ask(1, addingGroup());
+
+    assertThat(late.errorsOf(7, request("aborted").setTransactionalId("a")))
+        .containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(lateOffsets.errorsOf(1, offsetCommit(7)))
+        .containsOnly(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(produce(7, "of kafkajs")).containsOnly(Errors.NONE);
+    assertThat(client.errorsOf(2, offsetCommit(3))).as("kafka-python's").containsOnly(Errors.NONE);
+  }
+
+  @Test
   void aLateBatchOfTheOlderProtocolStaysOutOfATransactionThatWritesNothingThere() {
     addPartition(3);
     ProduceRequestData late = request("aborted").setTransactionalId("a");
@@ -868,7 +987,9 @@ class TransactionApisTest {
     new Client(cluster.followersOf(ORDERS).getFirst()).ask(11, late);
     end(3, true);
 
-    assertThat(committedValues()).as("a late batch").doesNotContain("aborted");
+    assertThat(KafkaRequests.values(client.fetch(IsolationLevel.READ_COMMITTED).records()))
+        .as("a late batch")
+        .doesNotContain("aborted");
   }
 
   @Test

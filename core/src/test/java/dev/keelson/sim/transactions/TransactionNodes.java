@@ -135,6 +135,7 @@ public final class TransactionNodes {
           holder,
           Participants.ofPartitions(List.of(partitionId)),
           joins,
+          ProducerConnection.Challenge.NONE,
           this::ask,
           reply -> {
             if (reply.error() == Errors.NONE) {
@@ -189,6 +190,7 @@ public final class TransactionNodes {
           holder,
           group,
           joins,
+          ProducerConnection.Challenge.NONE,
           this::ask,
           cleared -> {
             if (cleared.error() != Errors.NONE) {

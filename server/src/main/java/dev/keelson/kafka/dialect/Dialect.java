@@ -2,6 +2,7 @@ package dev.keelson.kafka.dialect;
 
 import static dev.keelson.kafka.dialect.Quirk.ASKS_UNTIL_LEADER_ANSWERS;
 import static dev.keelson.kafka.dialect.Quirk.CHANGES_METADATA_ONCE;
+import static dev.keelson.kafka.dialect.Quirk.CLOSES_AT_TIMEOUT;
 import static dev.keelson.kafka.dialect.Quirk.FETCHES_OFFSETS_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FOLLOWS_HINT_AT_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.INSISTS_ON_OLDEST_BATCH;
@@ -49,6 +50,9 @@ public final class Dialect {
   /** A client of Kafka 2.0 asks for metadata as kafkajs does, and so must be served as it is. */
   private static final Dialect OF_KAFKA_2_0 = new Dialect("", Quirk.NEEDS_ONE_LEADER);
 
+  /** kafka-python names itself only on its first connection. */
+  private static final Dialect OF_KAFKA_PYTHON = new Dialect("", CLOSES_AT_TIMEOUT);
+
   private static final int HANDSHAKE_OF_KAFKAJS = 2;
 
   private static final String LIBRDKAFKA = ".*rdkafka.*|confluent-kafka.*|karafka.*";
@@ -62,6 +66,7 @@ public final class Dialect {
       List.of(
           new Dialect(
               "apache-kafka-java",
+ CLOSES_AT_TIMEOUT,
               KNOWS_UNKNOWN_OFFSET,
               FOLLOWS_HINT_AT_ONCE,
               LEAVES_BOOTSTRAP_CONNECTION,
@@ -86,6 +91,7 @@ public final class Dialect {
               FETCHES_OFFSETS_ONCE),
           new Dialect(
               "kafka-python.*",
+ CLOSES_AT_TIMEOUT,
               SKIPS_HANDSHAKE,
               SPREADS_ADMIN_CALLS,
               INSISTS_ON_OLDEST_BATCH,
@@ -134,6 +140,8 @@ public final class Dialect {
       return this;
     } else if (api == ApiKeys.FETCH && version == 8) {
       return OF_KAFKA_2_0;
+    } else if (api == ApiKeys.PRODUCE && version == 8) {
+      return OF_KAFKA_PYTHON;
     }
     int versionOfKafkajs =
         switch (api) {

@@ -182,7 +182,7 @@ public final class ClientContext {
     return dialect;
   }
 
-  private boolean hasAskedForVersions() {
+  public boolean hasAskedForVersions() {
     return handshakeNanos != Long.MIN_VALUE;
   }
 

@@ -23,6 +23,7 @@ import dev.keelson.record.RecordBatches;
 import dev.keelson.record.Refusal;
 import dev.keelson.schema.Digests;
 import dev.keelson.transaction.Participants;
+import dev.keelson.transaction.ProducerConnection.Challenge;
 import dev.keelson.transaction.TransactionReply;
 import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.Transactions;
@@ -57,6 +58,9 @@ public final class ProduceApi implements Api<ProduceRequest> {
 
   /** From this version on, a batch adds its partition to its transaction (KIP-890). */
   private static final int FIRST_VERSION_THAT_JOINS = 12;
+
+  /** Neither kafkajs nor librdkafka 1.x sends this version. */
+  private static final int FIRST_VERSION_THAT_REPEATS_SAFELY = 8;
 
   private static final Refusal NOT_OF_TRANSACTION =
       new Refusal(
@@ -192,6 +196,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
     private final class InTransaction {
       private final String id;
       private final Set<Long> partitionIds = new TreeSet<>();
+      private final List<Long> writes = new ArrayList<>(1);
       private @Nullable Transaction transaction;
 
       InTransaction(String id) {
@@ -210,6 +215,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
               && !topic.settings().isReadOnly()
               && call.rights().allowSomeKey(AclOperation.WRITE, topic.name())) {
             partitionIds.add(topic.partitionId(part.index));
+            writes.add((topic.partitionId(part.index) << 32) + header.baseSequence());
             first = first == null ? header : first;
           }
         }
@@ -221,8 +227,19 @@ public final class ProduceApi implements Api<ProduceRequest> {
           beginWait();
           call.client()
               .asProducer(call.loop())
-              .admit(holder, participants, joins(), this::ask, this::onVerdict);
+              .admit(holder, participants, joins(), challenge(), this::ask, this::onVerdict);
         }
+      }
+
+      /** kafkajs can drop a refused batch. librdkafka 1.x hangs if it aborts at that moment. */
+      private Challenge challenge() {
+        boolean isSpared =
+            requireNonNull(transactions).judgeCommits()
+                ? call.version() < FIRST_VERSION_THAT_REPEATS_SAFELY
+                : call.shows(Quirk.NEEDS_ONE_LEADER);
+        return isSpared
+            ? Challenge.NONE
+            : new Challenge(Errors.CONCURRENT_TRANSACTIONS, writes, call.shows(Quirk.CLOSES_AT_TIMEOUT));
       }
 
       private void ask(TransactionRequest request, Consumer<TransactionReply> done) {

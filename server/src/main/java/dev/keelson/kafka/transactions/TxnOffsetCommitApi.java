@@ -5,12 +5,14 @@ import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.pending.TransactionRequests;
 import dev.keelson.group.state.Caller;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.partition.Transaction;
 import dev.keelson.transaction.Coordinator;
 import dev.keelson.transaction.Participants;
+import dev.keelson.transaction.ProducerConnection.Challenge;
 import dev.keelson.transaction.TransactionRequest.Holder;
 import java.security.Signature;
 import java.util.List;
@@ -31,6 +33,11 @@ import org.apache.kafka.common.resource.ResourceType;
 record TxnOffsetCommitApi(
     TransactionRelay relay, Groups groups, Cluster cluster, MetadataWaiters waiters)
     implements Api<TxnOffsetCommitRequestData> {
+  /** The only error of this call that kafkajs retries too. */
+  private static final Errors TRY_AGAIN = Errors.UNKNOWN_TOPIC_OR_PARTITION;
+
+  private static final short VERSION_OF_KAFKA_PYTHON = 2;
+
   @Override
   public Signature<TxnOffsetCommitRequestData> signature() {
     return new Signature<>(ApiKeys.TXN_OFFSET_COMMIT, 0, 5, TxnOffsetCommitRequestData::new);
@@ -58,6 +65,7 @@ record TxnOffsetCommitApi(
                     holder,
                     group,
                     joins,
+ challenge(call, request),
                     coordinator,
                     reply -> {
                       if (reply.error() == Errors.NONE) {
@@ -77,6 +85,22 @@ record TxnOffsetCommitApi(
             request.topics().stream()
                 .allMatch(topic -> cluster.metadata().topic(topic.name()) != null),
         () -> call.attempt(send));
+  }
+
+  /**
+   * Any error hangs kafka-python, which names itself only on its first connection. If it is set to
+   * an old version, it looks like kafkajs, whose late offsets only a new coordinator keeps out.
+   */
+  private Challenge challenge(Call call, TxnOffsetCommitRequestData request) {
+    int oldestSpared = relay.transactions().judgeCommits() ? 0 : VERSION_OF_KAFKA_PYTHON;
+    boolean isSpared =
+        call.clientHas(Quirk.SKIPS_HANDSHAKE)
+            || (!call.client().hasAskedForVersions()
+                && call.version() >= oldestSpared
+                && call.version() <= VERSION_OF_KAFKA_PYTHON);
+    return isSpared
+        ? Challenge.NONE
+        : new Challenge(TRY_AGAIN, List.of((long) request.topics().hashCode()), call.shows(Quirk.CLOSES_AT_TIMEOUT));
   }
 
   private void commit(Call call, TxnOffsetCommitRequestData request, Transaction transaction) {
