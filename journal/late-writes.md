@@ -29,21 +29,33 @@ So a suspect is the transaction's own if no other connection wrote to that parti
 
 kafkajs breaks the first fact. But it has one gateway, and looks up its coordinator before each request. It is told to begin each transaction at that gateway, and to send its offsets there. A late write on that connection is then read while no transaction is open, and a suspect on any other refuses the commit.
 
+## The repeat came back
+
+At first the rule replaced the repeat altogether. A tester, a model, found that this lost two things.
+
+- It let in a late write that 0.5.0 kept out: in a transaction that writes nothing to a partition that it has added, and under a coordinator of 0.5.0.
+- It made a slow disk an event. Real producers aborted four transactions in ten, while disks were slowed and frozen and a node was restarted. Fourteen sound commits were refused in 130 s, twelve of them Java 3.9's and Spring's.
+
+So a suspect must be repeated on its connection (`RefusedWrites`), unless its client cannot bear that. Java and kafka-python close a connection at a timeout, so their repeat is proof, and they have no suspects.
+Below level 7 only those whom 0.5.0 spared are spared. The coordinator also saves the writers. The same run then had one refused commit, of kafkajs. Java 3.9 again pays one back-off for each abort, and did a third fewer transactions there.
+
+Two other ideas were only reasoned about. To close a suspect's connection keeps out any number of copies, but a coordinator of 0.5.0 does not date its abort, so no new handshake would do.
+To ask at the commit whether the suspect's connection is still open costs a round, and a proxy hides the answer.
+
 ## Costs
 
-The first transaction after an abort asks its coordinator twice for each write, and saves one flag. Before, it waited for the client's back-off. Other transactions, and all commits, take the same rounds as before.
-The writers are kept in memory, so a new coordinator refuses to commit a transaction with that flag.
+A transaction with suspects asks its coordinator twice for each of them. Other transactions, and all commits, take the same rounds as before.
+The writers are saved for that transaction, and for any other with a suspect, so that a new coordinator can judge the commit.
 
 ## What is left
 
-- A transaction that adds a partition, writes nothing there and commits can still take in a late batch. It sends the same bytes as "send, abort, send, commit" with no fault, so only a refusal could tell them apart.
-  Four tests of 0.5.0 had that shape. They now write a batch or an offset of their own, as the listed clients do.
-- A coordinator of 0.5.0 does not know the rule, and a new node no longer has the old one. During an upgrade only the look at the socket and the comparison of duplicates guard such a write.
+- A client that is spared the repeat can still commit a late write, in a transaction that adds a partition and writes nothing there. That has the bytes of "send, abort, send, commit" with no fault.
+  In the listed clients it takes a commit after a failed send. For librdkafka 1.x, 0.5.0 kept one copy out, and hung about one abort in 45.
 - kafkajs goes on retrying a send that its program has not awaited. After a pause it sent such a batch again, 0.3 s after the abort and inside the next transaction, in 5 of 60 producers. A proxy's record showed that. No node can tell it from a new send.
 
 ## On real processes
 
 Three nodes, with no fault: kafkajs 2.2.4, librdkafka 1.9.2 and 2.0.2, and Java 3.9.1 each ran 150 transactions over six partitions, with offsets in half. Over half were aborted, with no flush. None saw an error, and readers got just what was committed.
-All but librdkafka 1.9.2 did 60 more, as did Java 4.4, beside two nodes of 0.5.0 and then one. kafka-python was not run.
+All but librdkafka 1.9.2 did 60 more, as did Java 4.4, beside two nodes of 0.5.0 and then one.
 
 A proxy held librdkafka 1.9.2's batch across an abort: its next commit was refused, and the one after succeeded. A node was paused for 12 s under 30 kafkajs producers that awaited their sends: no aborted message was read.

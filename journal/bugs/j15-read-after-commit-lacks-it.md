@@ -18,4 +18,4 @@ To make them wait instead breaks another promise. A participant that is cut off 
 
 **In 0.6.0.** Fixed. The argument above was wrong in one step: the participant must serve its messages, but need not say where it ends. A commit is acknowledged without a marker only 20 s after its decision. So a reader has a lease of 15 s on "undecided", from the transaction's first batch and from each inquiry that `OrphanSweeper` already made (`OpenLeases`). Without a lease it gives no stable end.
 A new leader has no lease, and inquires at once. Inquiries about a long transaction come every 8 s, and not 16. A plain publish pays two comparisons.
-A follower has only the lease from the first batch, counted from when it applied that. So one that has just caught up can give a stale last stable offset in a fetch for up to 15 s.
+A follower has only the lease from the first batch. It counts that from its last confirmed read before it applied the batch, since it may have been far behind (`aFollowerThatHasJustCaughtUpGivesNoStableOffsetForALongTransaction`).

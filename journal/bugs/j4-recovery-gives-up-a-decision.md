@@ -19,5 +19,5 @@ Another try must fill the ledger's gaps, and pass over a decision if the kept lo
 
 **In 0.6.0.** Fixed by not deciding. A recovered coordinator writes no marker for what it finds open, and says "may be lost" of a producer ID from before the recovery. A participant that then still has the transaction open, or whose own recovery may have lost the marker, has the coordinator store it as in doubt. That record is an ID with a reserved name and no timeout, so joining, markers and the status needed no new mechanism. `keelson transaction commit` or `abort` ends it, and later participants get the same marker.
 To make the record at the recovery itself was rejected: it would name transactions whose markers had all arrived.
-Two cases still abort. If a recovery lacks the whole topic, resuming cleanup is the operator's word. And a group whose own partition was recovered, but not the coordinator's, drops pending offsets, as a recovery drops committed ones.
+A coordinator that was made after a recovery of the controller answers in the same way, since the recovery may have lacked the whole topic. One case still aborts: a group whose own partition was recovered, but not the coordinator's, drops pending offsets, as a recovery drops committed ones.
 A script from 0.4.0 then showed a needless wait: a returning disk had the partition's own commit marker, and its files waited for the operator. A marker is written only after its decision is saved, so such a file now commits the transaction.

@@ -22,4 +22,4 @@ Release 1.9.2 hung in its fourth abort. With a flush before each, it did 300.
 
 **Test.** `TransactionApisTest.librdkafkaGetsANewEpochAtEachAbortSoOnlyItsLateWritesAreRefused` and `aNewCoordinatorDoubtsWritesOnlyIfTheirEpochHasHadAnAbort`. `anOlderLibrdkafkaGetsNoErrorAfterAnAbort` is expected to fail.
 
-**In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md). `LateWrites` and its exemptions are gone, and the tests above pass or were replaced as that entry says.
+**In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md). From level 7 this client is not told to repeat that write, and the tests above pass.

@@ -16,4 +16,4 @@ It is now also known by sending version 2 of the request on a connection with no
 **Test.** `TransactionApisTest.kafkaPythonsOffsetsGetNoErrorAfterAnAbort`, `kafkaPythonsOffsetsGetNoErrorAfterAnAbortWhateverItsClientId` and `anotherClientsLateOffsetsStayOutThoughTheyHaveKafkaPythonsVersion`.
 `kafkaPythonsOffsetsGetNoErrorAfterAnAbortThoughItIsSetToAnOldVersion` is expected to fail.
 
-**In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md). `LateWrites` and its exemptions are gone, and the tests above pass or were replaced as that entry says.
+**In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md). From level 7 this client is not told to repeat that write, and the tests above pass.

@@ -11,4 +11,4 @@ Only a new epoch tells them apart. The answer that makes librdkafka 2 ask for on
 
 **Tests.** `TransactionApisTest.aLateBatchOfAnAbortedTransactionCannotPassForTheNextOnesOwn` and `aLateBatchOfTheOlderProtocolStaysOutOfATransactionThatWritesNothingThere`. `twoLateCopiesOfABatchOnOneConnectionStayOutOfTheNextTransaction` is expected to fail.
 
-**In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md). `LateWrites` and its exemptions are gone, and the tests above pass or were replaced as that entry says.
+**In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md). The repeat stays for the clients that bear it, as that entry says.

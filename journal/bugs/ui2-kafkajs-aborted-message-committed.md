@@ -11,4 +11,4 @@ A retriable refusal had kept it out. The fix of [UC2](uc2-kafkajs-commit-torn-af
 
 **Test.** `TransactionApisTest.kafkajsBatchInAPausedNodeStaysOutOfTheNextTransaction` is expected to fail.
 
-**In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md). `LateWrites` and its exemptions are gone, and the tests above pass or were replaced as that entry says.
+**In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md).

@@ -1,6 +1,8 @@
 package dev.keelson.transaction;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.loop.Loop;
@@ -99,10 +101,18 @@ final class TransactionCoordinator {
             producerIds,
             () -> markers.cluster().metadata().isOn(Feature.LATE_WRITES),
             recovery,
+            isNewerThanRecoveryOfController(),
             (id, decision) -> log.whenSaved(() -> writeMarkers(id, decision)));
     log.load(ids::replay, this::onLoaded);
     leadership.watch(this::sendAskersOnIfOver);
     loop.schedule(TICK_NANOS, () -> tick(onOver));
+  }
+
+  private boolean isNewerThanRecoveryOfController() {
+    Placement controller = markers.cluster().metadata().placement(Cluster.CONTROLLER_PARTITION);
+    return controller != null
+        && controller.recovery().isOfRecovery()
+        && leadership.partitionId() >= controller.recovery().version();
   }
 
   boolean isOver() {

@@ -57,6 +57,10 @@ final class TransactionRules {
 
   private final int recoveryEpoch;
   private final boolean isRecovered;
+
+  /** Whether it may stand in for a coordinator that a recovery of the controller has given up. */
+  private final boolean isStandIn;
+
   private final long startedNanos;
   private final BiConsumer<TransactionalId, Decision> onDecided;
 
@@ -70,6 +74,7 @@ final class TransactionRules {
       LongSupplier producerIds,
       BooleanSupplier knowsHabits,
       RecoveryPoint recovery,
+      boolean isStandIn,
       BiConsumer<TransactionalId, Decision> onDecided) {
     this.loop = loop;
     this.ids = ids;
@@ -80,6 +85,7 @@ final class TransactionRules {
     recoveryEpoch = recovery.epoch();
     startedNanos = loop.nanos();
     isRecovered = recovery.isOfRecovery();
+    this.isStandIn = isStandIn;
     this.onDecided = onDecided;
   }
 
@@ -341,6 +347,10 @@ final class TransactionRules {
       return TransactionReply.doubting(id.current, clock.millis() - id.beganMillis);
     }
     if (wanted == Ending.COMMITTED && mayHaveLateWrite(id)) {
+      LOG.info(
+          "A commit of producer {} is refused, since {} a late write of the transaction that it aborted.",
+          id.current.producerId(),
+          id.writers == null ? "its new coordinator cannot rule out" : "its connections allow for");
       // This error makes a client abort, and ask for a new epoch.
       return TransactionReply.of(Errors.UNKNOWN_PRODUCER_ID);
     }
@@ -386,7 +396,7 @@ final class TransactionRules {
     }
     // A recovery gives every ID a new producer ID.
     boolean mayBeLost =
-        isRecovered
+        (isRecovered || isStandIn)
             && !isMarked(transaction, asker)
             && (id == null || id.current.producerId() != transaction.producerId());
     return mayBeLost

@@ -776,6 +776,9 @@ class TransactionsTest {
 
     operator.resumeCleanup(cluster.node(4));
     cluster.runFor(seconds(40));
+    assertThat(inDoubt()).as("other partitions may have shown it").containsExactly(16L);
+    assertThat(resolve(new Holder("", 16, (short) 0), false)).isEqualTo(Errors.NONE);
+    cluster.runFor(seconds(1));
     assertThat(isHeldBackOn(4)).isFalse();
   }
 

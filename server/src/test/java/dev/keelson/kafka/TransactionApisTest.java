@@ -172,15 +172,17 @@ class TransactionApisTest {
   void aFollowerThatHasJustCaughtUpGivesNoStableOffsetForALongTransaction() {
     var reader = new Client(cluster.followersOf(ORDERS).stream().filter(node -> node.id() != coordinator()).findFirst().orElseThrow());
     reader.fetch(IsolationLevel.READ_COMMITTED);
-    reader.node.pause();
+    reader.node.host().setBytesPerSecond(100_000);
+    for (int i = 0; i < 100; i++) {
+      produce(12, "a backlog ".repeat(1_000));
+    }
+    end(5, true);
     assertThat(produce(12, "open")).containsOnly(Errors.NONE);
-    cluster.runFor(seconds(9));
-    reader.node.resume();
-    cluster.runFor(seconds(12));
+    cluster.runFor(seconds(21));
 
-    PartitionData fetched = new Client(reader.node).fetch(IsolationLevel.READ_COMMITTED);
+    PartitionData fetched = reader.fetch(IsolationLevel.READ_COMMITTED);
 
-    assertThat(fetched.highWatermark()).isOne();
+    assertThat(fetched.highWatermark()).isEqualTo(102);
     assertThat(fetched.lastStableOffset()).isEqualTo(-1);
   }
 

@@ -8,6 +8,11 @@ interface Confirmer {
   /** See {@link PartitionReader#isConfirmedFor}. */
   boolean isConfirmedFor(long ticket);
 
+  /** A time before which nothing had committed that the reader has yet to apply. */
+  default long currentAsOfNanos(long nowNanos) {
+    return nowNanos;
+  }
+
   /** See {@link PartitionReader#confirm}. */
   void confirm(long ticket, Consumer<Boolean> done);
 }

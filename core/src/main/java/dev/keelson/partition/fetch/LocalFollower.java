@@ -26,6 +26,7 @@ public final class LocalFollower implements Confirmer {
   private final int leaderNode;
   private final ReplicaReader reader;
   private final AtomicLong confirmedTicket = new AtomicLong();
+  private final AtomicLong confirmedAsOfNanos = new AtomicLong(Long.MIN_VALUE);
   private final List<Waiter> waiters = new ArrayList<>();
 
   public LocalFollower(
@@ -70,10 +71,19 @@ public final class LocalFollower implements Confirmer {
   }
 
   @Override
+  public long currentAsOfNanos(long nowNanos) {
+    return confirmedAsOfNanos.get();
+  }
+
+  @Override
   public void confirm(long ticket, Consumer<Boolean> done) {
+    long askedNanos = loop.loops().nanos();
     Consumer<Boolean> end =
         confirmed -> {
-          confirmedTicket.accumulateAndGet(confirmed ? ticket : 0, Math::max);
+          if (confirmed) {
+            confirmedTicket.accumulateAndGet(ticket, Math::max);
+            confirmedAsOfNanos.accumulateAndGet(askedNanos, Math::max);
+          }
           done.accept(confirmed);
         };
     rounds

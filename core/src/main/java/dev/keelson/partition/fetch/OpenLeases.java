@@ -23,13 +23,15 @@ final class OpenLeases {
   private record Lease(long fromOffset, long toOffset, long endNanos) {}
 
   private final Loop loop;
+  private final Confirmer confirmer;
   private final List<Lease> leases = new ArrayList<>(0);
   private long sharedUntilNanos = Long.MIN_VALUE;
   private long firstOpenOffset = NONE_OPEN;
   private volatile long endNanos = Long.MAX_VALUE;
 
-  OpenLeases(Loop loop) {
+  OpenLeases(Loop loop, Confirmer confirmer) {
     this.loop = loop;
+    this.confirmer = confirmer;
   }
 
   boolean holds() {
@@ -37,11 +39,12 @@ final class OpenLeases {
     return end == Long.MAX_VALUE || loop.loops().nanos() < end;
   }
 
-  /** What has committed only now begins at {@code newFromOffset}. */
+  /** What the reader has only now applied begins at {@code newFromOffset}. A follower may be late. */
   void onCommit(long firstOpen, long newFromOffset) {
     if (firstOpen != NONE_OPEN && loop.nanos() >= sharedUntilNanos) {
       sharedUntilNanos = loop.nanos() + SHARED_FOR_NANOS;
-      add(new Lease(newFromOffset, Long.MAX_VALUE, loop.nanos() + LEASE_NANOS));
+      long beganAfterNanos = confirmer.currentAsOfNanos(loop.nanos());
+      add(new Lease(newFromOffset, Long.MAX_VALUE, beganAfterNanos + LEASE_NANOS));
     }
     if (firstOpen != firstOpenOffset) {
       firstOpenOffset = firstOpen;

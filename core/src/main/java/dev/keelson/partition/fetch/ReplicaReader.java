@@ -92,7 +92,7 @@ final class ReplicaReader implements PartitionReader {
     this.cuts = assignment == null ? List.of() : assignment.recovery().knownCuts();
     this.firstOffset = replica.firstOffset();
     this.epoch = replica.state().logEpoch().number();
-    this.openLeases = new OpenLeases(loop);
+    this.openLeases = new OpenLeases(loop, confirmer);
     endOffset = replica.state().endOffset(); // What is open already may have been so for long.
     onCommit();
     this.history = epochs.history(replica.state().endOffset(), cuts);
