@@ -137,7 +137,8 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   /**
    * Whether every coordinator refuses to commit a write that may be late, as those of 0.5.0 do not.
-   * Until then, a client that only sometimes hangs at a {@link ProducerConnection.Challenge} gets it.
+   * Until then, a client that only sometimes hangs at a {@link ProducerConnection.Challenge} gets
+   * it.
    */
   public boolean judgeCommits() {
     return cluster.metadata().isOn(Feature.LATE_WRITES);

@@ -170,7 +170,12 @@ class TransactionApisTest {
   /** The transaction may have been acknowledged since, with its marker held up. */
   @Test
   void aFollowerThatHasJustCaughtUpGivesNoStableOffsetForALongTransaction() {
-    var reader = new Client(cluster.followersOf(ORDERS).stream().filter(node -> node.id() != coordinator()).findFirst().orElseThrow());
+    var reader =
+        new Client(
+            cluster.followersOf(ORDERS).stream()
+                .filter(node -> node.id() != coordinator())
+                .findFirst()
+                .orElseThrow());
     reader.fetch(IsolationLevel.READ_COMMITTED);
     reader.node.host().setBytesPerSecond(100_000);
     for (int i = 0; i < 100; i++) {
@@ -963,7 +968,11 @@ class TransactionApisTest {
   /** The coordinator may still run 0.5.0, and then commits whatever a node has stored. */
   @Test
   void duringAnUpgradeANodeKeepsOutEachLateWriteByItself() {
-    use(Simulation.setup(3).racks(3).releases(_ -> Release.ofThisBuild("simulated").limitedTo(6)).start());
+    use(
+        Simulation.setup(3)
+            .racks(3)
+            .releases(_ -> Release.ofThisBuild("simulated").limitedTo(6))
+            .start());
     var late = new Client(cluster.leaderOf(ORDERS));
     var lateOffsets = new Client(cluster.leaderOf(ORDERS));
     late.introduce("librdkafka", "1.9.2");

@@ -39,7 +39,9 @@ final class OpenLeases {
     return end == Long.MAX_VALUE || loop.loops().nanos() < end;
   }
 
-  /** What the reader has only now applied begins at {@code newFromOffset}. A follower may be late. */
+  /**
+   * What the reader has only now applied begins at {@code newFromOffset}. A follower may be late.
+   */
   void onCommit(long firstOpen, long newFromOffset) {
     if (firstOpen != NONE_OPEN && loop.nanos() >= sharedUntilNanos) {
       sharedUntilNanos = loop.nanos() + SHARED_FOR_NANOS;

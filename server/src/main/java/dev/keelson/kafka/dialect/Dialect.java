@@ -66,7 +66,7 @@ public final class Dialect {
       List.of(
           new Dialect(
               "apache-kafka-java",
- CLOSES_AT_TIMEOUT,
+              CLOSES_AT_TIMEOUT,
               KNOWS_UNKNOWN_OFFSET,
               FOLLOWS_HINT_AT_ONCE,
               LEAVES_BOOTSTRAP_CONNECTION,
@@ -91,7 +91,7 @@ public final class Dialect {
               FETCHES_OFFSETS_ONCE),
           new Dialect(
               "kafka-python.*",
- CLOSES_AT_TIMEOUT,
+              CLOSES_AT_TIMEOUT,
               SKIPS_HANDSHAKE,
               SPREADS_ADMIN_CALLS,
               INSISTS_ON_OLDEST_BATCH,

@@ -58,7 +58,9 @@ public enum Quirk {
   /** If its abort gets UNKNOWN_PRODUCER_ID, it asks for a new epoch, and then reports success. */
   RENEWS_EPOCH_AT_ABORT,
 
-  /** When a request times out, it closes the connection. So it never has two copies waiting there. */
+  /**
+   * When a request times out, it closes the connection. So it never has two copies waiting there.
+   */
   CLOSES_AT_TIMEOUT,
 
   /** It sends ApiVersions only on its first connection. */

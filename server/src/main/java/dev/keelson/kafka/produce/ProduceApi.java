@@ -239,7 +239,8 @@ public final class ProduceApi implements Api<ProduceRequest> {
                 : call.shows(Quirk.NEEDS_ONE_LEADER);
         return isSpared
             ? Challenge.NONE
-            : new Challenge(Errors.CONCURRENT_TRANSACTIONS, writes, call.shows(Quirk.CLOSES_AT_TIMEOUT));
+            : new Challenge(
+                Errors.CONCURRENT_TRANSACTIONS, writes, call.shows(Quirk.CLOSES_AT_TIMEOUT));
       }
 
       private void ask(TransactionRequest request, Consumer<TransactionReply> done) {

@@ -65,7 +65,7 @@ record TxnOffsetCommitApi(
                     holder,
                     group,
                     joins,
- challenge(call, request),
+                    challenge(call, request),
                     coordinator,
                     reply -> {
                       if (reply.error() == Errors.NONE) {
@@ -100,7 +100,10 @@ record TxnOffsetCommitApi(
                 && call.version() <= VERSION_OF_KAFKA_PYTHON);
     return isSpared
         ? Challenge.NONE
-        : new Challenge(TRY_AGAIN, List.of((long) request.topics().hashCode()), call.shows(Quirk.CLOSES_AT_TIMEOUT));
+        : new Challenge(
+            TRY_AGAIN,
+            List.of((long) request.topics().hashCode()),
+            call.shows(Quirk.CLOSES_AT_TIMEOUT));
   }
 
   private void commit(Call call, TxnOffsetCommitRequestData request, Transaction transaction) {
