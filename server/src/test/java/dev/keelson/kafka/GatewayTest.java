@@ -32,6 +32,7 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -55,7 +56,7 @@ class GatewayTest {
                       3,
                       TopicSettings.DEFAULT,
                       List.of(List.of(1, 2, 3), List.of(2, 3, 1), List.of(3, 1, 2)))));
-  private final Map<Integer, KafkaListener> listeners = new HashMap<>();
+  private final Map<SimNode, KafkaListener> listeners = new HashMap<>();
   private final Client kafkajs = new Client(4);
   private final long[] offsets = new long[PARTITIONS];
 
@@ -87,6 +88,22 @@ class GatewayTest {
     cluster.runFor(millis(300));
 
     assertThat(elsewhere.leaders()).hasSize(1).doesNotContain(gateway);
+  }
+
+  /** kafkajs leaves its follower only if the partition's leader is listed as offline. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumerIsRecalledWhileAReplicaInARackIsDown(boolean hasRacks) {
+    Simulation racked = Simulation.setup(3).racks(hasRacks ? 3 : 0).start().withStream("scans");
+    var client = new Client(racked, 3, "test");
+    assertThat(client.partitions().getFirst().offlineReplicas()).isEmpty();
+
+    racked.node(1).crash();
+    racked.runFor(seconds(10));
+
+    MetadataResponsePartition told = client.partitions().getFirst();
+    assertThat(told.offlineReplicas())
+        .isEqualTo(hasRacks ? List.of(1, told.leaderId()) : List.of(1));
   }
 
   @Test
@@ -285,6 +302,7 @@ class GatewayTest {
 
   /** One connection. */
   private final class Client {
+    private final Simulation simulation;
     private final SimNode node;
     private final String id;
     private final EmbeddedChannel channel = new EmbeddedChannel();
@@ -293,22 +311,24 @@ class GatewayTest {
       this(node, "test");
     }
 
-    Client(int nodeId, String id) {
-      this.node = cluster.node(nodeId);
+    Client(int node, String id) {
+      this(cluster, node, id);
+    }
+
+    Client(Simulation simulation, int nodeId, String id) {
+      this.simulation = simulation;
+      this.node = simulation.node(nodeId);
       this.id = id;
-      listeners.computeIfAbsent(nodeId, _ -> SimKafka.listenerOn(node)).serve(channel);
+      listeners.computeIfAbsent(node, SimKafka::listenerOn).serve(channel);
     }
 
     List<Integer> leaders() {
+      return partitions().stream().map(MetadataResponsePartition::leaderId).distinct().toList();
+    }
+
+    List<MetadataResponsePartition> partitions() {
       MetadataRequestData request = KafkaRequests.metadata("scans");
-      return ask(6, request, new MetadataResponseData())
-          .topics()
-          .find("scans")
-          .partitions()
-          .stream()
-          .map(partition -> partition.leaderId())
-          .distinct()
-          .toList();
+      return ask(6, request, new MetadataResponseData()).topics().find("scans").partitions();
     }
 
     List<PartitionData> fetchOnce(int waitMillis) {
@@ -333,7 +353,7 @@ class GatewayTest {
     }
 
     private <T extends ApiMessage> T answer(int version, T response) {
-      cluster.await("an answer", () -> !channel.outboundMessages().isEmpty());
+      simulation.await("an answer", () -> !channel.outboundMessages().isEmpty());
       ByteBuf frame = channel.readOutbound();
       byte[] body = ByteBufUtil.getBytes(frame.skipBytes(2 * Integer.BYTES));
       frame.release();

@@ -134,9 +134,21 @@ public final class MetadataApi implements Api<MetadataRequestData> {
    * A partition with no leader gets the gateway too. At any partition's error kafkajs rejects the
    * whole answer, and so could not leave a gateway that has failed.
    */
-  private static void nameGateway(int gateway, MetadataResponsePartition partition) {
+  private void nameGateway(int gateway, MetadataResponsePartition partition) {
     if (gateway >= 0) {
       partition.setLeaderId(gateway).setErrorCode(Errors.NONE.code());
+      recallFromDeadFollower(gateway, partition);
+    }
+  }
+
+  /**
+   * kafkajs means to leave a follower that is listed as offline, but looks for the leader's ID in
+   * that list. So the gateway is added, or a consumer with a rack would wait for five minutes.
+   */
+  private void recallFromDeadFollower(int gateway, MetadataResponsePartition partition) {
+    List<Integer> offline = partition.offlineReplicas();
+    if (offline.stream().map(routing::node).anyMatch(node -> node != null && !node.rack().isEmpty())) {
+      partition.setOfflineReplicas(Stream.concat(offline.stream(), Stream.of(gateway)).toList());
     }
   }
 
