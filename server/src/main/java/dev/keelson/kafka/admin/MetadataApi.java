@@ -147,7 +147,9 @@ public final class MetadataApi implements Api<MetadataRequestData> {
    */
   private void recallFromDeadFollower(int gateway, MetadataResponsePartition partition) {
     List<Integer> offline = partition.offlineReplicas();
-    if (offline.stream().map(routing::node).anyMatch(node -> node != null && !node.rack().isEmpty())) {
+    if (offline.stream()
+        .map(routing::node)
+        .anyMatch(node -> node != null && !node.rack().isEmpty())) {
       partition.setOfflineReplicas(Stream.concat(offline.stream(), Stream.of(gateway)).toList());
     }
   }
