@@ -429,6 +429,36 @@ class SoundBackupTest {
     assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
   }
 
+  @Test
+  @KnownBug(id = "VH2", failsWith = "no backup of a cluster")
+  void aLossThatOneNodeHasFoundIsNotOverOnceThatNodeHasUploadedAgain() {
+    Simulation cluster = bucketLostButFoundByOneNode();
+    awaitHealthy(cluster);
+
+    restored(cluster);
+  }
+
+  @Test
+  void allNodesMendALossWithinTheTimeOfOneCheck() {
+    Simulation cluster = bucketLostButFoundByOneNode();
+    cluster.runFor(seconds(30));
+    awaitHealthy(cluster);
+
+    assertThat(restored(cluster).readAll(NAME)).hasSize(1);
+  }
+
+  private static Simulation bucketLostButFoundByOneNode() {
+    var stream = atProductionPace();
+    Simulation cluster = stream.cluster;
+    stream.set(TopicSetting.CLEANUP_POLICY, "compact");
+    put(stream, "depot", "open");
+    cluster.runFor(seconds(70));
+    stream.bucket.objects.keySet().removeIf(key -> !key.contains("/marker-"));
+    int controller = requireNonNull(cluster.currentLeaderOf(Cluster.CONTROLLER_PARTITION)).id();
+    clientOf(cluster.node(controller % 3 + 1)).noteLoss();
+    return cluster;
+  }
+
   private static BucketClient clientOf(SimNode node) {
     return requireNonNull(node.core().archive()).client();
   }
