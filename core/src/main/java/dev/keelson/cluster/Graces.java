@@ -13,8 +13,13 @@ public interface Graces {
         }
 
         @Override
-        public boolean mayLoseReplicas(Topic hidden) {
+        public boolean isInBucket(Topic hidden) {
           return true;
+        }
+
+        @Override
+        public boolean isOverdue(Topic hidden) {
+          return false;
         }
 
         @Override
@@ -25,11 +30,11 @@ public interface Graces {
 
   boolean isOver(Topic hidden);
 
-  /**
-   * Asked repeatedly while room is short. It turns true once the bucket has the whole stream, or
-   * has had its chance to get it.
-   */
-  boolean mayLoseReplicas(Topic hidden);
+  /** Whether the bucket is known to have the whole stream. The first call begins to look. */
+  boolean isInBucket(Topic hidden);
+
+  /** Whether the bucket still lacks part of the stream, long after {@link #isInBucket} asked. */
+  boolean isOverdue(Topic hidden);
 
   /** Whether the bucket has nothing more of an erased partition. */
   boolean isEmptied(long partitionId);

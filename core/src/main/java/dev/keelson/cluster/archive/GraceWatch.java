@@ -25,7 +25,7 @@ import java.util.UUID;
 public final class GraceWatch implements Graces {
   private static final int LOOKUPS_AT_ONCE = 8;
 
-  /** A bucket that has failed for so many retries is not waited for while room is short. */
+  /** Once the bucket has failed for so many retries, what it lacks is overdue. */
   private static final int RETRIES_OF_PATIENCE = 10;
 
   private static final long NEVER = -1;
@@ -104,7 +104,7 @@ public final class GraceWatch implements Graces {
   }
 
   @Override
-  public boolean mayLoseReplicas(Topic hidden) {
+  public boolean isInBucket(Topic hidden) {
     Grace grace = graceOf(hidden);
     if (grace.wantedMillis == NEVER) {
       grace.wantedMillis = clock.millis();
@@ -114,8 +114,17 @@ public final class GraceWatch implements Graces {
         lookUp();
       }
     }
-    return (grace.unsavedPartitions == 0 && backup.hasStored(hidden.hiddenAt()))
-        || hasRunOutOfPatience(grace);
+    return isSaved(grace);
+  }
+
+  private boolean isSaved(Grace grace) {
+    return grace.unsavedPartitions == 0 && backup.hasStored(grace.topic.hiddenAt());
+  }
+
+  @Override
+  public boolean isOverdue(Topic hidden) {
+    Grace grace = graceOf(hidden);
+    return grace.wantedMillis != NEVER && !isSaved(grace) && hasRunOutOfPatience(grace);
   }
 
   private boolean hasRunOutOfPatience(Grace grace) {
@@ -129,9 +138,7 @@ public final class GraceWatch implements Graces {
       Lookup next = lookups.removeFirst();
       Topic topic = next.grace.topic;
       Placement placement = cluster.metadata().placement(next.partitionId);
-      if (placement != null
-          && next.grace.equals(graces.get(topic.id()))
-          && !hasPassed(2 * settings.intervalNanos(), next.grace.wantedMillis)) {
+      if (placement != null && next.grace.equals(graces.get(topic.id()))) {
         lookupsUnderWay++;
         String folder = client.folderOf(next.partitionId);
         client.call(
@@ -150,7 +157,7 @@ public final class GraceWatch implements Graces {
       lookup.grace.unsavedPartitions--;
     } else {
       loop.schedule(
-          settings.retryNanos(),
+          (hasRunOutOfPatience(lookup.grace) ? RETRIES_OF_PATIENCE : 1) * settings.retryNanos(),
           () -> {
             lookups.add(lookup);
             lookUp();

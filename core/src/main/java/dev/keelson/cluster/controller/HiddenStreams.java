@@ -27,6 +27,10 @@ import org.slf4j.LoggerFactory;
  * Decides when {@linkplain Topic.Deletion hidden} streams go. Each is erased when its grace ends.
  * While a disk is full, or the nodes have no room for replicas, the oldest are <i>dropped</i>
  * sooner: they leave the nodes and the metadata, and can then be restored only from the bucket.
+ *
+ * <p>A stream of which the bucket lacks a part is dropped only from a full disk, and only if a
+ * partition has no majority that is up and has room, since live partitions on those nodes then
+ * refuse publishes. Any lesser shortage passes over it.
  */
 final class HiddenStreams {
   private static final Logger LOG = LoggerFactory.getLogger(HiddenStreams.class);
@@ -87,9 +91,11 @@ final class HiddenStreams {
       droppedAtOnce = 1;
       dropAtNanos = loop.nanos() + FREEING_NANOS;
     } else if (loop.nanos() >= dropAtNanos) {
+      Metadata metadata = delta.committed();
       List<Topic> oldest =
           oldestFirst(delta)
-              .filter(topic -> hasReplicaOn(full, topic, delta.committed()))
+              .filter(topic -> hasReplicaOn(full, topic, metadata))
+              .filter(topic -> !graces.isOverdue(topic) || lacksMajorityWithRoom(topic, metadata))
               .limit(droppedAtOnce)
               .toList();
       if (drop(oldest, delta, "a disk is full")) {
@@ -105,6 +111,15 @@ final class HiddenStreams {
         .anyMatch(slot -> nodes.contains(slot.node()));
   }
 
+  private boolean lacksMajorityWithRoom(Topic topic, Metadata metadata) {
+    return topic.partitionIds().stream()
+        .map(id -> requireNonNull(metadata.placement(id)).slots())
+        .anyMatch(
+            slots ->
+                2 * slots.stream().filter(slot -> health.canTakeReplicas(slot.node())).count()
+                    <= slots.size());
+  }
+
   /**
    * Drops as few streams as something needs to fit, and none if it would not fit even then. Returns
    * whether it has to wait for that.
@@ -115,7 +130,7 @@ final class HiddenStreams {
     } else if (delta.deletesTopics()) {
       return true; // Their room counts only once the delta has committed.
     }
-    List<Topic> all = oldestFirst(delta).toList();
+    List<Topic> all = oldestFirst(delta).filter(topic -> !graces.isOverdue(topic)).toList();
     IntPredicate suffice =
         count -> fits.test(new FreedRoom(all.subList(0, count), delta.committed()));
     if (!suffice.test(all.size())) {
@@ -134,9 +149,9 @@ final class HiddenStreams {
     return true;
   }
 
-  /** Returns whether any has gone. */
+  /** Passes over those that may yet reach the bucket. Returns whether any has gone. */
   private boolean drop(List<Topic> topics, MetadataDelta delta, String reason) {
-    List<Topic> ready = topics.stream().filter(graces::mayLoseReplicas).toList();
+    List<Topic> ready = topics.stream().filter(topic -> graces.isInBucket(topic) || graces.isOverdue(topic)).toList();
     for (Topic topic : ready) {
       LOG.warn("Dropping the replicas of the deleted stream {}, since {}.", topic.name(), reason);
       DeletionRules.drop(topic, delta);

@@ -175,6 +175,33 @@ class HiddenStreamTest {
     assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Refused.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneFullDiskDoesNotCostWhatTheBucketLacks(boolean bucketStalls) {
+    var stream = atProductionPace();
+    Simulation cluster = stream.cluster;
+    cluster.runFor(seconds(20));
+    if (bucketStalls) {
+      stream.bucket.stall();
+    } else {
+      stream.bucket.failures = 1;
+    }
+    stream.publish(3);
+    SimNode full = cluster.followersOf(NAME).getFirst();
+    delete(stream);
+    full.disk().setCapacityBytes(full.disk().usedBytes() + (1 << 20));
+    cluster.runFor(seconds(200));
+    assertThat(cluster.metadata().hiddenTopics()).hasSize(1);
+
+    stream.bucket.heal();
+    cluster.await("the disk to be freed", () -> full.log(stream.partitionId) == null);
+    full.disk().setCapacityBytes(1L << 40);
+    cluster.runFor(seconds(3));
+    undelete(stream, NAME);
+
+    stream.assertWhole();
+  }
+
   @Test
   void itIsErasedWhenItsGraceEnds() {
     var stream = RestoreTest.withLongGrace().withHistory(10);
@@ -212,6 +239,28 @@ class HiddenStreamTest {
     cluster.restore(
         (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, "older", "older", reply));
     assertThat(cluster.readAll("older")).containsExactly("of older");
+  }
+
+  @Test
+  void aNewStreamIsRefusedTheRoomOfOneThatTheBucketLacks() {
+    Simulation cluster =
+        Simulation.setup(3)
+            .maxReplicas(_ -> 40)
+            .archive(bucket -> bucket.graceNanos = seconds(600))
+            .start();
+    assertThat(create(cluster, "older", 30)).isEqualTo(DONE);
+    cluster.runFor(seconds(5));
+    cluster.bucket().failures = 1;
+    cluster.await("a message", cluster.publish("older", "unsaved")::isSaved);
+    cluster.submit(
+        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("older")).id())));
+
+    assertThat(create(cluster, "live", 15))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.NO_CAPACITY)));
+
+    cluster.bucket().heal();
+    cluster.runFor(seconds(30));
+    assertThat(create(cluster, "live", 15)).isEqualTo(DONE);
   }
 
   private static CommandResult create(Simulation cluster, String name, int partitions) {
