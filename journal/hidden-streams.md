@@ -32,7 +32,7 @@ None of these was built. They lost on paper.
 | Keep a dropped stream in the metadata, without placements | Sessions and groups would keep their places by one rule. But the metadata can be short of room too, so the path through the bucket would stay as a third state. |
 | Say that a dropped stream lacks nothing, if its last point is sealed | If the bucket failed across a restore and a second deletion, the record and the point are both of the first. So the answer always says "may lack". |
 | Have a move wait only before the old files are deleted | The old replica would have left Raft, could miss a trim, and would upload deleted records again. |
-| Give out a hidden stream's offsets to a consumer that names it | It would save a consumer that starts just then. But a deletion that is done promises that they are gone. Only a coordinator that has yet to hear from the controller gives them. |
+| Give out a hidden stream's offsets to a consumer that names it | It would save a consumer that starts just then. But a deletion that is done promises that they are gone. A coordinator [confirms its metadata](bugs/vd2-coordinator-denies-restored-offset.md) before it denies them. |
 
 ## Wrong guesses
 
@@ -44,5 +44,5 @@ None of these was built. They lost on paper.
 
 - Each publish reads two more fields of its replica.
 - A hidden stream holds its replicas' memory, its producers and its files for a day. One with no majority keeps the status degraded and stops cuts, until it is recovered or erased.
-- One full disk drops a stream from all its nodes. If the bucket fails too, its last messages go, though two other disks had room. To shrink its replicas instead would need a way to grow them again.
+- One full disk drops a stream from all its nodes. It waits until [the bucket has it all](bugs/vd1-one-full-disk-drops-a-tail.md). To shrink its replicas instead would need a way to grow them again.
 - Sessions keep less for a dropped stream: one offset for each of 256 partitions.

@@ -23,6 +23,7 @@ import dev.keelson.record.ChangeLog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -210,6 +211,7 @@ final class GroupCoordinator {
       case OffsetFetchRequestData fetch ->
           fetchOffsets(
               () -> offsets.fetch(fetch, envelope.after()),
+              isCurrentFor(fetch),
               reply,
               loop.nanos() + METADATA_CHECK_TIMEOUT_NANOS);
       case OffsetDeleteRequestData delete ->
@@ -441,16 +443,27 @@ final class GroupCoordinator {
   }
 
   /**
-   * Answers once this node has checked that its metadata is current. Stale metadata could let it
-   * give out the offset of a deleted topic, and a consumer would then skip the start of a new topic
-   * with the same name.
+   * Stale metadata could give out the offset of a deleted topic, and a consumer would then skip the
+   * start of a new topic with the same name. It could also deny the offset of a topic that has been
+   * restored, and the consumer would lose its place.
    */
+  private BooleanSupplier isCurrentFor(OffsetFetchRequestData fetch) {
+    BooleanSupplier isConfirmed =
+        offsets.namesUnknownTopic(fetch) ? cluster.confirmMetadata() : () -> true;
+    return () -> cluster.isSyncedWithController() && isConfirmed.getAsBoolean();
+  }
+
   private void fetchOffsets(
-      Supplier<ApiMessage> fetch, GroupReply<ApiMessage> reply, long deadlineNanos) {
-    if (cluster.isSyncedWithController() && !state.isRearranging()) {
+      Supplier<ApiMessage> fetch,
+      BooleanSupplier isMetadataCurrent,
+      GroupReply<ApiMessage> reply,
+      long deadlineNanos) {
+    if (isMetadataCurrent.getAsBoolean() && !state.isRearranging()) {
       answerQuery(reply, fetch);
     } else if (loop.nanos() < deadlineNanos && !leadership.isOver()) {
-      loop.schedule(ChangeLog.RETRY_NANOS, () -> fetchOffsets(fetch, reply, deadlineNanos));
+      loop.schedule(
+          ChangeLog.RETRY_NANOS,
+          () -> fetchOffsets(fetch, isMetadataCurrent, reply, deadlineNanos));
     } else {
       reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }

@@ -294,15 +294,14 @@ final class OffsetManager {
       return null;
     }
     Topic topic = cluster.metadata().ownerOf(offset.partitionId());
-    return topic == null || (topic.name().equals(key.name()) && mayBeLive(topic)) ? offset : null;
+    return topic == null || (topic.name().equals(key.name()) && !topic.isHidden()) ? offset : null;
   }
 
-  /**
-   * A consumer that was told of no offset in a stream which has been restored would lose its place.
-   */
-  private boolean mayBeLive(Topic topic) {
-    return !topic.isHidden()
-        || (!cluster.isSyncedWithController() && cluster.metadata().topic(topic.name()) == null);
+  /** Whether a fetch names a topic that this node lacks, and which may have been restored since. */
+  boolean namesUnknownTopic(OffsetFetchRequestData request) {
+    return request.topics() != null
+        && request.topics().stream()
+            .anyMatch(asked -> cluster.metadata().topic(asked.name()) == null);
   }
 
   OffsetDeleteResponseData delete(OffsetDeleteRequestData request, Set<String> subscribedTopics) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command.DeleteTopics;
+import dev.keelson.cluster.Command.RestoreHidden;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -38,6 +40,32 @@ class DeletedTopicOffsetsTest {
     seeds.forEach(SimNode::start);
     cluster.runFor(seconds(5));
     assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {GroupCluster.TOPIC, "old"})
+  void aCoordinatorThatHasNotHeardOfARestoreDoesNotDenyTheOffset(String newName) {
+    var rig =
+        new GroupCluster(
+            Simulation.setup(9).archive(bucket -> bucket.graceNanos = seconds(600)).start());
+    Simulation cluster = rig.cluster;
+    assertThat(rig.await(rig.consumer().commit(7))).isEqualTo(Errors.NONE);
+    cluster.submit(
+        new DeleteTopics(
+            List.of(requireNonNull(cluster.metadata().topic(GroupCluster.TOPIC)).id())));
+    cluster.runFor(seconds(2));
+    Topic hidden = List.copyOf(cluster.metadata().hiddenTopics()).getFirst();
+    cluster.cutOff(cluster.nodes().subList(0, 3));
+    cluster.submit(cluster.node(1), new RestoreHidden(hidden.id(), hidden.hiddenAt(), newName));
+    cluster.runFor(seconds(3));
+
+    assertThat(cluster.node(1).metadata().topic(newName)).isNotNull();
+    assertThat(rig.coordinator().metadata().topic(newName)).isNull();
+    assertThat(rig.await(rig.consumer().fetch(newName, 0))).isEqualTo(ScriptedConsumer.REFUSED);
+
+    cluster.network().heal();
+    cluster.runFor(seconds(5));
+    assertThat(rig.await(rig.consumer().fetch(newName, 0))).isEqualTo(7);
   }
 
   @ParameterizedTest
