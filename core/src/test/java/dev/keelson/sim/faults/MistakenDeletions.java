@@ -17,6 +17,7 @@ public final class MistakenDeletions {
   private final Dice dice;
   private final List<Topic> streams;
   private boolean isStopped;
+  private boolean sawFullDisk;
 
   /** The cluster's grace must be longer than the run. */
   public MistakenDeletions(Simulation simulation) {
@@ -28,6 +29,12 @@ public final class MistakenDeletions {
             .filter(topic -> !topic.settings().isReadOnly())
             .toList();
     actLater();
+    simulation.world.every(
+        Nanos.millis(100),
+        () ->
+            sawFullDisk |=
+                simulation.nodes().stream()
+                    .anyMatch(node -> node.isRunning() && node.store().isFull()));
   }
 
   private void actLater() {
@@ -78,6 +85,11 @@ public final class MistakenDeletions {
       cluster.nodes().stream().filter(SimNode::isRunning).forEach(MistakenDeletions::restoreAll);
       cluster.runFor(Nanos.seconds(1));
     }
-    return streams.stream().allMatch(topic -> cluster.metadata().topic(topic.id()) != null);
+    boolean areAllBack =
+        streams.stream().allMatch(topic -> cluster.metadata().topic(topic.id()) != null);
+    if (!areAllBack && !sawFullDisk) {
+      throw Invariant.CONVERGENCE.broken("a deleted stream is gone, though no disk was full");
+    }
+    return areAllBack;
   }
 }

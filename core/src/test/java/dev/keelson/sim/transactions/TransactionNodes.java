@@ -227,7 +227,7 @@ public final class TransactionNodes {
     public void fetchOffset(String group, String topic, Consumer<Optional<Long>> done) {
       var asked = new OffsetFetchRequestTopic().setName(topic).setPartitionIndexes(List.of(0));
       // A consumer forgets what it was told of a stream while that was deleted.
-      List<Long> before = versionsSinceWhichNodesHave(topic);
+      long before = versionSinceWhichItIsLive(topic);
       var fetch =
           new OffsetFetchRequestData()
               .setGroupId(group)
@@ -248,16 +248,13 @@ public final class TransactionNodes {
                           offset ->
                               offset >= 0
                                   || !simulation.hidesStreams
-                                  || (!before.contains(-1L)
-                                      && before.equals(versionsSinceWhichNodesHave(topic))))));
+                                  || (before >= 0 && before == versionSinceWhichItIsLive(topic)))));
     }
 
-    private List<Long> versionsSinceWhichNodesHave(String topic) {
-      return simulation.nodes().stream()
-          .filter(SimNode::isRunning)
-          .map(SimNode::metadata)
-          .map(each -> each.topic(topic) == null ? -1 : each.deletionsVersion())
-          .toList();
+    /** By the newest metadata, so a coordinator that lags has no excuse. -1 while it is deleted. */
+    private long versionSinceWhichItIsLive(String topic) {
+      var newest = simulation.metadata();
+      return newest.topic(topic) == null ? -1 : newest.deletionsVersion();
     }
 
     private <R extends ApiMessage> void callGroup(
