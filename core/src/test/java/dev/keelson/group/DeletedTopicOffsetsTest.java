@@ -10,7 +10,9 @@ import dev.keelson.cluster.Command.RestoreHidden;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.group.state.GroupSurvey;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +42,30 @@ class DeletedTopicOffsetsTest {
     seeds.forEach(SimNode::start);
     cluster.runFor(seconds(5));
     assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(-1);
+  }
+
+  @Test
+  void theMetricsShowNoOffsetOfAHiddenStream() {
+    var rig =
+        new GroupCluster(
+            Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(600)).start());
+    Simulation cluster = rig.cluster;
+    assertThat(rig.await(rig.consumer().commit(7))).isEqualTo(Errors.NONE);
+    assertThat(survey(rig).offsets()).hasSize(1);
+
+    cluster.submit(
+        new DeleteTopics(
+            List.of(requireNonNull(cluster.metadata().topic(GroupCluster.TOPIC)).id())));
+    cluster.withStream(GroupCluster.TOPIC).runFor(seconds(1));
+
+    assertThat(survey(rig).offsets()).isEmpty();
+  }
+
+  private static GroupSurvey.Result survey(GroupCluster rig) {
+    var surveyed = new CompletableFuture<GroupSurvey.Result>();
+    SimNode node = rig.coordinator();
+    node.loop().execute(() -> rig.groupsOn(node).survey(100, surveyed::complete));
+    return rig.await(surveyed);
   }
 
   @ParameterizedTest

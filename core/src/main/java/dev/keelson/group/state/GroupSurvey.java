@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class GroupSurvey {
 
   private final Loop loop;
   private final Deque<GroupRecordTable> tables;
+  private final LongPredicate isLive;
   private final Consumer<Result> done;
   private final List<GroupSize> groups = new ArrayList<>();
   private final List<CommittedOffset> offsets = new ArrayList<>();
@@ -35,9 +37,13 @@ public final class GroupSurvey {
   private int omittedGroups;
   private @Nullable String lastGroup;
 
-  /** A group takes two of the {@code maxSeries}, and each of its offsets one. */
+  /**
+   * A group takes two of the {@code maxSeries}, and each of its offsets one. Only offsets in live
+   * partitions are copied, since one in a deleted stream would count as lag in its namesake.
+   */
   public GroupSurvey(
-      Loop loop, List<GroupRecordTable> tables, int maxSeries, Consumer<Result> done) {
+      Loop loop, List<GroupRecordTable> tables, LongPredicate isLive, int maxSeries, Consumer<Result> done) {
+    this.isLive = isLive;
     this.loop = loop;
     this.tables = new ArrayDeque<>(tables);
     this.roomForSeries = maxSeries;
@@ -77,7 +83,7 @@ public final class GroupSurvey {
     groups.add(new GroupSize(group, members, rebalancing));
     table
         .offsetsAfter(GroupRecordKey.beforeOffsets(group))
-        .filter(at -> Topic.isValidName(at.getKey().name()))
+        .filter(at -> Topic.isValidName(at.getKey().name()) && isLive.test(at.getValue().partitionId()))
         .map(
             at ->
                 new CommittedOffset(

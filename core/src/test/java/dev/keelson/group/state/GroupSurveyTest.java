@@ -17,7 +17,7 @@ class GroupSurveyTest {
     var tables = List.of(tableWith("a", 3000), tableWith("b", 3000), tableWith("c", 10));
     var surveyed = new CompletableFuture<GroupSurvey.Result>();
 
-    loop.execute(() -> new GroupSurvey(loop, tables, 5000, surveyed::complete).run());
+    loop.execute(() -> new GroupSurvey(loop, tables, _ -> true, 5000, surveyed::complete).run());
     cluster.await("the survey", surveyed::isDone);
 
     assertThat(surveyed.join().groups()).map(size -> size.group()).containsExactly("a", "c");
