@@ -311,7 +311,13 @@ public final class Groups {
   /** Copies the sizes and offsets of the groups that are coordinated here, for the metrics. */
   public void survey(int maxSeries, Consumer<GroupSurvey.Result> done) {
     var tables = runtimes.values().stream().map(CoordinatorRuntime::loadedTable);
-    new GroupSurvey(loop, tables.filter(Objects::nonNull).toList(), id -> cluster.metadata().topicOf(id) != null, maxSeries, done).run();
+    new GroupSurvey(
+            loop,
+            tables.filter(Objects::nonNull).toList(),
+            id -> cluster.metadata().topicOf(id) != null,
+            maxSeries,
+            done)
+        .run();
   }
 
   /** Lists the groups in one partition. */

@@ -151,7 +151,10 @@ final class HiddenStreams {
 
   /** Passes over those that may yet reach the bucket. Returns whether any has gone. */
   private boolean drop(List<Topic> topics, MetadataDelta delta, String reason) {
-    List<Topic> ready = topics.stream().filter(topic -> graces.isInBucket(topic) || graces.isOverdue(topic)).toList();
+    List<Topic> ready =
+        topics.stream()
+            .filter(topic -> graces.isInBucket(topic) || graces.isOverdue(topic))
+            .toList();
     for (Topic topic : ready) {
       LOG.warn("Dropping the replicas of the deleted stream {}, since {}.", topic.name(), reason);
       DeletionRules.drop(topic, delta);

@@ -42,7 +42,11 @@ public final class GroupSurvey {
    * partitions are copied, since one in a deleted stream would count as lag in its namesake.
    */
   public GroupSurvey(
-      Loop loop, List<GroupRecordTable> tables, LongPredicate isLive, int maxSeries, Consumer<Result> done) {
+      Loop loop,
+      List<GroupRecordTable> tables,
+      LongPredicate isLive,
+      int maxSeries,
+      Consumer<Result> done) {
     this.isLive = isLive;
     this.loop = loop;
     this.tables = new ArrayDeque<>(tables);
@@ -83,7 +87,8 @@ public final class GroupSurvey {
     groups.add(new GroupSize(group, members, rebalancing));
     table
         .offsetsAfter(GroupRecordKey.beforeOffsets(group))
-        .filter(at -> Topic.isValidName(at.getKey().name()) && isLive.test(at.getValue().partitionId()))
+        .filter(
+            at -> Topic.isValidName(at.getKey().name()) && isLive.test(at.getValue().partitionId()))
         .map(
             at ->
                 new CommittedOffset(
