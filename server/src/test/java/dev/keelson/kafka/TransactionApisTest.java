@@ -569,6 +569,24 @@ class TransactionApisTest {
         .isTrue();
   }
 
+  /** Its metadata is from while its gateway was away, and it renews that only after an error. */
+  @Test
+  @KnownBug(id = "VT1", failsWith = "a sound commit.*UNKNOWN_PRODUCER_ID")
+  void kafkajsCommitsAfterAnAbortThoughItStillPublishesThroughItsFormerGateway() {
+    client = new Client(cluster.node(client.findCoordinator()));
+    var former = new Client(cluster.node(client.node.id() % 3 + 1));
+    addPartition(1);
+    end(1, false);
+    client.findCoordinator();
+    addPartition(1);
+
+    if (!former.errorsOf(7, request("next").setTransactionalId("a")).contains(Errors.NONE)) {
+      produce(7, "next");
+    }
+
+    assertThat(end(1, true)).as("a sound commit").containsOnly(Errors.NONE);
+  }
+
   /** The node was paused, and kafkajs has kept the connection. */
   @Test
   void kafkajsBatchIsNotCommittedThoughTheNextOneFollowsOnItsConnection() {

@@ -1,0 +1,11 @@
+# VT1: kafkajs's sound commit is refused after its gateway has changed
+
+**Found by** a tester, a model, in the fix for [UI2](ui2-kafkajs-aborted-message-committed.md).
+
+**How it shows.** A transaction that follows an abort gets `UNKNOWN_PRODUCER_ID` at its commit. Nothing is lost, and a new producer works.
+
+**Cause.** kafkajs looks up its coordinator for each transaction, but keeps its metadata for five minutes. After a change of gateway it begins a transaction at the new one and publishes through the old one. That is just how a late write looks.
+
+**Not fixed.** The old gateway could refuse the batch once with `NOT_LEADER_OR_FOLLOWER`, which makes kafkajs renew its metadata. But it would also make kafkajs retry a send of the aborted transaction inside the next one, which would then commit it. A refused commit is the lesser harm.
+
+**Test.** `TransactionApisTest.kafkajsCommitsAfterAnAbortThoughItStillPublishesThroughItsFormerGateway`, which is expected to fail.
