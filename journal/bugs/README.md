@@ -575,4 +575,5 @@ Models found these, as testers.
 - [UF1: A restored cluster never finishes copying its backup](uf1-copying-never-ends.md)
 - [UG1: A Mosquitto bridge drops messages after a reconnect](ug1-bridge-drops-after-reconnect.md)
 - [UF2: A restored partition uses a leader epoch again](uf2-restored-partition-repeats-an-epoch.md)
+- [VR1 and VR2: A keyed device that one partition has forgotten cannot get on](vr1-forgotten-end-of-a-batch.md)
 - [UF3 and UF4: Stalls in the check of 0.5.0](../release-0.5.0-check.md)

@@ -14,4 +14,5 @@ To ask every partition in the first case was built and undone. It passed the tes
 
 **Test.** `KeyedPublishTest.aReusedNumberIsRefusedWhateverItsKeyByANodeThatSeesALaterOne`. `aNumberThatIsReusedWithAKeyOfAnotherPartitionIsRefused` is expected to fail.
 
-**In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). The text above describes 0.5.0.
+**In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). A tester, a model, tried to refute the argument there by reading, and could not. A reused number that follows on in its own partition looks there exactly like a new one.
+Only all the other partitions together can tell them apart, so a sure answer must wait for any that is down. To ask only those that are up would leave the bug, and cost every reconnection a question to each partition.

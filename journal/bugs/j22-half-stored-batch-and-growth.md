@@ -21,4 +21,12 @@ The first is held off by `aBatchThatWasFinishedAfterAGrowthIsStoredOnceThoughItI
 
 **Test.** `KeyedPublishTest.aBatchThatIsSavedInPartKeepsItsOrderThoughPartitionsAreAdded` is expected to fail.
 
-**In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). The text above describes 0.5.0.
+**In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). A tester, a model, tried to refute by reading the argument there against a refusal, and could not. The later message is in the log for good, so no answer can put the earlier one before it.
+
+| answer to the rest | what a device that follows the guide does |
+|---|---|
+| `sequence-reused` | It sends the rest under new numbers. That lies behind the later message as now, and the saved messages that follow it in the batch are doubled. |
+| `sequence-used` | The same, or it drops messages that were never stored. |
+| `sequence-gap`, 503 | It sends the same batch for ever. |
+
+Only storing the rest in its former partitions keeps the order, and that is the design that was given up above.

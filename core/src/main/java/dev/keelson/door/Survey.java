@@ -346,13 +346,14 @@ final class Survey {
             .toList();
     Consumer<@Nullable Outcome> judge =
         failure -> {
-          // The rest of a batch is either still on its way, or was acknowledged and then lost.
+          // The rest of a batch is still on its way, or was acknowledged and then lost or forgotten.
           isLastBatchUnfinished = FENCED.equals(failure);
-          boolean isRestLost = isLastBatchUnfinished && isUnheardSinceALoss();
-          if (isRestLost) {
+          boolean mayNeverCome =
+              isLastBatchUnfinished && (isUnheardSinceALoss() || !forgetfulHomes.isEmpty());
+          if (mayNeverCome) {
             doubt(highest);
           }
-          done.accept(isRestLost ? null : failure);
+          done.accept(mayNeverCome ? null : failure);
         };
     new Round(homes, WHERE_IS_IT_IF_NONE_IS_MISSING, this::takeVouched, () -> false, judge)
         .askMore();
@@ -441,8 +442,8 @@ final class Survey {
   }
 
   /**
-   * The home has had nothing of the producer since a recovery or a restore, and may have lost its
-   * next messages. If no other has a later one, any home may have lost even the first.
+   * The home cannot vouch for the producer's numbers, and may have lost its next messages. If no
+   * other has a later one, any home may lack even the first.
    */
   private void doubt(Home home) {
     doubtedHomes.add(home);

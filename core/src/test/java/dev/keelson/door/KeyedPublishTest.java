@@ -486,6 +486,54 @@ class KeyedPublishTest {
     assertThat(stream.connect(2).publish(0, keyIn(0, 0) + "=a")).isEqualTo(new Outcome.Used(2));
   }
 
+  @ParameterizedTest(name = "its next key is of partition {0}")
+  @ValueSource(ints = {0, 1, 2})
+  void aDeviceGetsOnThoughThePartitionWithTheEndOfItsLastBatchHasForgottenIt(int partition) {
+    var scans = new Command.NewTopic("scans", 3, 3, TopicSettings.DEFAULT);
+    stream = new KeyedStream(Simulation.ofNodes(3).withTopics(List.of(scans)));
+    stream.connect(1).publish(0, keyIn(1, 0) + "=kept", keyIn(0, 0) + "=expired");
+    stream.cluster.trimBefore(stream.topic().partitionId(0), 1);
+    dropAllFromMemoryIn(0);
+    String text = keyIn(partition, 0) + "=next";
+
+    assertThat(stream.connect(2).publish(2, text)).isEqualTo(new OutOfSequence(0));
+    Object answer = stream.connect(3).publish(0, text);
+    if (answer instanceof Reused reused) {
+      answer = stream.connect(2).publish(reused.next(), text);
+    }
+
+    assertThat(answer).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  @KnownBug(id = "VR2", failsWith = "the requests")
+  void aForgottenDeviceThatIsSentBackAfterALossFindsItsNextNumberInAFewRequests() {
+    String[] texts =
+        IntStream.range(0, 40).mapToObj(i -> keyIn(2, 0) + "=" + i).toArray(String[]::new);
+    var scans = new Command.NewTopic("scans", 3, 3, TopicSettings.DEFAULT);
+    stream = new KeyedStream(Simulation.ofNodes(3).withTopics(List.of(scans)));
+    stream.connect(1).publish(0, keyIn(0, 0) + "=expired");
+    stream.connect(1).publish(1, texts);
+    stream.cluster.trimBefore(stream.topic().partitionId(0), 1);
+    dropAllFromMemoryIn(0);
+    recoverFromNodeThree();
+
+    int requests = 1;
+    for (int next = 41; requests < 200; requests++) {
+      Object answer = stream.connect(2).publish(next, keyIn(0, 0) + "=new");
+      if (answer instanceof OutOfSequence(int expected)) {
+        next = expected;
+      } else if (answer instanceof Outcome.Used(int unused)) {
+        next = unused;
+      } else {
+        assertThat(answer).isInstanceOf(Saved.class);
+        break;
+      }
+    }
+
+    assertThat(requests).as("the requests").isLessThan(10);
+  }
+
   @Test
   void aRetainedMessageIsNotStoredAgainThoughCompactionHasRemovedALaterOne() {
     compactAwayTheSecondOfAPartitionAndDropItsDevice();
@@ -547,13 +595,7 @@ class KeyedPublishTest {
   @Test
   void aMessageThatWasCompactedAwayIsNotStoredAgainInAStreamThatWasRecovered() {
     compactAwayTheSecondOfAPartitionAndDropItsDevice();
-    Simulation cluster = stream.cluster;
-    List.of(cluster.node(1), cluster.node(2)).forEach(SimNode::wipe);
-    cluster.nodes().forEach(SimNode::start);
-    cluster.runFor(seconds(5));
-    var operator = new Operator(cluster);
-    operator.recover(cluster.node(3));
-    operator.awaitWhole();
+    recoverFromNodeThree();
 
     stream.connect(2).publish(2, keyIn(1, 1) + "=old");
 
@@ -620,6 +662,16 @@ class KeyedPublishTest {
     assertThat(stream.read(1)).hasSize(2);
 
     dropAllFromMemoryIn(1);
+  }
+
+  private void recoverFromNodeThree() {
+    Simulation cluster = stream.cluster;
+    List.of(cluster.node(1), cluster.node(2)).forEach(SimNode::wipe);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recover(cluster.node(3));
+    operator.awaitWhole();
   }
 
   private void dropAllFromMemoryIn(int partition) {
