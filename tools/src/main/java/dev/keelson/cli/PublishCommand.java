@@ -2,9 +2,9 @@ package dev.keelson.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -44,9 +44,15 @@ final class PublishCommand implements Callable<Integer> {
   private static final int BATCH_MESSAGES = 2_000;
   private static final int BATCH_BYTES = 256 << 10;
   private static final int JSON_BYTES_PER_BYTE = 6; // At most, for a control character.
+  private static final long NO_TIMESTAMP = -1;
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
   private static final JsonMapper ONE_VALUE =
-      JsonMapper.builder().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
 
   @Mixin ApiOptions api = new ApiOptions();
 
@@ -155,7 +161,10 @@ final class PublishCommand implements Callable<Integer> {
       flush(client);
     }
     if (isFromJson) {
-      batch.add(asTailPrinted(client, message));
+      JsonNode parsed = parse(client, message);
+      if (parsed instanceof ObjectNode object) {
+        batch.add(withoutWhatANodeAdds(object));
+      }
     } else if (keySeparator != null) {
       batch.add(split(client, message, keySeparator.getBytes(UTF_8)));
     } else if (key != null) {
@@ -167,26 +176,32 @@ final class PublishCommand implements Callable<Integer> {
     batchBytes += message.length;
   }
 
-  /** Leaves out what a node adds to a message: its place, and the headers that only it may set. */
-  private JsonNode asTailPrinted(ApiClient client, byte[] line) throws Exception {
-    if (!(parse(line) instanceof ObjectNode message)) {
-      flush(client);
-      throw new CommandFailure(
-          "message %d is not a JSON object. Only those before it were sent."
-              .formatted(saved + skipped + 1));
+  /** Returns an object, or a missing node for a blank line. */
+  private JsonNode parse(ApiClient client, byte[] line) throws Exception {
+    try {
+      JsonNode parsed = ONE_VALUE.readTree(line);
+      if (parsed.isObject() || parsed.isMissingNode()) {
+        return parsed;
+      }
+    } catch (IOException e) {
+      // It is refused below.
     }
+    flush(client);
+    throw new CommandFailure(
+        ("message %d is not a JSON object in UTF-8, with each field once. Only those before it"
+                + " were sent.")
+            .formatted(saved + skipped + 1));
+  }
+
+  /** A node adds a message's place, headers that only it may set, and a time if there is none. */
+  private static JsonNode withoutWhatANodeAdds(ObjectNode message) {
     if (message.get("headers") instanceof ArrayNode headers) {
       headers.removeIf(each -> each.path("name").asText().startsWith(RecordReader.STAMP_PREFIX));
     }
-    return message.remove(List.of("offset", "partition"));
-  }
-
-  private static @Nullable JsonNode parse(byte[] line) throws IOException {
-    try {
-      return ONE_VALUE.readTree(line);
-    } catch (JacksonException e) {
-      return null;
+    if (message.path("timestamp").asLong() == NO_TIMESTAMP) {
+      message.remove("timestamp");
     }
+    return message.remove(List.of("offset", "partition"));
   }
 
   private Map<String, byte[]> split(ApiClient client, byte[] message, byte[] separator)
@@ -220,7 +235,7 @@ final class PublishCommand implements Callable<Integer> {
   }
 
   /**
-   * Returns how many are dealt with: none if they are too large for the stream, and must be split.
+   * Returns how many are dealt with: none if they are refused together, and must be split.
    */
   private int send(ApiClient client, List<Object> some) throws Exception {
     String path =
@@ -236,8 +251,17 @@ final class PublishCommand implements Callable<Integer> {
       duplicates += answer.path("duplicates").asLong();
       return some.size();
     } catch (IOException e) {
-      if (e instanceof ApiException refusal && refusal.isTooLarge() && some.size() > 1) {
+      boolean isUnfit =
+          e instanceof ApiException refusal
+              && (refusal.isTooLarge() || (isFromJson && refusal.is(Problem.Kind.BAD_REQUEST)));
+      if (isUnfit && some.size() > 1) {
         return 0;
+      } else if (isUnfit && isFromJson) {
+        throw new CommandFailure(
+            ("message %d was refused: %s Only those before it were sent. Mend that, or take the"
+                    + " message out, and run this again with --producer-id %s.")
+                .formatted(sequence + 1, e.getMessage(), producerId),
+            e);
       } else if (e instanceof ApiException refusal && refusal.is(Problem.Kind.SEQUENCE_USED)) {
         int used = Math.clamp(refusal.problem().path("next").asLong() - sequence, 1, some.size());
         skipped += used;

@@ -168,6 +168,24 @@ class OperatorIT {
   }
 
   @Test
+  void editedJsonIsPublishedUpToAMessageThatIsRefusedWhichIsNamed() {
+    keelson("stream create scans").output();
+    String publish = "publish scans --from-json --producer-id edited";
+    String first =
+        "\ufeff{\"timestamp\":-1,\"value\":\"a\"}\r\n\r\n{\"value\":[1.10,0.12345678901234567890]}\n \n";
+    String last = "{\"value\":\"c\"}\n\n";
+
+    assertThat(piped(publish, first + "{\"value\":null}\n" + last).err())
+        .contains("message 3 was refused: Each message needs a value", "--producer-id edited");
+    assertThat(piped(publish, first + "{\"value\":\"a\",\"value\":\"b\"}").err())
+        .contains("message 3 is not a JSON object");
+    piped(publish, first + last).output();
+
+    assertThat(piped("tail scans --from start", "").output().lines())
+        .containsExactly("a", "[1.10,0.12345678901234567890]", "c");
+  }
+
+  @Test
   void followerThatStartsWhileAPartitionIsDownMissesNothingThatComesLater() throws IOException {
     keelson("stream create scans --partitions 4 --replicas 1").output();
     cluster.node(4).kill();
