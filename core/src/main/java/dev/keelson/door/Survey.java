@@ -346,7 +346,8 @@ final class Survey {
             .toList();
     Consumer<@Nullable Outcome> judge =
         failure -> {
-          // The rest of a batch is still on its way, or was acknowledged and then lost or forgotten.
+          // The rest of a batch is still on its way, or was acknowledged and then lost or
+          // forgotten.
           isLastBatchUnfinished = FENCED.equals(failure);
           boolean mayNeverCome =
               isLastBatchUnfinished && (isUnheardSinceALoss() || !forgetfulHomes.isEmpty());

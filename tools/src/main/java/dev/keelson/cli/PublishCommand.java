@@ -234,9 +234,7 @@ final class PublishCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * Returns how many are dealt with: none if they are refused together, and must be split.
-   */
+  /** Returns how many are dealt with: none if they are refused together, and must be split. */
   private int send(ApiClient client, List<Object> some) throws Exception {
     String path =
         ApiClient.streamPath(stream)
