@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Operator;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.peer.transport.PeerRpc;
@@ -49,11 +50,7 @@ class UnfitLeaderTest {
 
   @Test
   void leaderWhoseDiskHangsOnlyOnReadsHandsOff() {
-    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
-    for (int i = 0; i < 300; i++) {
-      new Operator(cluster).save("scans", "x".repeat(10_000));
-    }
-    cluster.runFor(seconds(16));
+    Simulation cluster = withOldMessages();
     SimNode leader = cluster.leaderOf("scans");
     SimNode reader = cluster.followersOf("scans").getFirst();
     var results = new ArrayList<ReadResult>();
@@ -67,6 +64,42 @@ class UnfitLeaderTest {
     assertThat(results).singleElement().isInstanceOf(ReadResult.Batches.class);
     cluster.runFor(seconds(60));
     assertThat(cluster.leaderOf("scans")).isNotSameAs(leader);
+  }
+
+  @Test
+  void oldMessagesArriveThoughEveryReplicasReadsTakeASecond() {
+    assertOldMessagesArrive(seconds(1));
+  }
+
+  /** Each leader in turn is found slow, and its hand-off ends the read. */
+  @Test
+  @KnownBug(id = "VK4", failsWith = "the reader gets messages")
+  void oldMessagesArriveThoughEveryReplicasReadsTakeSeconds() {
+    assertOldMessagesArrive(seconds(5));
+  }
+
+  private static void assertOldMessagesArrive(long readNanos) {
+    Simulation cluster = withOldMessages();
+    cluster.nodes().forEach(node -> node.disk().setReadNanos(readNanos));
+    var results = new ArrayList<ReadResult>();
+
+    for (int i = 0; i < 20; i++) {
+      int before = results.size();
+      cluster.read(cluster.node(1), cluster.partitionOf("scans"), 0, 1, 0, results::add);
+      cluster.await("an answer", () -> results.size() > before);
+      cluster.runFor(millis(100));
+    }
+
+    assertThat(results).as("the reader gets messages").anyMatch(ReadResult.Batches.class::isInstance);
+  }
+
+  private static Simulation withOldMessages() {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    for (int i = 0; i < 300; i++) {
+      new Operator(cluster).save("scans", "x".repeat(10_000));
+    }
+    cluster.runFor(seconds(16));
+    return cluster;
   }
 
   @Test

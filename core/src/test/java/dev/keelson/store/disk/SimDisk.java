@@ -111,6 +111,11 @@ public final class SimDisk implements Disk {
     queues.hangReads();
   }
 
+  /** Makes each read of a segment take so much longer. */
+  public void setReadNanos(long nanos) {
+    queues.setReadNanos(nanos);
+  }
+
   /** Sets how long syncs take from now on; at first, 2 ms. */
   public void setSyncNanos(long nanos) {
     syncNanos = () -> nanos;

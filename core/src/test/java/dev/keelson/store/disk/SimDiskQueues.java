@@ -21,6 +21,7 @@ final class SimDiskQueues {
   private long busyUntilNanos;
   private int process;
   private boolean readsHang;
+  private long readNanos;
 
   SimDiskQueues(Loop world) {
     this.world = world;
@@ -85,7 +86,12 @@ final class SimDiskQueues {
     }
     return (job, completions) -> {
       if (!readsHang) {
-        queue.submit(job, completions);
+        queue.submit(
+            () -> {
+              spend(readNanos);
+              return job.run();
+            },
+            completions);
       }
     };
   }
@@ -106,6 +112,10 @@ final class SimDiskQueues {
 
   void hangReads() {
     readsHang = true;
+  }
+
+  void setReadNanos(long nanos) {
+    readNanos = nanos;
   }
 
   private record Submitted(DiskQueue.Job job, Executor completions) {}
