@@ -90,7 +90,9 @@ class UnfitLeaderTest {
       cluster.runFor(millis(100));
     }
 
-    assertThat(results).as("the reader gets messages").anyMatch(ReadResult.Batches.class::isInstance);
+    assertThat(results)
+        .as("the reader gets messages")
+        .anyMatch(ReadResult.Batches.class::isInstance);
   }
 
   private static Simulation withOldMessages() {
