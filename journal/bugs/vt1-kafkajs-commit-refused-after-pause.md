@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model, in the fix for [UI2](ui2-kafkajs-aborted-message-committed.md).
 
-**How it shows.** A transaction that follows an abort gets `UNKNOWN_PRODUCER_ID` at its commit. Nothing is lost, and a new producer works.
+**How it shows.** A transaction that follows an abort gets `UNKNOWN_PRODUCER_ID` at its commit. Nothing is lost, and a new producer works. On real processes it hit one of nine producers that had connected while a node was paused for 1.5 s, and three of twelve that started on saturated cores. A node's restart did not cause it.
 
 **Cause.** kafkajs looks up its coordinator for each transaction, but keeps its metadata for five minutes. After a change of gateway it begins a transaction at the new one and publishes through the old one. That is just how a late write looks.
 
