@@ -1205,9 +1205,9 @@ class TransactionsTest {
         .loop()
         .execute(
             () -> requireNonNull(leader.leadership(partitionId)).openTransactions(open::addAll));
-    leader.disk().setCapacityBytes(leader.disk().usedBytes() + (1 << 20));
+    cluster.nodes().forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes() + (1 << 20)));
     cluster.await("its replicas to go", () -> cluster.metadata().placement(partitionId) == null);
-    leader.disk().setCapacityBytes(1L << 40);
+    cluster.nodes().forEach(node -> node.disk().setCapacityBytes(1L << 40));
     cluster.runFor(seconds(3));
     after(end(holder, true));
     cluster.runFor(seconds(1));
