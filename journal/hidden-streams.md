@@ -43,6 +43,6 @@ None of these was built. They lost on paper.
 ## Costs
 
 - Each publish reads two more fields of its replica.
-- A hidden stream holds its replicas' memory, its producers and its files for a day. One with no majority keeps the status degraded and stops cuts, until it is recovered or erased.
+- A hidden stream holds its replicas' memory, its producers and its files for a day. One with no majority keeps the status unavailable and stops cuts, until it is recovered or erased.
 - One full disk drops a stream from all its nodes. It waits until [the bucket has it all](bugs/vd1-one-full-disk-drops-a-tail.md). To shrink its replicas instead would need a way to grow them again.
 - Sessions keep less for a dropped stream: one offset for each of 256 partitions.

@@ -582,7 +582,7 @@ paths:
                 type: object
                 properties:
                   done: {type: boolean}
-                  mayLack: {type: string, description: "Given only if its replicas were gone, and so it may not be whole. Otherwise there are no partitions either."}
+                  mayLack: {type: [string, "null"], description: "Null unless its replicas were gone, and so it may not be whole. Otherwise there are no partitions either."}
                   partitions: *restoredEnds
         "202": *restoring
         default: {$ref: "#/components/responses/Problem"}
