@@ -1205,7 +1205,9 @@ class TransactionsTest {
         .loop()
         .execute(
             () -> requireNonNull(leader.leadership(partitionId)).openTransactions(open::addAll));
-    cluster.nodes().forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes() + (1 << 20)));
+    cluster
+        .nodes()
+        .forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes() + (1 << 20)));
     cluster.await("its replicas to go", () -> cluster.metadata().placement(partitionId) == null);
     cluster.nodes().forEach(node -> node.disk().setCapacityBytes(1L << 40));
     cluster.runFor(seconds(3));
