@@ -14,6 +14,7 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -201,20 +202,38 @@ public final class Coverage {
   }
 
   /**
-   * Some of the hidden partitions that a filter would match if they were restored, in the streams
-   * that have a partition with an id of {@code firstId} or more.
+   * The hidden partitions that a filter would match if they were restored: those of the stream that
+   * was deleted last, and a few more.
    */
-  Map<Long, String> hiddenPartitionsOf(TopicFilter filter, long firstId) {
+  Map<Long, String> hiddenPartitionsOf(TopicFilter filter) {
     var found = new TreeMap<Long, String>();
-    hiddenStreamsOf(filter)
-        .filter(each -> each.partitionIds().getLast() >= firstId)
-        .limit(MAX_HIDDEN_PARTITIONS)
-        .filter(
-            each ->
-                found.size() + each.partitions() <= MAX_HIDDEN_PARTITIONS
-                    && rights.allowSomeKey(READ, each.name()))
-        .forEach(each -> each.partitionIds().forEach(id -> found.put(id, each.name())));
+    for (Topic each : readableHiddenStreamsOf(filter)) {
+      if (found.size() + each.partitions() <= (found.isEmpty() ? MAX_PARTITIONS : MAX_HIDDEN_PARTITIONS)) {
+        each.partitionIds().forEach(id -> found.put(id, each.name()));
+      }
+    }
     return found;
+  }
+
+  /** A few of the hidden partitions that a filter would match, from this id on. */
+  Stream<Long> hiddenPartitionsFrom(long firstId, TopicFilter filter) {
+    return readableHiddenStreamsOf(filter).stream()
+        .flatMap(each -> each.partitionIds().stream())
+        .filter(id -> id >= firstId)
+        .limit(MAX_HIDDEN_PARTITIONS);
+  }
+
+  /** Whether a restore of this stream would be read by a subscription that has no place in it. */
+  boolean followsWholly(Interest interest, String stream) {
+    return !narrowed.containsKey(interest.text()) && topics.mayMatch(interest.filter(), stream);
+  }
+
+  /** The last to be deleted comes first. */
+  private List<Topic> readableHiddenStreamsOf(TopicFilter filter) {
+    return hiddenStreamsOf(filter)
+        .filter(each -> rights.allowSomeKey(READ, each.name()))
+        .sorted(Comparator.comparingLong(Topic::hiddenAt).reversed())
+        .toList();
   }
 
   private Stream<Topic> hiddenStreamsOf(TopicFilter filter) {

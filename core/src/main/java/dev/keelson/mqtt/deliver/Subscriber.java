@@ -18,6 +18,7 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -202,7 +203,7 @@ public final class Subscriber {
     ReasonCode code = judge(interest, reach.isWhole(), partitions, Map.of());
     var surveyed = new TreeSet<>(partitions.keySet());
     if (!has(interest.text())) {
-      surveyed.addAll(coverage.hiddenPartitionsOf(interest.filter(), 0).keySet());
+      surveyed.addAll(coverage.hiddenPartitionsOf(interest.filter()).keySet());
     }
     findEnds(
         code.isFailure() ? Set.of() : surveyed,
@@ -297,12 +298,12 @@ public final class Subscriber {
     Reading reading = readingOf(interest);
     boolean isNew = reading.interests.put(interest.text(), interest) == null;
     coverage.onSubscribed(interest, reach, isNew);
-    if (isNew) {
-      beginInHidden(reading, interest, ends);
-    }
     // A partition that has appeared since the ends were asked for is newer than the subscription.
     partitions.forEach(
         (id, stream) -> reading.begin(interest, id, stream, ends.getOrDefault(id, 0L)));
+    if (isNew) {
+      beginInHidden(reading, interest, ends);
+    }
     reading.retune();
     recount();
     if (interest.wantsRetained(isNew)) {
@@ -317,16 +318,23 @@ public final class Subscriber {
 
   /** Otherwise a restore would bring the subscription all that those streams had before it. */
   private void beginInHidden(Reading reading, Interest interest, Map<Long, Long> ends) {
-    Map<Long, String> hidden = coverage.hiddenPartitionsOf(interest.filter(), 0);
+    Map<Long, String> hidden = coverage.hiddenPartitionsOf(interest.filter());
     hidden.keySet().retainAll(ends.keySet());
-    if (hasRoomFor(weight().plus(reading.weightWith(interest, hidden, ends)))) {
-      hidden.forEach(
-          (id, stream) -> {
-            long end = requireNonNull(ends.get(id));
-            addCursor(reading, id, stream, end);
-            reading.begin(interest, id, stream, end);
-          });
+    Weight weight = weight().plus(reading.weightWith(interest, hidden, ends));
+    if (weight.savedBytes() > MAX_SAVED_BYTES || !hasRoomFor(weight)) {
+      return;
     }
+    var owedToOthers = new HashSet<>(hidden.values());
+    owedToOthers.removeIf(
+        stream ->
+            reading.interests.values().stream()
+                .noneMatch(each -> !each.equals(interest) && coverage.followsWholly(each, stream)));
+    hidden.forEach(
+        (id, stream) -> {
+          long end = requireNonNull(ends.get(id));
+          addCursor(reading, id, stream, owedToOthers.contains(stream) ? 0 : end);
+          reading.begin(interest, id, stream, end);
+        });
   }
 
   private Reading readingOf(Interest interest) {
@@ -486,7 +494,7 @@ public final class Subscriber {
     for (Interest each : member.reading.interests.values()) {
       member.unplaced.clear();
       member.unplaced.putAll(reachOf(each).partitions());
-      member.unplaced.putAll(coverage.hiddenPartitionsOf(each.filter(), 0));
+      member.unplaced.putAll(coverage.hiddenPartitionsOf(each.filter()));
       member.unplaced.keySet().removeIf(id -> id >= nextPartitionId);
     }
   }
@@ -497,9 +505,7 @@ public final class Subscriber {
    */
   private void markNewHiddenPartitions() {
     for (Interest each : interests()) {
-      coverage.hiddenPartitionsOf(each.filter(), nextPartitionId).keySet().stream()
-          .filter(id -> id >= nextPartitionId)
-          .forEach(id -> bookmarks.put(id, 0));
+      coverage.hiddenPartitionsFrom(nextPartitionId, each.filter()).forEach(id -> bookmarks.put(id, 0));
     }
   }
 

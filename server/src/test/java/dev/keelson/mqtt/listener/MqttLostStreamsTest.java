@@ -4,9 +4,11 @@ import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.mqtt.listener.Packets.reply;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_3_1_1;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
@@ -27,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -324,19 +327,46 @@ class MqttLostStreamsTest {
     assertThat(truck(mqtt, 3).takeAll()).containsExactly("PUBLISH orders/7 unseen");
   }
 
-  @Test
-  void aLaterSubscriptionTakesNothingFromAnEarlierOneInAStreamThatCameAndWent() {
+  /** Its last partition gets both messages. */
+  private static void makeAndDeleteOrders(SimMqtt mqtt, int partitions) {
+    Simulation cluster = mqtt.cluster;
+    cluster.withTopics(List.of(new Command.NewTopic("orders", partitions, 1, TopicSettings.DEFAULT)));
+    long last = requireNonNull(cluster.metadata().topic("orders")).partitionIds().getLast();
+    for (String key : List.of("7", "8")) {
+      mqtt.produce(cluster.node(1), last, new SimpleRecord(key.getBytes(UTF_8), "m".getBytes(UTF_8)));
+    }
+    deleteOrders(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void aSubscriptionToADeletedStreamBringsNothingOldAndTakesNothingFromAnEarlierOne(int partitions) {
     SimMqtt mqtt = withBackup();
     deleteOrders(mqtt.cluster);
     truck(mqtt, 1).subscribe(1, "orders/7").leave();
-    mqtt.publish("orders/7", "owed");
-    mqtt.publish("orders/8", "old");
-    deleteOrders(mqtt.cluster);
+    makeAndDeleteOrders(mqtt, partitions);
     truck(mqtt, 2).subscribe(1, "orders/8").leave();
 
     restoreOrders(mqtt.cluster, "orders");
 
-    assertThat(truck(mqtt, 3).takeAll()).containsExactly("PUBLISH orders/7 owed");
+    assertThat(truck(mqtt, 3).takeAll()).containsExactly("PUBLISH orders/7 m");
+  }
+
+  @Test
+  @KnownBug(id = "MT3", failsWith = "orders/7 m")
+  void aSubscriptionBringsNothingOldFromALargeStreamThatWasNotTheLastToBeDeleted() {
+    SimMqtt mqtt = withBackup();
+    deleteOrders(mqtt.cluster);
+    makeAndDeleteOrders(mqtt, 300);
+    mqtt.cluster.withStream("other");
+    Topic other = requireNonNull(mqtt.cluster.metadata().topic("other"));
+    mqtt.cluster.submit(new Command.DeleteTopics(List.of(other.id())));
+    mqtt.cluster.runFor(seconds(3));
+    SimMqttClient truck = truck(mqtt, 2).subscribe(1, "+/7");
+
+    restoreOrders(mqtt.cluster, "orders");
+
+    assertThat(truck.takeAll()).isEmpty();
   }
 
   @Test
