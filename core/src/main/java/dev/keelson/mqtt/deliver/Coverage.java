@@ -153,7 +153,8 @@ public final class Coverage {
       for (Topic stream : readableStreamsOf(each.filter()).toList()) {
         if (followed.contains(stream.name())) {
           continue;
-        } else if (stream.partitionIds().stream().allMatch(isPlaced)) {
+        }
+        if (stream.partitionIds().stream().allMatch(isPlaced)) {
           more.add(stream.name());
         } else {
           opensAnOldStream |= fleeting.contains(each.text());
