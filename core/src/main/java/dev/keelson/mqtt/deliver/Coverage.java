@@ -209,7 +209,8 @@ public final class Coverage {
   Map<Long, String> hiddenPartitionsOf(TopicFilter filter) {
     var found = new TreeMap<Long, String>();
     for (Topic each : readableHiddenStreamsOf(filter)) {
-      if (found.size() + each.partitions() <= (found.isEmpty() ? MAX_PARTITIONS : MAX_HIDDEN_PARTITIONS)) {
+      if (found.size() + each.partitions()
+          <= (found.isEmpty() ? MAX_PARTITIONS : MAX_HIDDEN_PARTITIONS)) {
         each.partitionIds().forEach(id -> found.put(id, each.name()));
       }
     }

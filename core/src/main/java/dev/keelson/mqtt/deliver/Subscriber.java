@@ -505,7 +505,9 @@ public final class Subscriber {
    */
   private void markNewHiddenPartitions() {
     for (Interest each : interests()) {
-      coverage.hiddenPartitionsFrom(nextPartitionId, each.filter()).forEach(id -> bookmarks.put(id, 0));
+      coverage
+          .hiddenPartitionsFrom(nextPartitionId, each.filter())
+          .forEach(id -> bookmarks.put(id, 0));
     }
   }
 

@@ -330,17 +330,20 @@ class MqttLostStreamsTest {
   /** Its last partition gets both messages. */
   private static void makeAndDeleteOrders(SimMqtt mqtt, int partitions) {
     Simulation cluster = mqtt.cluster;
-    cluster.withTopics(List.of(new Command.NewTopic("orders", partitions, 1, TopicSettings.DEFAULT)));
+    cluster.withTopics(
+        List.of(new Command.NewTopic("orders", partitions, 1, TopicSettings.DEFAULT)));
     long last = requireNonNull(cluster.metadata().topic("orders")).partitionIds().getLast();
     for (String key : List.of("7", "8")) {
-      mqtt.produce(cluster.node(1), last, new SimpleRecord(key.getBytes(UTF_8), "m".getBytes(UTF_8)));
+      mqtt.produce(
+          cluster.node(1), last, new SimpleRecord(key.getBytes(UTF_8), "m".getBytes(UTF_8)));
     }
     deleteOrders(cluster);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 300})
-  void aSubscriptionToADeletedStreamBringsNothingOldAndTakesNothingFromAnEarlierOne(int partitions) {
+  void aSubscriptionToADeletedStreamBringsNothingOldAndTakesNothingFromAnEarlierOne(
+      int partitions) {
     SimMqtt mqtt = withBackup();
     deleteOrders(mqtt.cluster);
     truck(mqtt, 1).subscribe(1, "orders/7").leave();
