@@ -643,7 +643,8 @@ final class ControllerLogic {
   private Verdict reassign(Command.Reassignment wanted) {
     Placement now = delta.placement(wanted.partitionId());
     Topic committed = delta.committed().topicOf(wanted.partitionId());
-    if (now == null || committed == null) {
+    Topic topic = committed == null ? null : delta.topic(committed.id());
+    if (now == null || topic == null) {
       return Verdict.NOT_FOUND;
     }
     boolean cancels = wanted.nodes().isEmpty();
@@ -652,7 +653,7 @@ final class ControllerLogic {
       return Verdict.NOT_MOVING;
     }
     List<Integer> added = nodes.stream().filter(node -> now.slotOf(node) == null).toList();
-    TopicSettings settings = requireNonNull(delta.topic(committed.id())).settings();
+    TopicSettings settings = topic.settings();
     if (!isValidAssignment(nodes, added) || settings.objection(nodes.size(), delta) != null) {
       return Verdict.INVALID_ASSIGNMENT;
     } else if (nodes.size() > nodesInService()) {

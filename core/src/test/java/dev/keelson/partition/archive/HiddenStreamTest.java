@@ -27,6 +27,7 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import java.util.ArrayList;
 import java.util.List;
+import dev.keelson.cluster.Cluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +66,32 @@ class HiddenStreamTest {
     assertThat(cluster.metadata().topics()).noneMatch(topic -> topic.name().equals(NAME));
     undelete(stream, NAME);
     assertThat(stream.publish(null, cluster.wallMillis(), "next")).isEqualTo(new Outcome.Saved(3));
+  }
+
+  @Test
+  void aMoveThatIsDecidedTogetherWithItsDeletionIsRefused() {
+    var stream = new TieredStream(4);
+    stream.publish(3);
+    stream.cluster.runFor(seconds(2));
+    SimNode controller = stream.cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    var move = new Command.Reassignment(stream.partitionId, List.of(4, 3, 2));
+    var results = new ArrayList<CommandResult>();
+
+    // The first keeps the controller busy, so that the other two are decided in one delta.
+    for (Command command :
+        List.of(
+            new Command.CreateTopics(
+                List.of(new Command.NewTopic("other", 1, 3, TopicSettings.DEFAULT)), false),
+            new Command.DeleteTopics(List.of(stream.topicId())),
+            new Command.Reassign(List.of(move)))) {
+      controller.<CommandResult>request(
+          (core, reply) -> core.cluster().submit(Actor.KEELSON, command, reply),
+          new CommandResult.Unknown(),
+          results::add);
+    }
+    stream.cluster.await("the answers", () -> results.size() == 3);
+
+    assertThat(results).contains(new CommandResult.Decided(List.of(Verdict.NOT_FOUND)));
   }
 
   @Test
