@@ -9,6 +9,7 @@ import dev.keelson.sim.Dice;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.Invariant;
+import dev.keelson.cluster.archive.BucketWatch;
 import java.util.List;
 
 /** Keeps deleting streams and restoring them, which their clients must see only as a pause. */
@@ -45,12 +46,17 @@ public final class MistakenDeletions {
             SimNode via = dice.pick(simulation.nodes());
             if (via.isRunning() && !via.metadata().hiddenTopics().isEmpty()) {
               restoreAll(via);
-            } else if (dice.chance(0.4)) {
+            } else if (dice.chance(0.4) && hasArchive(via)) {
               submit(via, new Command.DeleteTopics(List.of(dice.pick(streams).id())));
             }
             actLater();
           }
         });
+  }
+
+  /** A cluster that has never reached its bucket has no archive, and deletes for good. */
+  private static boolean hasArchive(SimNode via) {
+    return via.isRunning() && BucketWatch.urlIn(via.metadata()) != null;
   }
 
   private static void restoreAll(SimNode via) {
