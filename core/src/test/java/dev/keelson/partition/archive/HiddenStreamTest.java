@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.archive.RestoreResult;
@@ -27,7 +28,6 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import java.util.ArrayList;
 import java.util.List;
-import dev.keelson.cluster.Cluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -3,13 +3,13 @@ package dev.keelson.sim.faults;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.archive.BucketWatch;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.Dice;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.Invariant;
-import dev.keelson.cluster.archive.BucketWatch;
 import java.util.List;
 
 /** Keeps deleting streams and restoring them, which their clients must see only as a pause. */
