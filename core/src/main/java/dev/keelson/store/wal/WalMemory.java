@@ -64,6 +64,15 @@ public final class WalMemory {
       return at;
     }
 
+    /**
+     * As {@link #endOfRecords}, but with the record that crosses the limit. A limit that follows
+     * what was taken could otherwise never grow by a large record.
+     */
+    long endOfRecordAt(long start, long end, long bytes) {
+      long at = endOfRecords(start, end, bytes);
+      return at < end && at - start < bytes ? at + getInt(at) : at;
+    }
+
     private int getInt(long position) {
       return Integer.BYTES <= leftInChunk(position)
           ? chunk(position).getInt(offset(position))

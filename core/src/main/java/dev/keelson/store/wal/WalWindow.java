@@ -104,11 +104,16 @@ public final class WalWindow {
     latencyNanos = Math.min(latencyNanos, tookNanos);
     isStalling &= latencyNanos > STALL_NANOS;
     double queues = (double) Math.max(1, tookNanos) / (double) queueNanos();
+    // On a slow disk a window takes long to grow back, so only a queue narrows it.
+    long leastBytes = queueNanos() > QUEUE_NANOS && queues < 1 ? bytes : NARROWEST_BYTES;
     bytes =
         isStalling && queues < STALLED_QUEUES
             ? WIDEST_BYTES
-            : Math.max(NARROWEST_BYTES, (long) ((double) sent / queues));
-    if (isSaturated(nowNanos) && nowNanos >= probeDueNanos && bytes < WIDEST_BYTES) {
+            : Math.max(leastBytes, (long) ((double) sent / queues));
+    boolean mayHaveSlowed = tookNanos > STALL_NANOS && queues > STALLED_QUEUES;
+    if (isSaturated(nowNanos)
+        && (nowNanos >= probeDueNanos || mayHaveSlowed)
+        && bytes < WIDEST_BYTES) {
       quickestProbeNanos = Long.MAX_VALUE;
       probesLeft = SYNCS_PER_PROBE;
       isProbing = true;
