@@ -37,13 +37,15 @@ A device serves whoever has the most queued, so a share is a matter of queue dep
 
 - **Any small sync shows the disk's latency.** It also waits behind a piece, so the estimate grew to 99 ms, and acknowledgments came in lumps.
 - **The window can grow by steps.** A disk that turned to 500 ms then took a quarter of its load for six seconds. A stall now opens the window at once.
+- **A window that doubles can take any load.** A sync took only the records that fitted, so with records of 500 KB it never got from one to two. When all disks took 100 and then 500 ms, 40 messages a second fell to 19 and then 3, and waited 15 s.
+  A sync now takes the record that crosses its limit, a slow disk's window narrows only for a queue, and a sync that is far slower than expected brings a probe at once. The longest wait is then 2.0 s, as in 0.5.0. A tester, a model, found this.
 - **The scrub is small.** It shares the syncer's thread, and each of its reads waits a turn on the volume. From half a minute after a start, the log therefore got 1,600 a second at 125 MB/s, and later 540. On a saturated volume the scrub now takes one step in 10 s.
 - **I first blamed the log's spare files** for that, which take three turns each. To let a saturated log make its own changed nothing, and was kept.
 - **A limit on each partition's share at the leader,** or on each link's credit, was only reasoned about. Neither bounds what a follower's log queues.
 
 ### What is left
 
-- At 10 MB/s and 55% of the lasting rate, p99 during a checkpoint was 100 to 130 ms, against 70 to 85 in 0.5.0. It was not traced, nor measured again. It began when the scrub does.
+- At 10 MB/s and 55% of the lasting rate, p99 during a checkpoint was 100 to 130 ms, against 70 to 85 in 0.5.0. It began when the scrub does. Since the scrub gives way, one run had 50 to 90 ms in the seconds after that.
 - Thousands of partitions were overloaded only by arithmetic, and a hundred in the simulator.
 
 ## The read before a sync
@@ -66,7 +68,10 @@ With 2,500 partitions at 25 MB/s, a volume of 125 has about 32 MB/s left, and mo
 
 I had guessed that the pace was too timid. But each read was cut to half of a shard's window, as little as 16 KB, which by arithmetic used up the leaders' operations. Large reads were the whole gain. The third row's changes were not timed apart from them afterwards.
 The first second or two after the node's start still have a p99 of 90 to 150 ms, against 35 to 96 in 0.5.0.
-The simulator shows a p99 of 123 ms on volumes of 40 MB/s, once it charges for reads. The first pace of 32 MB/s is the suspect. That is open, as SC1b.
+That is open, as SC1b.
+
+The simulator showed a p99 of 123 ms on volumes of 40 MB/s, for another reason: each entry of over a sixteenth of a read, 14 KB on a real node, was read by itself. Entries of up to a quarter now share a read, and that p99 is 23 ms.
+What is left there is the first tenth of a second, in which all shards read ahead before the pace is charged. Half the first pace changed nothing.
 
 The floor doubles for each 30 s that a catch-up is held back, up to 32 MB/s. A deadline by the backlog's size would leave a rebuild of terabytes unpaced for hours.
 

@@ -150,19 +150,18 @@ final class SegmentScanner implements Closeable {
   }
 
   /**
-   * An entry that a window cuts off is read again, so a large entry gets a window of its own, with
-   * just the next entry's header. The first window is small, since the sizes are not known yet.
+   * Each read costs a volume one operation, but an entry that a window cuts off is read again. So a
+   * window ends where entries of this size would, with just the next one's header. The first window
+   * is small, since the sizes are not known yet.
    */
   private int windowBytes(int wanted) {
     int smallBytes = readAheadBytes / 16;
-    int least = wanted + Segment.RECORD_HEADER_BYTES;
-    return wanted > smallBytes
-        ? least
-        : Math.max(
-            least,
-            file == null
-                ? smallBytes
-                : Math.clamp(wantedEndPosition - at.position(), smallBytes, readAheadBytes));
+    int bytes =
+        file == null
+            ? smallBytes
+            : Math.clamp(wantedEndPosition - at.position(), smallBytes, readAheadBytes);
+    int entries = wanted > readAheadBytes / 4 ? 1 : Math.max(1, bytes / wanted);
+    return entries * wanted + Segment.RECORD_HEADER_BYTES;
   }
 
   @Override

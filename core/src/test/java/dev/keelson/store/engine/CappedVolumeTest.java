@@ -6,6 +6,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
+import dev.keelson.store.StoredLog.Read;
 import dev.keelson.store.disk.SimDisk.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -47,9 +48,11 @@ class CappedVolumeTest {
     start(20);
     savedEachSecond(28, CAP / 4, 16_000);
     rig.disk.setCaps(CAP, 3_000);
+    long readBefore = rig.disk.readBytes();
 
     List<Long> saved = savedEachSecond(10, 3 * CAP / 2, 16_000);
 
+    assertThat(rig.disk.readBytes() - readBefore).as("read by the scrub").isBetween(1L, 1L << 20);
     assertThat(saved).allMatch(bytes -> bytes > CAP * 36 / 100);
     assertThat(saved.stream().mapToLong(each -> each).sum()).isLessThan(10 * CAP * 6 / 10);
   }
@@ -90,6 +93,23 @@ class CappedVolumeTest {
   }
 
   @Test
+  void aDiskThatTurnsSlowerInStepsStillTakesMoreEntriesThanItHasSyncs() {
+    int entryBytes = 500_000;
+    long rate = 40L * entryBytes;
+    start(StoreSettings.of(1, 160 << 20), 4);
+    savedEachSecond(1, rate, entryBytes);
+
+    for (int syncMillis : List.of(100, 300)) {
+      rig.disk.setSyncNanos(() -> Nanos.millis(syncMillis + rig.loop.random().nextInt(syncMillis / 2)));
+      List<Long> saved = savedEachSecond(10, rate, entryBytes);
+
+      assertThat(saved.stream().mapToLong(each -> each).sum())
+          .as("saved with syncs of %d ms: %s", syncMillis, saved)
+          .isGreaterThan(10 * rate * 3 / 4);
+    }
+  }
+
+  @Test
   void aFrozenDiskIsBackloggedOnlyByWhatHasNotCommitted() {
     start(1);
     StoredLog log = logs.getFirst();
@@ -116,6 +136,24 @@ class CappedVolumeTest {
     rig.sync();
 
     assertThat(rig.disk.pagesReadForWrites()).isEqualTo(readsAtFirst);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000", "5000", "16000", "40000"})
+  void aLongReadTakesFewOperationsAndReadsLittleTwice(int entryBytes) {
+    start(1);
+    savedEachSecond(1, 2_000_000, entryBytes);
+    rig.runMillis(3_000);
+    rig.cutPowerAndStart();
+    rig.disk.setCaps(Long.MAX_VALUE, 100);
+    long beganNanos = rig.loop.nanos();
+    long readBefore = rig.disk.readBytes();
+
+    var read = (Read.Entries) rig.read(rig.log(0), 1, 800_000);
+
+    assertThat(read.entries()).hasSize(800_000 / entryBytes);
+    assertThat(rig.loop.nanos() - beganNanos).isLessThan(Nanos.millis(300));
+    assertThat(rig.disk.readBytes() - readBefore).isLessThan(1_000_000);
   }
 
   @Test
@@ -147,9 +185,14 @@ class CappedVolumeTest {
   }
 
   private void start(int logCount) {
-    rig.settings =
+    start(
         new StoreSettings(
-            1, 16 << 20, 128 << 10, 2 << 20, 4 << 20, 32 << 10, 2 << 20, 0, Nanos.seconds(2));
+            1, 16 << 20, 128 << 10, 2 << 20, 4 << 20, 32 << 10, 2 << 20, 0, Nanos.seconds(2)),
+        logCount);
+  }
+
+  private void start(StoreSettings settings, int logCount) {
+    rig.settings = settings;
     rig.cutPowerAndStart();
     logs = LongStream.range(0, logCount).mapToObj(rig::newLog).toList();
     logs.forEach(log -> rig.allowWhatIsDue(log).retain(-1, (8 << 20) / logCount));
