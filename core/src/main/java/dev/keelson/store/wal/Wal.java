@@ -107,7 +107,7 @@ public final class Wal {
         window.onWaited(queuedAtNanos - awaitedSinceNanos, queuedAtNanos);
       }
       long end =
-          filled <= from ? from : memory.view().endOfRecordAt(from, filled, window.bytesPerSync());
+          filled <= from ? from : window.endOfSync(memory.view(), from, filled);
       if (end < filled) {
         leftOver.addLast(new LeftOver(filled, queuedAtNanos));
       }

@@ -40,6 +40,7 @@ public final class WalWindow {
   private long quickestProbeNanos;
   private int probesLeft;
   private volatile boolean isProbing;
+  private volatile boolean isSlow;
   private volatile long bytes = WIDEST_BYTES;
   private volatile long sentBytes;
   private volatile long saturatedUntilNanos;
@@ -54,9 +55,15 @@ public final class WalWindow {
     return isProbing;
   }
 
-  /** Two syncs share the window, so that the device has work while one of them is answered. */
-  long bytesPerSync() {
-    return (isProbing() ? PROBE_BYTES : bytes) / 2;
+  /**
+   * Where a sync of the records between these positions ends. Two syncs share the window, so that
+   * the device has work while one of them is answered.
+   */
+  long endOfSync(WalMemory.View records, long from, long filled) {
+    long share = (isProbing() ? PROBE_BYTES : bytes) / 2;
+    return isSlow
+        ? records.endOfRecordAt(from, filled, share)
+        : records.endOfRecords(from, filled, share);
   }
 
   /** How much was on its way to the device as the latest finished sync began. */
@@ -84,6 +91,7 @@ public final class WalWindow {
       if (wasProbe) {
         quickestProbeNanos = Math.min(quickestProbeNanos, tookNanos);
         latencyNanos = quickestProbeNanos;
+        isSlow = latencyNanos > QUEUE_NANOS;
         isStalling = latencyNanos > STALL_NANOS && sent <= NARROWEST_BYTES;
         probeDueNanos = nowNanos + QUEUES_BETWEEN_PROBES * queueNanos();
         isProbing = --probesLeft > 0;
@@ -103,9 +111,10 @@ public final class WalWindow {
     }
     latencyNanos = Math.min(latencyNanos, tookNanos);
     isStalling &= latencyNanos > STALL_NANOS;
+    isSlow = latencyNanos > QUEUE_NANOS;
     double queues = (double) Math.max(1, tookNanos) / (double) queueNanos();
     // On a slow disk a window takes long to grow back, so only a queue narrows it.
-    long leastBytes = queueNanos() > QUEUE_NANOS && queues < 1 ? bytes : NARROWEST_BYTES;
+    long leastBytes = isSlow && queues < 1 ? bytes : NARROWEST_BYTES;
     bytes =
         isStalling && queues < STALLED_QUEUES
             ? WIDEST_BYTES
