@@ -38,7 +38,7 @@ A device serves whoever has the most queued, so a share is a matter of queue dep
 - **Any small sync shows the disk's latency.** It also waits behind a piece, so the estimate grew to 99 ms, and acknowledgments came in lumps.
 - **The window can grow by steps.** A disk that turned to 500 ms then took a quarter of its load for six seconds. A stall now opens the window at once.
 - **A window that doubles can take any load.** A sync took only the records that fitted, so with records of 500 KB it never got from one to two. When all disks took 100 and then 500 ms, 40 messages a second fell to 19 and then 3, and waited 15 s.
-  On a disk of over 50 ms, a sync now takes the record that crosses its limit, and the window narrows only for a queue. To do so on every disk made an overload less even. A sync that is far slower than expected brings a probe at once. The longest wait is then 2.0 s, as in 0.5.0. A tester, a model, found this.
+  On a disk of over 50 ms, a sync now takes the record that crosses its limit, and the window narrows only for a queue. To do so on every disk made an overload less even. A sync that is far slower than expected brings a probe at once. The longest wait is then 2.5 s, against 2.0 in 0.5.0. A tester, a model, found this.
 - **The scrub is small.** It shares the syncer's thread, and each of its reads waits a turn on the volume. From half a minute after a start, the log therefore got 1,600 a second at 125 MB/s, and later 540. On a saturated volume the scrub now takes one step in 10 s.
 - **I first blamed the log's spare files** for that, which take three turns each. To let a saturated log make its own changed nothing, and was kept.
 - **A limit on each partition's share at the leader,** or on each link's credit, was only reasoned about. Neither bounds what a follower's log queues.
