@@ -106,8 +106,7 @@ public final class Wal {
         awaitedSinceNanos = leftOver.getFirst().sinceNanos;
         window.onWaited(queuedAtNanos - awaitedSinceNanos, queuedAtNanos);
       }
-      long end =
-          filled <= from ? from : window.endOfSync(memory.view(), from, filled);
+      long end = filled <= from ? from : window.endOfSync(memory.view(), from, filled);
       if (end < filled) {
         leftOver.addLast(new LeftOver(filled, queuedAtNanos));
       }

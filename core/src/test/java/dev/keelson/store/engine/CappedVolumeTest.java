@@ -100,7 +100,8 @@ class CappedVolumeTest {
     savedEachSecond(1, rate, entryBytes);
 
     for (int syncMillis : List.of(100, 300)) {
-      rig.disk.setSyncNanos(() -> Nanos.millis(syncMillis + rig.loop.random().nextInt(syncMillis / 2)));
+      rig.disk.setSyncNanos(
+          () -> Nanos.millis(syncMillis + rig.loop.random().nextInt(syncMillis / 2)));
       List<Long> saved = savedEachSecond(10, rate, entryBytes);
 
       assertThat(saved.stream().mapToLong(each -> each).sum())
