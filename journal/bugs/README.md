@@ -577,3 +577,35 @@ Models found these, as testers.
 - [UF2: A restored partition uses a leader epoch again](uf2-restored-partition-repeats-an-epoch.md)
 - [VR1 and VR2: A keyed device that one partition has forgotten cannot get on](vr1-forgotten-end-of-a-batch.md)
 - [UF3 and UF4: Stalls in the check of 0.5.0](../release-0.5.0-check.md)
+
+## The bugs of 0.5.0, and of their fixes
+
+Models found all of these.
+
+- [The console of 0.5.0 gives wrong answers](console-wrong-answers.md)
+- [MT1: a subscription has no place in an old stream](mt1-no-place-in-an-old-stream.md)
+- [PA1 and PA2: A slow consumer never gets its backlog, or gets it in small pieces](pa1-slow-consumer-never-gets-its-backlog.md)
+- [PA3, PA4 and PA7: Links depended on DNS at each dial](pa3-dns-outage-stops-writes.md)
+- [PA5: A stream that was just made again says that it starts and ends at 0](pa5-remade-stream-says-zero.md)
+- [PA6: A full disk stops a node that does not speak English](pa6-full-disk-in-german.md)
+- [RA1: A stall during an orderly stop left no witness](ra1-stall-at-a-stop.md)
+- [RA2: A burst stops all writes, well after it is over](ra2-burst-stops-writes.md)
+- [RA3: A brief shortage of room stops a stream for good](ra3-brief-shortage-lasts.md)
+- [Three assumptions about S3](s3-mismatches.md)
+- [SC2: Devices were falsely told that their sessions were taken over](sc2-false-takeover.md)
+- [A smaller Maximum Packet Size stranded exchanges at QoS 2](smaller-packets-strand-qos2.md)
+- [A sync can miss a failed write](sync-misses-an-error.md)
+- [US1: A burst of small messages over TLS was cut off, in silence](us1-small-burst-is-cut-off.md)
+- [US2: A read with `?key=` gets another key's message](us2-unknown-parameters.md)
+- [US3: Two slow disks of three are both `fit`](us3-two-slow-disks-are-fit.md)
+- [US4: A drain fires the alert for lost leaders](us4-drain-looks-leaderless.md)
+- [US5: A denial of a name with a space at its end denies nothing](us5-rules-that-match-nothing.md)
+- [US6: A lag leaves out partitions, and counts skipped offsets](us6-lag-is-not-messages.md)
+- [VD1: One full disk took a deleted stream's last messages from all its nodes](vd1-one-full-disk-drops-a-tail.md)
+- [VD2: A coordinator denied a group's offset in a restored stream](vd2-coordinator-denies-restored-offset.md)
+- [VH1: A rolling restart looks like two copies of the bucket](vh1-restart-looks-like-two-buckets.md)
+- [VH2: A loss of the bucket is known to one node only](vh2-loss-known-to-one-node.md)
+- [VK1: One slow disk holds up kafkajs's whole backlog](vk1-slow-leader-holds-up-a-gateway.md)
+- [VK2: kafkajs with a `rackId` stays with a dead follower](vk2-kafkajs-stays-with-a-dead-follower.md)
+- [VK4: A read that is slow on every replica is never answered](vk4-slow-reads-chase-the-leader.md)
+- [VT1: kafkajs's sound commit is refused after its gateway has changed](vt1-kafkajs-commit-refused-after-pause.md)
