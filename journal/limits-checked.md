@@ -3,7 +3,7 @@
 **The problem.** Fourteen known issues rested on an argument that no node could do better. Most of those arguments were written when a fix had to serve every innocent request. The rule now is that a clear refusal, or a wait, is a right answer where the alternative is a guess.
 So a model that had written none of them tried each again, by reading, and asked: is there a refusal or a wait that is true in both of the argument's two runs, and that plain use can bear?
 
-**One fell, and half of another.** The rest are now stated once, as limits, and keep their `@KnownBug` tests.
+**Two fell, and half of another.** The rest are now stated once, as limits, and keep their `@KnownBug` tests.
 
 ## Refuted, and still open
 
@@ -12,13 +12,15 @@ In librdkafka's `rd_kafka_handle_Produce_error`, `OUT_OF_ORDER_SEQUENCE_NUMBER` 
 So a leader could compare the first record of a new epoch with the producer's last batches, and give that error if they are equal. It would probably end the producer, as `enable.gapless.guarantee` does, and it would also strike one that sends equal messages with equal timestamps just after a refusal.
 That has not been built, nor tried with Java.
 
+**J1.** To refuse each commit once, with a retriable error, should make Java's client see its unfinished batches before it retries. That is by its code as remembered, and was not run.
+Every commit would then wait out a back-off of 100 ms, five times its whole p99, for a race that `flush()` avoids. I first listed this as standing, and a second reader pointed out that a price is no proof.
+
 **J19, after an upgrade from 0.3.0.** Two replicas whose digests began at different indexes could read and compare the entries that both still hold. Its own page says so. It takes a machine that went back with its memory under that release.
 
 ## Standing
 
 | id | what was tried against it | why it stands | stated in | test |
 |---|---|---|---|---|
-| J1 | Refuse each commit once, with a retriable error. The client should then see its unfinished batches before it retries. | That would work, by the client's code as remembered; it was not run. But every commit would wait out the client's back-off of 100 ms, five times its whole p99, for a race that `flush()` avoids. | transactions | `ExactlyOnceIT.javasCommitHasAMessageThatWasSentJustBeforeIt` |
 | N34 | Refuse such names, or show MirrorMaker another. | The names are the source cluster's, and are changed or dropped inside MirrorMaker before Keelson is asked. The renamed copy is whole. | migrating | `MirrorMakerIT.topicNamedLikeHeartbeatsKeepsItsName` |
 | J3 | A majority waits until it has heard from the third replica or the controller. | One dead node beside a controller that is down would then stop writes, against promises 10 and 12. It takes an operator's false word that those nodes are gone. | guarantees | `ReturnedMessagesTest.whatAGivenUpMajorityAcknowledgesIsInItsStream` |
 | J10 | A lease from the controller. | The same. The deletion is not answered as done meanwhile. With an archive those messages now precede the seal, so a restore has them. | guarantees | `DeletionTest.cutOffNodeAcknowledgesNothingOnceItsStreamsDeletionIsPending` |

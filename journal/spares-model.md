@@ -19,7 +19,7 @@ In every state:
 1. Each saved entry is fsynced on a majority of the voters, unless retention or the bucket covers it. A failed disk counts for what it held, until it is replaced or has caught up.
 2. No saved entry is replaced, and no term has two leaders.
 3. A leader that serves readers has every saved entry.
-4. With any one member away for good, and also every member that has lost its vote, the rest can elect a whole leader. So one further fault is never worse with a spare than without.
+4. With any one member away for good, and also every member that has lost its vote, the rest can elect a whole leader. So one further *absence* is never worse with a spare than without. A further lost disk can be: see below.
 5. A recovery from any set of survivors leaves no silent gap, and drops no saved entry that a survivor has.
 
 | newcomers | entries | terms | faults and extras | states |
@@ -82,13 +82,24 @@ The design had six rules. Writing the model, and searching it, gave these.
 - **The invariant must count the voters as the committing leader did.** I first used the last *committed* membership, and the search broke that with no fault: once the end of a swap is in the leader's log, earlier entries commit on the new voters alone.
   That is sound, since any election under the shared vote needs one of those two. The simulator's check must make the same choice.
 
+## What a second reader found
+
+Another model tried to refute this one. It widened four steps (a leading spare changes the voters; any one voter is added or removed; a trim with a rollback; two spares in two terms), and none broke a promise. But the model is blind in three places, which must be closed before spares are built.
+
+- **To delete the old replica can leave one real copy.** D replaces C, B's disk is wiped or goes back, and C is deleted. The history is then on A alone, where without a spare it would be on A and C. Promise 1 misses that, since a failed disk counts for what it held.
+  So one more rule is needed, and the model does not have it yet: **while a spare votes, no whole log is deleted,** by a drain or a removal either.
+- **"In their present incarnations" is not shown to be needed,** for the same reason. And the real `Progress.durable` never falls below the commit index when a follower reboots, so the first rule cannot be built on it. It needs a fresh report from each holder.
+- **The second half of promise 5 cannot fail while all the rules hold.** A recovery that always chose an empty log passes too. It shows only that a recovery must ask spares and learners.
+
 ## What it leaves out
 
 - Five replicas, compaction, transactions, clones, and two disks that fail together. The simulator must cross spares with those.
+- How a replica learns who is a spare. All know that at once, and a rollback never undoes it, nor a trim. So "the membership says" is only imitated, and a spare that goes back to before it was marked is not searched.
+- A spare's part in repairs, copies and uploads. Its hand-over is a condition in promise 4, and never a step. Promise 3 looks only at where a log starts.
 - Stale metadata. The model knows at once which members the metadata names, and one step stands for "a leader has committed the version that lets this member go".
 - How an absence begins and ends, which `RestartModel` has. Here all members shut the node out in one step.
 - A follower's entries that are not yet fsynced, and a rollback to a tail that has since been replaced.
-- Promise 4 after a rollback, or once a wiped voter has been removed: the restart rule has its own waits, and two voters need each other.
+- Promise 4 during an absence, after a rollback, or once a wiped voter has been removed: the restart rule has its own waits, and two voters need each other.
 - A recovery is checked as a choice among logs, and the partition does not run on after it. Its three rules, and that about readers, are nearly restatements of the promises that they keep.
 - States are told apart by a hash of 64 bits. In the largest scope, the chance that any two were taken for one is under 1 in 10,000.
 

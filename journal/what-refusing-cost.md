@@ -27,6 +27,15 @@ The referee's `slow-disk`, on a machine of 32 cores that ran nothing else, in th
 
 In 28b409d9's third run, which failed, the machine's cores waited 832 s for their host. There is no difference beyond the noise.
 
+Its `transactions`, in the same way, with 4a361ffc:
+
+| | 28b409d9 | new |
+|---|---|---|
+| commits a second | 976; 1,019; 1,001 | 932; 997; 990 |
+| p99, ms | 20.1; 19.4; 19.7 | 24.7; 19.9; 19.7 |
+
+The new build was 1 to 5% slower in each pair. Its cores also waited longer for their host: 40, 7 and 1 s, against 2, 1 and 1. So a cost of 1 or 2% is neither shown nor ruled out.
+
 ## What the simulator's new seeds found
 
 Of the first 2,800, two failed.
