@@ -82,6 +82,14 @@ public record Assignment(
   }
 
   /**
+   * A replica that starts near the end of the log, and so can take a bad replica's vote at once.
+   *
+   * @param forNode the bad node that it covers. The leader decides whose vote it takes.
+   * @param isWanted false once it is to give its vote back. It stays until the leader has settled.
+   */
+  public record Spare(ReplicaSlot slot, int forNode, boolean isWanted) {}
+
+  /**
    * A node's place among a partition's replicas.
    *
    * @param generation the metadata version at which the node was given the slot

@@ -837,7 +837,7 @@ final class ControllerLogic {
 
   private void settle(ControllerRequest.SettledMove move) {
     Placement placement = delta.placement(move.partitionId());
-    if (placement != null && placement.isMoving() && placement.version() == move.version()) {
+    if (placement != null && placement.isUnsettled() && placement.version() == move.version()) {
       deletions.settled(placement);
       delta.add(new Change.Placed(placement.settled()));
     }

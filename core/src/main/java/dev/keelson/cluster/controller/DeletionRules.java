@@ -110,7 +110,9 @@ final class DeletionRules {
     }
     var known = pending().awaitedFor(topic.name(), delta.version());
     var nodes = new TreeSet<Integer>();
-    moved.leaving().stream()
+    List<ReplicaSlot> staying = moved.settled().allSlots();
+    moved.allSlots().stream()
+        .filter(slot -> !staying.contains(slot))
         .map(ReplicaSlot::node)
         .filter(node -> !isUp.test(node) && !known.contains(node))
         .forEach(nodes::add);

@@ -2,6 +2,7 @@ package dev.keelson.cluster.metadata;
 
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.Assignment.Resumption;
+import dev.keelson.partition.Assignment.Spare;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.peer.Address;
 import dev.keelson.schema.Decoder;
@@ -125,10 +126,21 @@ public final class ChangeFormat {
     out.tagged(
         3, placement.movingFrom(), List.<Integer>of(), nodes -> out.list(nodes, out::number));
     out.ignorable(4, placement.origin(), List.<Integer>of(), nodes -> out.list(nodes, out::number));
+    out.tagged(5, placement.spares(), List.<Spare>of(), spares -> out.list(spares, spare -> write(out, spare)));
+    out.tagged(6, placement.movedAt(), placement.version(), out::number);
+  }
+
+  private static void write(Encoder out, Spare spare) {
+    write(out, spare.slot());
+    out.number(spare.forNode()).flag(spare.isWanted()).end();
   }
 
   public static void writeSlots(Encoder out, List<ReplicaSlot> slots) {
-    out.list(slots, slot -> out.number(slot.node()).number(slot.generation()));
+    out.list(slots, slot -> write(out, slot));
+  }
+
+  private static void write(Encoder out, ReplicaSlot slot) {
+    out.number(slot.node()).number(slot.generation());
   }
 
   public static void write(Encoder out, RecoveryPoint point) {
@@ -251,22 +263,34 @@ public final class ChangeFormat {
   }
 
   private static Placement readPlacement(Decoder in) {
+    long partitionId = in.number();
+    long version = in.number();
     var placement =
         new Placement(
-            in.number(),
-            in.number(),
+            partitionId,
+            version,
             readSlots(in),
             readSlots(in),
             in.shared(in.list(in::bits)),
             in.tagged(1, () -> readRecoveryPoint(in), RecoveryPoint.NONE),
             in.tagged(2, in::flag, false),
             in.tagged(3, () -> in.list(in::integer), List.of()),
-            in.tagged(4, () -> in.shared(in.list(in::integer)), List.of()));
+            in.tagged(4, () -> in.shared(in.list(in::integer)), List.of()),
+            in.tagged(5, () -> in.shared(in.list(() -> readSpare(in))), List.of()),
+            in.tagged(6, in::number, version));
     Decoder.require(!placement.slots().isEmpty(), "a partition has no replica slots");
     return placement;
   }
 
   public static List<ReplicaSlot> readSlots(Decoder in) {
-    return in.shared(in.list(() -> new ReplicaSlot(in.integer(), in.number())));
+    return in.shared(in.list(() -> readSlot(in)));
+  }
+
+  private static ReplicaSlot readSlot(Decoder in) {
+    return new ReplicaSlot(in.integer(), in.number());
+  }
+
+  private static Spare readSpare(Decoder in) {
+    return in.end(new Spare(readSlot(in), in.integer(), in.flag()));
   }
 }

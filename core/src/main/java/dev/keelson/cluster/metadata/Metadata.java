@@ -720,6 +720,9 @@ public final class Metadata implements ValueFamily.Values {
   private static List<?> shapeOf(Placement placement) {
     if (placement.isMoving() || placement.partitionId() == ReplicaManager.CONTROLLER_PARTITION) {
       return List.of(placement.partitionId());
+    } else if (!placement.spares().isEmpty()) {
+      List<?> spares = placement.spares().stream().map(spare -> List.of(spare.slot().node(), spare.forNode(), spare.isWanted())).toList();
+      return List.of(placement.replicas(), placement.origin(), placement.pinned(), spares);
     }
     return placement.pinned() || !placement.origin().isEmpty()
         ? List.of(placement.replicas(), placement.origin(), placement.pinned())

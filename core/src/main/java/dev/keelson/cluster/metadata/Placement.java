@@ -2,6 +2,7 @@ package dev.keelson.cluster.metadata;
 
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.Assignment.Spare;
 import dev.keelson.partition.RecoveryPoint;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param movingFrom during a move that was asked for by hand, the nodes to which cancelling it
  *     returns; otherwise empty
  * @param origin the replicas that it had before it was moved for its traffic; empty if it was not
+ * @param spares replicas without history, which may vote in place of bad ones. A spare's slot is
+ *     also among {@code slots} while a move to its node waits for it to become whole.
+ * @param movedAt the version at which the move under way began. A change of spares raises only
+ *     {@code version}.
  */
 public record Placement(
     long partitionId,
@@ -30,7 +35,9 @@ public record Placement(
     RecoveryPoint recovery,
     boolean pinned,
     List<Integer> movingFrom,
-    List<Integer> origin) {
+    List<Integer> origin,
+    List<Spare> spares,
+    long movedAt) {
 
   /** For a partition that the controller has placed. */
   public Placement(
@@ -41,7 +48,7 @@ public record Placement(
       List<Long> initialVoters,
       RecoveryPoint recovery) {
     this(
-        partitionId, version, slots, leaving, initialVoters, recovery, false, List.of(), List.of());
+        partitionId, version, slots, leaving, initialVoters, recovery, false, List.of(), List.of(), List.of(), version);
   }
 
   /** For a partition that has never been recovered. */
@@ -73,9 +80,27 @@ public record Placement(
     return !leaving.isEmpty() || !movingFrom.isEmpty();
   }
 
-  /** Every slot whose node keeps a replica, wanted or leaving. */
+  /** Whether {@link #settled} would change anything. */
+  public boolean isUnsettled() {
+    return isMoving() || (!spares.isEmpty() && !spares.stream().allMatch(Spare::isWanted));
+  }
+
+  /** Every slot whose node keeps a replica: wanted, leaving or a spare. */
   public List<ReplicaSlot> allSlots() {
+    return spares.isEmpty()
+        ? slotsAndLeaving()
+        : Stream.concat(slotsAndLeaving().stream(), spares.stream().map(Spare::slot))
+            .distinct()
+            .toList();
+  }
+
+  public List<ReplicaSlot> slotsAndLeaving() {
     return isMoving() ? Stream.concat(slots.stream(), leaving.stream()).toList() : slots;
+  }
+
+  /** Whether the node's replica may lack the partition's history. */
+  public boolean hasSpareOn(int node) {
+    return !spares.isEmpty() && spares.stream().anyMatch(spare -> spare.slot().node() == node);
   }
 
   /**
@@ -83,8 +108,9 @@ public record Placement(
    * there are more of them than the replication factor, and any of them may have a vote.
    */
   public List<Integer> replicasBeforeMove() {
-    return allSlots().stream()
-        .filter(slot -> slot.generation() < version || slot.generation() == recovery.version())
+    return slotsAndLeaving().stream()
+        .filter(slot -> slot.generation() < movedAt || slot.generation() == recovery.version())
+        .filter(slot -> !hasSpareOn(slot.node()))
         .map(ReplicaSlot::node)
         .toList();
   }
@@ -100,7 +126,7 @@ public record Placement(
 
   /**
    * The placement that starts a move to {@code nodes}. A node that already has a replica keeps its
-   * slot, which becomes a leaving slot if the node is not among {@code nodes}.
+   * slot, which becomes a leaving slot if the node is not among {@code nodes}. A spare stays a spare.
    */
   public Placement movedTo(List<Integer> nodes, long newVersion) {
     var wanted = new ArrayList<ReplicaSlot>();
@@ -108,7 +134,7 @@ public record Placement(
       ReplicaSlot held = slotOf(node);
       wanted.add(held == null ? new ReplicaSlot(node, newVersion) : held);
     }
-    var unwanted = allSlots().stream().filter(slot -> !wanted.contains(slot)).toList();
+    var unwanted = slotsAndLeaving().stream().filter(slot -> !wanted.contains(slot) && !hasSpareOn(slot.node())).toList();
     return new Placement(
         partitionId,
         newVersion,
@@ -118,7 +144,7 @@ public record Placement(
         recovery,
         pinned,
         movingFrom,
-        List.of());
+        List.of(), spares, newVersion);
   }
 
   /** As {@link #movedTo}, but pinned. The number of replicas may change. */
@@ -137,12 +163,12 @@ public record Placement(
         recovery,
         true,
         from,
-        List.of());
+        List.of(), spares, newVersion);
   }
 
   public Placement withPinned(boolean value) {
     return new Placement(
-        partitionId, version, slots, leaving, initialVoters, recovery, value, movingFrom, origin);
+        partitionId, version, slots, leaving, initialVoters, recovery, value, movingFrom, origin, spares, movedAt);
   }
 
   /** Makes the slot's node a new member of the partition. */
@@ -158,12 +184,16 @@ public record Placement(
         recovery,
         pinned,
         movingFrom,
-        origin);
+        origin, spares.stream().map(spare -> new Spare(renew.apply(spare.slot()), spare.forNode(), spare.isWanted())).toList(), newVersion);
+  }
+
+  public Placement withSpares(List<Spare> changed, long newVersion) {
+    return new Placement(partitionId, newVersion, slots, leaving, initialVoters, recovery, pinned, movingFrom, origin, List.copyOf(changed), isMoving() ? movedAt : newVersion);
   }
 
   public Placement withRecovery(RecoveryPoint point) {
     return new Placement(
-        partitionId, version, slots, leaving, initialVoters, point, pinned, movingFrom, origin);
+        partitionId, version, slots, leaving, initialVoters, point, pinned, movingFrom, origin, spares, movedAt);
   }
 
   /** The nodes that the move under way is adding, if there is one. */
@@ -175,9 +205,10 @@ public record Placement(
     return replicas().stream().filter(node -> !before.contains(node)).toList();
   }
 
+  /** Without the leaving slots and the unwanted spares. */
   public Placement settled() {
     return new Placement(
-        partitionId, version, slots, List.of(), initialVoters, recovery, pinned, List.of(), origin);
+        partitionId, version, slots, List.of(), initialVoters, recovery, pinned, List.of(), origin, spares.stream().filter(Spare::isWanted).toList(), version);
   }
 
   public Placement withVersion(long newVersion) {
@@ -190,12 +221,12 @@ public record Placement(
         recovery,
         pinned,
         movingFrom,
-        origin);
+        origin, spares, newVersion);
   }
 
   public Placement withOrigin(List<Integer> nodes) {
     return new Placement(
-        partitionId, version, slots, leaving, initialVoters, recovery, pinned, movingFrom, nodes);
+        partitionId, version, slots, leaving, initialVoters, recovery, pinned, movingFrom, nodes, spares, movedAt);
   }
 
   /**
