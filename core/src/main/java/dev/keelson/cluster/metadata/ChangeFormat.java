@@ -126,7 +126,11 @@ public final class ChangeFormat {
     out.tagged(
         3, placement.movingFrom(), List.<Integer>of(), nodes -> out.list(nodes, out::number));
     out.ignorable(4, placement.origin(), List.<Integer>of(), nodes -> out.list(nodes, out::number));
-    out.tagged(5, placement.spares(), List.<Spare>of(), spares -> out.list(spares, spare -> write(out, spare)));
+    out.tagged(
+        5,
+        placement.spares(),
+        List.<Spare>of(),
+        spares -> out.list(spares, spare -> write(out, spare)));
     out.tagged(6, placement.movedAt(), placement.version(), out::number);
   }
 

@@ -721,7 +721,10 @@ public final class Metadata implements ValueFamily.Values {
     if (placement.isMoving() || placement.partitionId() == ReplicaManager.CONTROLLER_PARTITION) {
       return List.of(placement.partitionId());
     } else if (!placement.spares().isEmpty()) {
-      List<?> spares = placement.spares().stream().map(spare -> List.of(spare.slot().node(), spare.forNode(), spare.isWanted())).toList();
+      List<?> spares =
+          placement.spares().stream()
+              .map(spare -> List.of(spare.slot().node(), spare.forNode(), spare.isWanted()))
+              .toList();
       return List.of(placement.replicas(), placement.origin(), placement.pinned(), spares);
     }
     return placement.pinned() || !placement.origin().isEmpty()

@@ -48,7 +48,17 @@ public record Placement(
       List<Long> initialVoters,
       RecoveryPoint recovery) {
     this(
-        partitionId, version, slots, leaving, initialVoters, recovery, false, List.of(), List.of(), List.of(), version);
+        partitionId,
+        version,
+        slots,
+        leaving,
+        initialVoters,
+        recovery,
+        false,
+        List.of(),
+        List.of(),
+        List.of(),
+        version);
   }
 
   /** For a partition that has never been recovered. */
@@ -126,7 +136,8 @@ public record Placement(
 
   /**
    * The placement that starts a move to {@code nodes}. A node that already has a replica keeps its
-   * slot, which becomes a leaving slot if the node is not among {@code nodes}. A spare stays a spare.
+   * slot, which becomes a leaving slot if the node is not among {@code nodes}. A spare stays a
+   * spare.
    */
   public Placement movedTo(List<Integer> nodes, long newVersion) {
     var wanted = new ArrayList<ReplicaSlot>();
@@ -134,7 +145,10 @@ public record Placement(
       ReplicaSlot held = slotOf(node);
       wanted.add(held == null ? new ReplicaSlot(node, newVersion) : held);
     }
-    var unwanted = slotsAndLeaving().stream().filter(slot -> !wanted.contains(slot) && !hasSpareOn(slot.node())).toList();
+    var unwanted =
+        slotsAndLeaving().stream()
+            .filter(slot -> !wanted.contains(slot) && !hasSpareOn(slot.node()))
+            .toList();
     return new Placement(
         partitionId,
         newVersion,
@@ -144,7 +158,9 @@ public record Placement(
         recovery,
         pinned,
         movingFrom,
-        List.of(), spares, newVersion);
+        List.of(),
+        spares,
+        newVersion);
   }
 
   /** As {@link #movedTo}, but pinned. The number of replicas may change. */
@@ -163,12 +179,24 @@ public record Placement(
         recovery,
         true,
         from,
-        List.of(), spares, newVersion);
+        List.of(),
+        spares,
+        newVersion);
   }
 
   public Placement withPinned(boolean value) {
     return new Placement(
-        partitionId, version, slots, leaving, initialVoters, recovery, value, movingFrom, origin, spares, movedAt);
+        partitionId,
+        version,
+        slots,
+        leaving,
+        initialVoters,
+        recovery,
+        value,
+        movingFrom,
+        origin,
+        spares,
+        movedAt);
   }
 
   /** Makes the slot's node a new member of the partition. */
@@ -184,16 +212,41 @@ public record Placement(
         recovery,
         pinned,
         movingFrom,
-        origin, spares.stream().map(spare -> new Spare(renew.apply(spare.slot()), spare.forNode(), spare.isWanted())).toList(), newVersion);
+        origin,
+        spares.stream()
+            .map(spare -> new Spare(renew.apply(spare.slot()), spare.forNode(), spare.isWanted()))
+            .toList(),
+        newVersion);
   }
 
   public Placement withSpares(List<Spare> changed, long newVersion) {
-    return new Placement(partitionId, newVersion, slots, leaving, initialVoters, recovery, pinned, movingFrom, origin, List.copyOf(changed), isMoving() ? movedAt : newVersion);
+    return new Placement(
+        partitionId,
+        newVersion,
+        slots,
+        leaving,
+        initialVoters,
+        recovery,
+        pinned,
+        movingFrom,
+        origin,
+        List.copyOf(changed),
+        isMoving() ? movedAt : newVersion);
   }
 
   public Placement withRecovery(RecoveryPoint point) {
     return new Placement(
-        partitionId, version, slots, leaving, initialVoters, point, pinned, movingFrom, origin, spares, movedAt);
+        partitionId,
+        version,
+        slots,
+        leaving,
+        initialVoters,
+        point,
+        pinned,
+        movingFrom,
+        origin,
+        spares,
+        movedAt);
   }
 
   /** The nodes that the move under way is adding, if there is one. */
@@ -208,7 +261,17 @@ public record Placement(
   /** Without the leaving slots and the unwanted spares. */
   public Placement settled() {
     return new Placement(
-        partitionId, version, slots, List.of(), initialVoters, recovery, pinned, List.of(), origin, spares.stream().filter(Spare::isWanted).toList(), version);
+        partitionId,
+        version,
+        slots,
+        List.of(),
+        initialVoters,
+        recovery,
+        pinned,
+        List.of(),
+        origin,
+        spares.stream().filter(Spare::isWanted).toList(),
+        version);
   }
 
   public Placement withVersion(long newVersion) {
@@ -221,12 +284,24 @@ public record Placement(
         recovery,
         pinned,
         movingFrom,
-        origin, spares, newVersion);
+        origin,
+        spares,
+        newVersion);
   }
 
   public Placement withOrigin(List<Integer> nodes) {
     return new Placement(
-        partitionId, version, slots, leaving, initialVoters, recovery, pinned, movingFrom, nodes, spares, movedAt);
+        partitionId,
+        version,
+        slots,
+        leaving,
+        initialVoters,
+        recovery,
+        pinned,
+        movingFrom,
+        nodes,
+        spares,
+        movedAt);
   }
 
   /**
