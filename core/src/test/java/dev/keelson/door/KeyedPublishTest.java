@@ -25,7 +25,7 @@ import dev.keelson.partition.Outcome.Saved;
 import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.ForgottenBelow;
-import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.ProducerCommand;
 import dev.keelson.raft.Entry;
 import dev.keelson.record.Home;
 import dev.keelson.record.RecordBatches;
@@ -680,14 +680,14 @@ class KeyedPublishTest {
     SimNode leader = requireNonNull(cluster.currentLeaderOf(partitionId));
     var replica =
         requireNonNull(((ReplicaHost) leader.core().replicaManager()).replica(partitionId));
-    var drop = new PartitionCommand.ForgetIdle(ForgottenBelow.both(replica.log().endOffset()));
+    var drop = new ProducerCommand.ForgetIdle(ForgottenBelow.both(replica.log().endOffset()));
     leader
         .loop()
         .loops()
         .shardOf(partitionId)
         .execute(() -> replica.raft().propose(Entry.Kind.COMMAND, 0, 0, drop.encode()));
     cluster.runFor(seconds(2));
-    assertThat(replica.state().producerCount()).isZero();
+    assertThat(replica.state().producers().count()).isZero();
   }
 
   private static String keyIn(int partition, int which) {
@@ -704,7 +704,7 @@ class KeyedPublishTest {
     for (long id : stream.topic().partitionIds()) {
       SimNode leader = stream.cluster.leaderOf(id);
       Replica replica = requireNonNull(((ReplicaHost) leader.core().replicaManager()).replica(id));
-      var drop = new PartitionCommand.ForgetIdle(ForgottenBelow.both(replica.log().endOffset()));
+      var drop = new ProducerCommand.ForgetIdle(ForgottenBelow.both(replica.log().endOffset()));
       leader
           .loop()
           .loops()

@@ -205,7 +205,7 @@ final class RestorePlan {
     Stamp inCut = transactions == null ? null : transactions.points().get(id);
     return new Planted(
         before.restored(origin == null ? before.version() : 0, term, found.isPresent(), cut),
-        state.logSpreads(),
+        state.logGates().spreads(),
         transactions == null || found.map(stored -> stored.fits(inCut)).orElse(inCut == null));
   }
 

@@ -320,7 +320,7 @@ public record RestorePoint(
   /** Whether it has all of a stream that was hidden at that version, and no marker is to come. */
   public boolean isFinalSince(long hiddenAt) {
     PartitionState leaders = leadersState();
-    return leaders.sealedAt() == hiddenAt
+    return leaders.gates().sealedAt() == hiddenAt
         && endOffset == leaders.endOffset()
         && leaders.openTransactions().isEmpty()
         && objects.inherited().isCopied();

@@ -14,8 +14,8 @@ import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.replica.Cleanup;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.partition.state.EndingsRoom;
-import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Entry;
@@ -112,12 +112,12 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
 
   @Override
   public void lastOffsetsOfProducers(int most, Consumer<List<Long>> done) {
-    onShard(reply -> reply.accept(replica.state().lastOffsetsOfProducers(most)), done);
+    onShard(reply -> reply.accept(replica.state().producers().lastOffsets(most)), done);
   }
 
   @Override
   public void spreads(Consumer<List<Integer>> done) {
-    onShard(reply -> reply.accept(replica.state().logSpreads()), done);
+    onShard(reply -> reply.accept(replica.state().logGates().spreads()), done);
   }
 
   @Override
@@ -287,7 +287,7 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
 
   @Override
   public void trimBefore(long offset, Consumer<Outcome> done) {
-    write(Entry.Kind.COMMAND, new PartitionCommand.Trim(offset).encode(), done);
+    write(Entry.Kind.COMMAND, new CleanupCommand.Trim(offset).encode(), done);
   }
 
   private void write(Entry.Kind kind, ByteBuffer payload, Consumer<Outcome> done) {

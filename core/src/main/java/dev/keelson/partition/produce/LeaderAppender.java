@@ -13,13 +13,16 @@ import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.partition.produce.ProducerRecall.Finding;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.partition.state.Fence;
+import dev.keelson.partition.state.GateCommand;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
-import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.ProducerCommand;
 import dev.keelson.partition.state.ProducerQuestion;
 import dev.keelson.partition.state.ProducerTrail;
+import dev.keelson.partition.state.SequenceCheck;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.raft.Entry;
@@ -106,7 +109,7 @@ public final class LeaderAppender {
   private long leaderKnownAtNanos;
   private boolean awaitingReadIndex;
 
-  /** The last {@link PartitionCommand.ProducersOf} that this replica appended, and its term. */
+  /** The last {@link ProducerCommand.ProducersOf} that this replica appended, and its term. */
   private int declaredUser;
 
   private long declaredInTerm = -1;
@@ -154,7 +157,7 @@ public final class LeaderAppender {
     return replica.raft().isAccepting()
         && !replica.awaitsRecovery()
         && !replica.awaitsUnsealing()
-        && (!replica.state().isForgetting() || replica.raft().isEstablished())
+        && (!replica.state().producers().isForgetting() || replica.raft().isEstablished())
         && replica.raft().stuckNanos() < TAKE_WHILE_STUCK_NANOS
         && store.roomBytes() > 0
         && !waitsForBacklog()
@@ -241,7 +244,7 @@ public final class LeaderAppender {
       publish.refuse(Reason.NO_LEADER);
     } else if (publish.kind == Entry.Kind.COMMAND) {
       long offset =
-          PartitionCommand.decode(publish.payload()) instanceof PartitionCommand.Trim trim
+          PartitionCommand.decode(publish.payload()) instanceof CleanupCommand.Trim trim
               ? trim.offset()
               : -1;
       await(
@@ -279,8 +282,8 @@ public final class LeaderAppender {
       return true;
     }
     int spread = Payload.spread(publish.payload());
-    if (spread > replica.state().logSpread()) {
-      var command = new PartitionCommand.KeysSpread(spread);
+    if (spread > replica.state().logGates().spread()) {
+      var command = new GateCommand.KeysSpread(spread);
       replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
     }
     long last = replica.log().lastIndex();
@@ -321,10 +324,10 @@ public final class LeaderAppender {
           awaitOriginal(publish, new Outcome.Duplicate(repeat.offset()));
       case SequenceCheck.Fenced _ -> publish.refuse(Reason.FENCED);
       case SequenceCheck.Early _ when mustRestart ->
-          restartAfter(PartitionCommand.RestartProducer::new, publish);
+          restartAfter(ProducerCommand.RestartProducer::new, publish);
       case SequenceCheck.Early _
           when finding.lastBatch() == null && othersMayKnow(publish.payload()) ->
-          restartAfter(PartitionCommand.ForgetProducer::new, publish);
+          restartAfter(ProducerCommand.ForgetProducer::new, publish);
       case SequenceCheck.Early(int expected) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
       case SequenceCheck.Overlap(int expected)
@@ -350,8 +353,8 @@ public final class LeaderAppender {
   private boolean barEarlierAttempts(ByteBuffer question) {
     long known = replica.metadataVersion();
     long version = Payload.judgedAt(question, known);
-    if (version > replica.state().admitsSince() && version <= known) {
-      var command = new PartitionCommand.AdmitSince(version);
+    if (version > replica.state().logGates().admitsSince() && version <= known) {
+      var command = new GateCommand.AdmitSince(version);
       replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
     }
     return version <= known;
@@ -359,7 +362,7 @@ public final class LeaderAppender {
 
   /** If its client is still there, it tries again, and is judged by the present settings. */
   private boolean isBarred(PendingProduce publish) {
-    long since = replica.state().admitsSince();
+    long since = replica.state().logGates().admitsSince();
     return since > 0
         && publish.epoch == PendingProduce.ANY_EPOCH
         && Payload.producerKey(publish.payload()) != Partitions.NO_PRODUCER
@@ -371,11 +374,9 @@ public final class LeaderAppender {
     if (fence == Fence.NONE) {
       return true;
     }
-    long highest = replica.state().fences().in(Fence.laneOf(fence));
+    long highest = replica.state().logGates().fences().in(Fence.laneOf(fence));
     if (fence > highest) {
-      replica
-          .raft()
-          .propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.RaiseFence(fence).encode());
+      replica.raft().propose(Entry.Kind.COMMAND, 0, 0, new GateCommand.RaiseFence(fence).encode());
     }
     return fence >= highest;
   }
@@ -386,11 +387,11 @@ public final class LeaderAppender {
   private @Nullable Finding recall(ByteBuffer payload) {
     PartitionState state = replica.state();
     boolean isSelfNamed = Payload.isSelfNamed(payload);
-    if (state.producersForgottenBelow().of(isSelfNamed) <= state.startOffset()
-        || !state.isBeyondMemory(payload)
+    if (state.producers().forgottenBelow().of(isSelfNamed) <= state.startOffset()
+        || !state.producers().isBeyondMemory(payload)
         || (!isSelfNamed
             && producers.isRecent(Payload.producerId(payload))
-            && !state.hasDroppedFromPeriodOf(Payload.producerId(payload)))) {
+            && !state.producers().hasDroppedFromPeriodOf(Payload.producerId(payload)))) {
       return Finding.NOTHING;
     } else if (!knowsAllCommitted()) {
       return null;
@@ -404,7 +405,7 @@ public final class LeaderAppender {
   /** A self-named producer numbers from 0 in a stream that is made again. */
   private boolean inherits(ByteBuffer payload) {
     return !Payload.isSelfNamed(payload)
-        && replica.state().isOfNewProducer(payload)
+        && replica.state().producers().isOfNewProducer(payload)
         && producers.inherits(replica, payload);
   }
 
@@ -437,7 +438,7 @@ public final class LeaderAppender {
     ByteBuffer recalled = finding.lastBatch();
     ProducerTrail trail =
         recalled == null
-            ? replica.state().trailOf(Payload.producerKey(payload))
+            ? replica.state().producers().trailOf(Payload.producerKey(payload))
             : ProducerTrail.endingWith(recalled);
     if (trail == null) {
       publish.refuse(Reason.OVERLOADED); // It has just left memory. The next attempt recalls it.
@@ -453,8 +454,8 @@ public final class LeaderAppender {
 
   /** A replica that was short of room may have forgotten other producers than the rest. */
   private boolean othersMayKnow(ByteBuffer payload) {
-    return replica.state().producersForgottenBelow().issued() > 0
-        && replica.state().isOfNewProducer(payload);
+    return replica.state().producers().forgottenBelow().issued() > 0
+        && replica.state().producers().isOfNewProducer(payload);
   }
 
   /**
@@ -481,11 +482,13 @@ public final class LeaderAppender {
     boolean isDue =
         declaredInTerm == term
             ? declaredUser != user
-            : user != 0 || Payload.sequence(payload) != 0 || replica.state().mustDeclareProducers();
+            : user != 0
+                || Payload.sequence(payload) != 0
+                || replica.state().producers().mustDeclare();
     if (isDue) {
       declaredInTerm = term;
       declaredUser = user;
-      var command = new PartitionCommand.ProducersOf(declaredUser);
+      var command = new ProducerCommand.ProducersOf(declaredUser);
       replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
     }
     return true;
@@ -507,7 +510,7 @@ public final class LeaderAppender {
       return;
     }
     ByteBuffer payload = publish.payload();
-    if (replica.state().isOfNewProducer(payload) && !admit(payload)) {
+    if (replica.state().producers().isOfNewProducer(payload) && !admit(payload)) {
       publish.refuse(Reason.TOO_MANY_PRODUCERS);
       return;
     }

@@ -74,7 +74,7 @@ public final class MovingProducers {
    */
   public boolean fitOn(Replica leader, long member, boolean isRepair) {
     int node = nodeOf(member);
-    int producers = leader.state().producerCount();
+    int producers = leader.state().producers().count();
     if (producers == 0) {
       return true;
     }
@@ -105,7 +105,7 @@ public final class MovingProducers {
         && replica.member() == request.newcomer.member
         && !reserved.containsKey(replica)) {
       // What the replica holds from an earlier try is counted already, and will be replaced.
-      long more = Math.max(0, request.producers - replica.state().producerCount());
+      long more = Math.max(0, request.producers - replica.state().producers().count());
       if (more == 0 || room.reserve(more, request.isRepair, loop.nanos())) {
         reserved.put(replica, more);
       }

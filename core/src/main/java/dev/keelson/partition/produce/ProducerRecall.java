@@ -46,11 +46,11 @@ final class ProducerRecall implements LogScans.Scan {
         return Payload.isSuperseded(lastBatch) || mayLackItsMark(lastBatch, replica);
       }
       PartitionState state = replica.state();
-      return state.producersForgottenBelow().of(true) > 0
-          && state.isOfNewProducer(payload)
+      return state.producers().forgottenBelow().of(true) > 0
+          && state.producers().isOfNewProducer(payload)
           && (state.startOffset() > 0
               || (state.cleanup().compactBelow() > 0
-                  && state.mayHaveDroppedDevice(Payload.producerKey(payload))));
+                  && state.producers().mayHaveDroppedDevice(Payload.producerKey(payload))));
     }
 
     /**
@@ -114,7 +114,7 @@ final class ProducerRecall implements LogScans.Scan {
   /** Null until the log has been read. {@code onFound} then runs, and the caller asks again. */
   @Nullable Finding find(ByteBuffer payload) {
     Question question = questionOf(payload);
-    if ((isForSelfNamed && !replica.state().mayHaveDroppedDevice(question.key))
+    if ((isForSelfNamed && !replica.state().producers().mayHaveDroppedDevice(question.key))
         || (filteredBelow >= end() && !filter.mayHave(replica.partitionId(), question.key))) {
       return Finding.NOTHING;
     }
@@ -164,7 +164,7 @@ final class ProducerRecall implements LogScans.Scan {
   /** A Kafka client that is back in memory may still retry a batch from before it left. */
   private boolean isOpen(Question question) {
     return !isForSelfNamed
-        || (replica.state().isNewProducer(question.key)
+        || (replica.state().producers().isNewProducer(question.key)
             && (filteredBelow < end() || filter.mayHave(replica.partitionId(), question.key)));
   }
 
@@ -258,7 +258,8 @@ final class ProducerRecall implements LogScans.Scan {
 
   private long end() {
     return Math.min(
-        replica.state().producersForgottenBelow().of(isForSelfNamed), replica.state().endOffset());
+        replica.state().producers().forgottenBelow().of(isForSelfNamed),
+        replica.state().endOffset());
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.ProducerSection;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
@@ -45,7 +46,7 @@ public final class RememberedProducers {
   private static final int MAX_BEQUEATHED = 1_000;
 
   /** With so many producers, a partition is about to refuse those of its busiest user. */
-  private static final int NEARLY_FULL = PartitionState.MAX_PRODUCERS / 8 * 5;
+  private static final int NEARLY_FULL = ProducerSection.MAX_PRODUCERS / 8 * 5;
 
   /**
    * How many producers there are: in all, of each user, and against the share of each stream. A
@@ -142,13 +143,14 @@ public final class RememberedProducers {
 
   /** The replica's stream has been deleted: see {@link InheritedPositions}. */
   void bequeath(Replica replica, long place) {
-    if (bequeathed.isEmpty() && replica.state().producerCount() > 0) {
+    if (bequeathed.isEmpty() && replica.state().producers().count() > 0) {
       loop.atCycleEnd(this::spreadBequeathed);
     }
     int most = Math.min(MAX_BEQUEATHED, InheritedPositions.MAX_KEPT - bequeathed.size());
     replica
         .state()
-        .forLatestProducers(
+        .producers()
+        .forLatest(
             most, (key, epoch, next) -> bequeathed.add(new Position(place, key, epoch, next)));
   }
 
@@ -161,12 +163,12 @@ public final class RememberedProducers {
   /** Takes room for a producer that is new to a partition which is led here, if there is any. */
   boolean admit(Replica replica, int user) {
     PartitionState state = replica.state();
-    int count = state.producerCount();
-    int limit = PartitionState.MAX_PRODUCERS;
+    int count = state.producers().count();
+    int limit = ProducerSection.MAX_PRODUCERS;
     if (count >= limit
         || (user != 0
             && count > limit / 2
-            && RoomReport.hasItsShare(state.producersOf(user), limit - count))) {
+            && RoomReport.hasItsShare(state.producers().countOf(user), limit - count))) {
       return false;
     }
     long stream = directory.streamOf(replica.partitionId());
@@ -202,14 +204,14 @@ public final class RememberedProducers {
   void count() {
     long count = 0;
     long weight = 0;
-    int crowded = PartitionState.MAX_PRODUCERS / 2;
+    int crowded = ProducerSection.MAX_PRODUCERS / 2;
     anyCrowded = false;
     for (Replica replica : replicas) {
       PartitionState state = replica.state();
-      count += state.producerCount();
-      weight += state.producerWeight();
+      count += state.producers().count();
+      weight += state.producers().weight();
       state.shrinkIfIdle(replica.log().serviceMillis());
-      anyCrowded |= state.producerCount() > crowded;
+      anyCrowded |= state.producers().count() > crowded;
     }
     mayHaveChanged = false;
     lastCount = count;
@@ -223,10 +225,10 @@ public final class RememberedProducers {
     var byStream = new HashMap<Long, Long>();
     for (Replica replica : replicas) {
       PartitionState state = replica.state();
-      if (state.producerCount() > 0) {
-        long named = state.forEachProducersUser(user -> byUser.put(user, byUser.get(user) + 1));
+      if (state.producers().count() > 0) {
+        long named = state.producers().forEachUser(user -> byUser.put(user, byUser.get(user) + 1));
         // Or else a user who has its share would have used up its stream's share as well.
-        long held = state.producerCount() - named * 2 / 3;
+        long held = state.producers().count() - named * 2 / 3;
         byStream.merge(directory.streamOf(replica.partitionId()), held, Long::sum);
       }
     }
@@ -236,7 +238,7 @@ public final class RememberedProducers {
   private void dropEarlierBatches(int idleSeconds) {
     for (Replica replica : replicas) {
       replica.state().setTime(replica.log().serviceMillis());
-      replica.state().dropEarlierBatches(idleSeconds);
+      replica.state().producers().dropEarlierBatches(idleSeconds);
     }
     count();
   }
@@ -253,21 +255,23 @@ public final class RememberedProducers {
   private void forgetIdleIfShort(Replica replica) {
     PartitionState state = replica.state();
     Assignment assignment = replica.assignment();
-    if (state.producerCount() == 0
+    if (state.producers().count() == 0
         || assignment == null
         || !replica.raft().isAccepting()
         || !replica.raft().isEstablished()
-        || state.isForgettingIdle()) {
+        || state.producers().isForgettingIdle()) {
       return;
     }
     state.setTime(replica.log().serviceMillis());
-    if (state.producerCount() > PartitionState.MAX_PRODUCERS / 2
+    if (state.producers().count() > ProducerSection.MAX_PRODUCERS / 2
         || Arrays.stream(nodesOf(replica)).anyMatch(room::isShort)) {
       boolean isRunningOut =
-          state.producerCount() > NEARLY_FULL
+          state.producers().count() > NEARLY_FULL
               || Arrays.stream(nodesOf(replica)).anyMatch(room::isRefusing);
       PartitionCommand command =
-          state.forgetIdle(room.keptMillis(), assignment.recovery().epoch(), isRunningOut);
+          state
+              .producers()
+              .forgetIdle(room.keptMillis(), assignment.recovery().epoch(), isRunningOut);
       if (command != null) {
         replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
       }

@@ -8,6 +8,7 @@ import dev.keelson.partition.Assignment;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.archive.TieredLog;
+import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.node.LoopLinks;
@@ -143,7 +144,7 @@ public final class Cleanup {
     } else if (!awaitsController && replica.raft().isAccepting()) {
       hasAwaitedACommit = true;
       if (replica.log().commitIndex() == replica.log().lastIndex()) {
-        replica.raft().propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.Trim(0).encode());
+        replica.raft().propose(Entry.Kind.COMMAND, 0, 0, new CleanupCommand.Trim(0).encode());
       }
       proposedIndex = replica.log().lastIndex();
     }
@@ -193,13 +194,13 @@ public final class Cleanup {
     CleanupOffsets committed = replica.state().cleanup();
     if (!replica.isDeleted() && replica.raft().isAccepting()) {
       if (due.startOffset() > committed.startOffset()) {
-        propose(new PartitionCommand.Trim(due.startOffset()));
+        propose(new CleanupCommand.Trim(due.startOffset()));
       }
       if (due.compactBelow() > committed.compactBelow()) {
-        propose(new PartitionCommand.Compact(due.compactBelow()));
+        propose(new CleanupCommand.Compact(due.compactBelow()));
       }
       if (due.purgeBelow() > committed.purgeBelow()) {
-        propose(new PartitionCommand.Purge(due.purgeBelow()));
+        propose(new CleanupCommand.Purge(due.purgeBelow()));
       }
     }
   }

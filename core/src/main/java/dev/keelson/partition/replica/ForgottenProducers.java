@@ -18,7 +18,7 @@ public record ForgottenProducers(long partitionId, long term, long member, Forgo
 
   /** Goes right behind a probe, which makes the sender known as the leader. */
   static void tell(LoopLinks links, Replica leader, long follower) {
-    ForgottenBelow below = leader.state().producersForgottenBelow();
+    ForgottenBelow below = leader.state().producers().forgottenBelow();
     if (below.issued() > 0) {
       ByteBuffer out =
           links.rpc().compose(nodeOf(follower), Service.FORGOTTEN_PRODUCERS, 5 * Long.BYTES);
@@ -41,6 +41,6 @@ public record ForgottenProducers(long partitionId, long term, long member, Forgo
         && !replica.isFenced()
         && replica.member() == member
         && replica.raft().term() == term
-        && below.exceeds(replica.state().producersForgottenBelow());
+        && below.exceeds(replica.state().producers().forgottenBelow());
   }
 }

@@ -3,7 +3,7 @@ package dev.keelson.partition.replica;
 import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.archive.Archive;
-import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.ArchiveCommand;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ final class Inheritance {
    * @param collectedOffset nothing needs the objects below this, and the later ones through which
    *     they are found may be gone
    */
-  PartitionCommand.@Nullable Copied review(boolean hasOwnPoint, long collectedOffset) {
+  ArchiveCommand.@Nullable Copied review(boolean hasOwnPoint, long collectedOffset) {
     if (isBusy || loop.nanos() < retryAtNanos) {
       return null;
     }
@@ -62,11 +62,11 @@ final class Inheritance {
     nextOffset = Math.max(nextOffset, startOffset);
     long copiedOffset = Math.max(startOffset, failed.stream().reduce(nextOffset, Math::min));
     if (copiedOffset >= endOffset) {
-      return hasOwnPoint ? new PartitionCommand.Copied(left.endOffset()) : null;
+      return hasOwnPoint ? new ArchiveCommand.Copied(left.endOffset()) : null;
     } else if (copiedOffset > startOffset
         && loop.nanos() - recordedAtNanos > archive.client().settings().intervalNanos()) {
       recordedAtNanos = loop.nanos();
-      return new PartitionCommand.Copied(copiedOffset);
+      return new ArchiveCommand.Copied(copiedOffset);
     }
     if (failuresOfExpired >= PATIENCE_WITH_EXPIRED) {
       findWhatIsLeft(copiedOffset);

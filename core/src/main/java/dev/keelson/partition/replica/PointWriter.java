@@ -16,8 +16,8 @@ import dev.keelson.partition.archive.ChainUpload;
 import dev.keelson.partition.archive.CutMember;
 import dev.keelson.partition.archive.RestorePoint;
 import dev.keelson.partition.archive.Stamp;
+import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.partition.state.LogDigest;
-import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
@@ -238,7 +238,7 @@ final class PointWriter implements CutMember {
     if (!keys.isEmpty() && !isOver() && replica.raft().isAccepting()) {
       isConfirming = true;
       deleteOnceCommitted(
-          replica.raft().propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.Trim(0).encode()),
+          replica.raft().propose(Entry.Kind.COMMAND, 0, 0, new CleanupCommand.Trim(0).encode()),
           keys);
     }
   }
@@ -275,7 +275,7 @@ final class PointWriter implements CutMember {
         replica.startOffset(),
         replica.state().endOffset(),
         policy.isBackedUp(),
-        replica.state().sealedAt());
+        replica.state().gates().sealedAt());
   }
 
   private void capture(Extent now) {
@@ -328,7 +328,7 @@ final class PointWriter implements CutMember {
   private boolean isDue() {
     double share = isTakingOver ? PATIENCE_OF_NEW_LEADER * patience : patience;
     return changedAtNanos != UNCHANGED
-        && (replica.state().sealedAt() != 0
+        && (replica.state().gates().sealedAt() != 0
             || (hasLookedUp && mayHaveNoPoint())
             || loop.nanos() - changedAtNanos >= (long) (share * (double) settings.intervalNanos()));
   }

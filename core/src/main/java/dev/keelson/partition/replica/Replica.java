@@ -14,9 +14,9 @@ import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.archive.TieredLog;
 import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.partition.state.EndingsRoom;
 import dev.keelson.partition.state.ForgottenBelow;
-import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.identity.Absences;
@@ -306,7 +306,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     isHidden = next.hiddenAt() != 0;
     RecoveryPoint recovery = next.recovery();
     raft.campaignAbove(recovery.term());
-    state.setResumeOffset(recovery.resumeOffset());
+    state.producers().setResumeOffset(recovery.resumeOffset());
     if (recovery.lastIndex() == 0) {
       raft.bootstrap(next.initialVoters()); // After a recovery, only if the survivor had nothing.
     }
@@ -403,7 +403,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
    * Whether its leader takes nothing until it has lifted the {@link Seal}, or has heard why not.
    */
   public boolean awaitsUnsealing() {
-    return !isHidden && state.logSealedAt() != 0;
+    return !isHidden && state.logGates().sealedAt() != 0;
   }
 
   /**
@@ -449,7 +449,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         && state.logEndOffset() >= resumeOffset) {
       trimmedInTerm = raft.term();
       if (state.startOffset() < firstOffset()) {
-        raft.propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.Trim(firstOffset()).encode());
+        raft.propose(Entry.Kind.COMMAND, 0, 0, new CleanupCommand.Trim(firstOffset()).encode());
       }
     }
   }
@@ -858,7 +858,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
       lowest = Math.max(lowest, state.logEpoch().number() + 1);
     }
     mayKeepItsEpoch = true;
-    state.setResumeOffset(assignment == null ? 0 : assignment.recovery().resumeOffset());
+    state
+        .producers()
+        .setResumeOffset(assignment == null ? 0 : assignment.recovery().resumeOffset());
     discarded.onElected(raft.term());
     return state.logEpoch().followedBy(links.self(), state.logEndOffset(), lowest).encode();
   }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.ReplicaManager.Directory;
-import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.GateCommand;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Raft;
 
@@ -26,7 +26,8 @@ public final class Seal {
   public boolean isSettled() {
     Assignment assignment = replica.assignment();
     return assignment == null
-        || (assignment.hiddenAt() == replica.state().logSealedAt() && !needsNewEpoch(assignment));
+        || (assignment.hiddenAt() == replica.state().logGates().sealedAt()
+            && !needsNewEpoch(assignment));
   }
 
   private boolean needsNewEpoch(Assignment assignment) {
@@ -61,8 +62,7 @@ public final class Seal {
     Raft raft = replica.raft();
     Assignment assignment = replica.assignment();
     if (assignment != null && raft.isAccepting()) {
-      raft.propose(
-          Entry.Kind.COMMAND, 0, 0, new PartitionCommand.Seal(assignment.hiddenAt()).encode());
+      raft.propose(Entry.Kind.COMMAND, 0, 0, new GateCommand.Seal(assignment.hiddenAt()).encode());
     }
   }
 }

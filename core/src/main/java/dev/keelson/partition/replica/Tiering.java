@@ -12,6 +12,8 @@ import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.archive.RestorePoint;
 import dev.keelson.partition.archive.Reupload;
+import dev.keelson.partition.state.ArchiveCommand;
+import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.node.LoopLinks;
@@ -365,7 +367,7 @@ public final class Tiering {
     ArchivedObject offered = replica.state().archive().offered();
     if (offered != null && offered.name().history() == history) {
       propose(
-          new PartitionCommand.Archived(
+          new ArchiveCommand.Archived(
               offered.name().nonce(), replica.state().archive().displacedBy(offered)));
     } else if (loop.nanos() >= retryAtNanos && isUploadDue(local, waitedMillis)) {
       upload(history);
@@ -407,7 +409,7 @@ public final class Tiering {
           if (object != null && leads.getAsBoolean()) {
 
             long clockMillis = replica.state().archive().clockAt(log.serviceMillis());
-            propose(new PartitionCommand.Uploaded(object, clockMillis));
+            propose(new ArchiveCommand.Uploaded(object, clockMillis));
           } else {
             retryAtNanos = loop.nanos() + loop.random().nextLong(5 * settings.retryNanos());
           }
@@ -462,7 +464,7 @@ public final class Tiering {
                   || !policy.equals(requireNonNull(replica.assignment()).policy())) {
                 return;
               } else if (offset < replica.state().startOffset()) {
-                propose(new PartitionCommand.Untrim(offset));
+                propose(new CleanupCommand.Untrim(offset));
               } else {
                 archive.onUntrimmed(replica.partitionId(), replica.state().startOffset());
               }
@@ -523,7 +525,7 @@ public final class Tiering {
     ArchiveIndex index = replica.state().archive();
     if (Math.min(belowOffset, index.endOffset()) > index.unbrokenFrom()) {
       // A deletion may take effect at any later time, even under another leader.
-      propose(new PartitionCommand.Floor(belowOffset));
+      propose(new ArchiveCommand.Floor(belowOffset));
       isSweeping = false;
       isSweepDue = true;
       return;

@@ -73,7 +73,7 @@ public final class UnsavedLog {
     StoredLog log = replica.log();
     return directory.mayHaveBeenDeletedUnsaved(log.id(), log.generation())
         && !replica.isHidden()
-        && replica.state().logSealedAt() == 0
+        && replica.state().logGates().sealedAt() == 0
         && log.startOffset() < log.endOffset()
         && !links.health().report().isFull()
         && (keptSinceMillis == NEVER || log.serviceMillis() - keptSinceMillis < graceMillis);

@@ -7,7 +7,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
-import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
@@ -238,7 +238,7 @@ public final class HoleFiller {
           && replica.raft().isAccepting()
           && replica.raft().isEstablished()
           && !replica.raft().isStalled()) {
-        var trim = new PartitionCommand.Trim(offset);
+        var trim = new CleanupCommand.Trim(offset);
         replica.raft().propose(Entry.Kind.COMMAND, 0, 0, trim.encode());
       }
       end();

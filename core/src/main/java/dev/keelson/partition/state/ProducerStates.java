@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * of its batches before the last, are this replica's own affair. All else follows from the log.
  */
 final class ProducerStates {
-  /** Until its first {@link PartitionCommand.ProducersOf}, a log keeps only about this many. */
+  /** Until its first {@link ProducerCommand.ProducersOf}, a log keeps only about this many. */
   static final int REMEMBERED = 50_000;
 
   /** More than this many make such a log forget all but {@link #REMEMBERED}. */
@@ -147,7 +147,7 @@ final class ProducerStates {
   private int rowsWithEarlier;
   private int earlierInts;
 
-  /** Whose the new producers are: see {@link PartitionCommand.ProducersOf}. */
+  /** Whose the new producers are: see {@link ProducerCommand.ProducersOf}. */
   private int user = UNDECLARED;
 
   /** Null until a leader asks, which it does only when the partition is nearly full. */
@@ -677,7 +677,6 @@ final class ProducerStates {
   }
 
   void encode(ByteBuffer out) {
-
     out.putInt(ROWS_FOLLOW).putInt(user).putLong(forgottenBelow.issued());
     out.putInt(nowSeconds).putInt(count);
     for (int place = 0; place < count; place++) {
@@ -698,10 +697,10 @@ final class ProducerStates {
   }
 
   /** Reads what {@link #encodeKinds} wrote, after {@link #decode}. */
-  ProducerStates decodeKinds(Decoder in) {
+  void decodeKinds(Decoder in) {
     forgottenBelow = new ForgottenBelow(forgottenBelow.issued(), in.number());
     setColumn(SPAN, in.bytes());
-    return in.end(this);
+    in.end();
   }
 
   /** Whether there are notes, and a snapshot has room for them. */
@@ -715,9 +714,9 @@ final class ProducerStates {
   }
 
   /** Reads what {@link #encodeNotes} wrote, after {@link #decode}. */
-  ProducerStates decodeNotes(Decoder in) {
+  void decodeNotes(Decoder in) {
     setColumn(NOTE, in.bytes());
-    return in.end(this);
+    in.end();
   }
 
   private ByteBuffer columnOf(int column) {

@@ -23,10 +23,27 @@ final class RecentBatches {
   private long[] rows = NONE;
   private int capacity;
   private long first;
+  private long firstUncommitted;
   private long end;
+  private long committedAtMillis;
 
   long first() {
     return first;
+  }
+
+  long firstUncommitted() {
+    return firstUncommitted;
+  }
+
+  /** When the last committed batch did so, by the store's clock. */
+  long committedAtMillis() {
+    return committedAtMillis;
+  }
+
+  /** Counts the first uncommitted batch as committed, and returns its number. */
+  long commitNext(long serviceMillis) {
+    committedAtMillis = serviceMillis;
+    return firstUncommitted++;
   }
 
   /** The number after the last batch. */
@@ -64,8 +81,8 @@ final class RecentBatches {
     capacity = larger;
   }
 
-  void dropBefore(long batch) {
-    first = batch;
+  void dropCommitted() {
+    first = firstUncommitted;
   }
 
   void dropFrom(long batch) {

@@ -1,6 +1,5 @@
 package dev.keelson.partition.state;
 
-import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.partition.state.ProducerStates.Producer;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

@@ -681,6 +681,6 @@ class ProducerRoomTest {
 
   static int remembered(SimNode node, long partitionId) {
     var replicas = (ReplicaHost) node.core().replicaManager();
-    return requireNonNull(replicas.replica(partitionId)).state().producerCount();
+    return requireNonNull(replicas.replica(partitionId)).state().producers().count();
   }
 }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.KnownBug;
 import dev.keelson.partition.Headers;
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.raft.Entry;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Encoder;
@@ -119,12 +118,12 @@ class PartitionStateTest {
 
     assertThat(state.checkSequence(batch(1, 0, 0, 1))).isEqualTo(new SequenceCheck.Repeat(0, true));
     assertThat(state.checkSequence(batch(2, 0, 1, 1))).isEqualTo(new SequenceCheck.Early(0));
-    assertThat(state.producerCount()).isGreaterThanOrEqualTo(ProducerStates.REMEMBERED);
+    assertThat(state.producers().count()).isGreaterThanOrEqualTo(ProducerStates.REMEMBERED);
   }
 
   @Test
   void declaredLogForgetsNobodyByItselfAndItsSnapshotStaysSmall() {
-    append(Entry.Kind.COMMAND, 0, new PartitionCommand.ProducersOf(3).encode());
+    append(Entry.Kind.COMMAND, 0, new ProducerCommand.ProducersOf(3).encode());
     for (int producer = 1; producer <= ProducerStates.MAX_PRODUCERS; producer++) {
       save(batch(producer, 0, 0, 1));
       save(batch(producer, 0, 1, 1));
@@ -133,7 +132,7 @@ class PartitionStateTest {
     PartitionState copy = copyOf(state);
 
     assertThat(state.encode(0, 0).position()).isLessThan(Partitions.MAX_BATCH_BYTES + 1024);
-    assertThat(copy.producersOf(3)).isEqualTo(ProducerStates.MAX_PRODUCERS);
+    assertThat(copy.producers().countOf(3)).isEqualTo(ProducerStates.MAX_PRODUCERS);
     assertThat(copy.checkSequence(batch(1, 0, 1, 1))).isEqualTo(new SequenceCheck.Repeat(1, true));
   }
 
@@ -161,7 +160,7 @@ class PartitionStateTest {
       fresh.appended(new Entry(i + 1, 1, Entry.Kind.DATA, 1, 0, payload));
     }
     fresh.commit(keys.length);
-    assertThat(copyOf(fresh).producerCount()).isEqualTo(keys.length);
+    assertThat(copyOf(fresh).producers().count()).isEqualTo(keys.length);
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
   }
 
@@ -189,12 +188,12 @@ class PartitionStateTest {
     save(batch(2, 0, 0, 1));
     PartitionState copy = copyOf(state);
     copy.resumeAt(9_000_000, false);
-    assertThat(copy.forgetIdle(60_000, 0, false)).isNull();
+    assertThat(copy.producers().forgetIdle(60_000, 0, false)).isNull();
 
     copy.setTime(9_020_000);
 
-    assertThat(copy.forgetIdle(60_000, 0, false))
-        .isEqualTo(new PartitionCommand.ForgetIdle(new ForgottenBelow(1, 0)));
+    assertThat(copy.producers().forgetIdle(60_000, 0, false))
+        .isEqualTo(new ProducerCommand.ForgetIdle(new ForgottenBelow(1, 0)));
   }
 
   @Test
@@ -204,8 +203,8 @@ class PartitionStateTest {
     append(batch(1, 0, 1, 1));
     state.setTime(100_000);
 
-    assertThat(state.forgetIdle(60_000, 0, false))
-        .isEqualTo(new PartitionCommand.ForgetIdle(new ForgottenBelow(1, 0)));
+    assertThat(state.producers().forgetIdle(60_000, 0, false))
+        .isEqualTo(new ProducerCommand.ForgetIdle(new ForgottenBelow(1, 0)));
   }
 
   /** Such a log has no entry that says when. It forgets as soon as it has too many. */
@@ -218,11 +217,11 @@ class PartitionStateTest {
       follower.appended(new Entry(index, 1, Entry.Kind.DATA, 1, 0, batch(index, 0, 0, 1)));
       follower.commit(index);
       if (index == 1_000) {
-        follower.forgetBelow(state.producersForgottenBelow());
+        follower.forgetBelow(state.producers().forgottenBelow());
       }
     }
 
-    assertThat(follower.producerCount()).isEqualTo(state.producerCount());
+    assertThat(follower.producers().count()).isEqualTo(state.producers().count());
   }
 
   @Test
@@ -234,20 +233,20 @@ class PartitionStateTest {
       follower.appended(new Entry(index, 1, Entry.Kind.DATA, 1, 0, batch(index, 0, 0, 1)));
       follower.commit(index);
       if (index == 1_000) {
-        follower.forgetBelow(state.producersForgottenBelow());
+        follower.forgetBelow(state.producers().forgottenBelow());
         follower = copyOf(follower);
       }
     }
 
-    assertThat(follower.producerCount()).isGreaterThan(state.producerCount());
+    assertThat(follower.producers().count()).isGreaterThan(state.producers().count());
 
     for (int producer = 1; producer <= producers; producer++) {
-      if (state.isOfNewProducer(batch(producer, 0, 1, 1))) {
+      if (state.producers().isOfNewProducer(batch(producer, 0, 1, 1))) {
         forget(follower, producer);
       }
     }
 
-    assertThat(follower.producerCount()).isEqualTo(state.producerCount());
+    assertThat(follower.producers().count()).isEqualTo(state.producers().count());
   }
 
   /** The entry that was to forget the producer on the other replicas is given up. */
@@ -261,7 +260,7 @@ class PartitionStateTest {
     forget(state, 1);
     forget(other, 1);
 
-    assertThat(state.producerCount()).isEqualTo(other.producerCount()).isZero();
+    assertThat(state.producers().count()).isEqualTo(other.producers().count()).isZero();
   }
 
   /** A recovery may make it the leader, and it would tell its followers to forget new producers. */
@@ -271,9 +270,9 @@ class PartitionStateTest {
 
     state.forgetBelow(ForgottenBelow.both(1_000));
 
-    assertThat(state.producerCount()).isZero();
-    assertThat(copyOf(state).producersForgottenBelow().issued()).isLessThanOrEqualTo(3);
-    assertThat(state.producersForgottenBelow().issued()).isEqualTo(3);
+    assertThat(state.producers().count()).isZero();
+    assertThat(copyOf(state).producers().forgottenBelow().issued()).isLessThanOrEqualTo(3);
+    assertThat(state.producers().forgottenBelow().issued()).isEqualTo(3);
   }
 
   @Test
@@ -282,7 +281,7 @@ class PartitionStateTest {
 
     state.forgetBelow(ForgottenBelow.both(3));
 
-    assertThat(copyOf(state).producersForgottenBelow().issued()).isEqualTo(3);
+    assertThat(copyOf(state).producers().forgottenBelow().issued()).isEqualTo(3);
   }
 
   @Test
@@ -291,24 +290,24 @@ class PartitionStateTest {
     save(batch(2, 0, 0, 1));
     PartitionState restarted = copyOf(state);
     restarted.setTime(100_000);
-    apply(restarted, requireNonNull(restarted.forgetIdle(60_000, 0, false)));
-    assertThat(restarted.isNewProducer(1)).isFalse();
-    assertThat(copyOf(restarted).producersForgottenBelow()).isEqualTo(new ForgottenBelow(2, 0));
+    apply(restarted, requireNonNull(restarted.producers().forgetIdle(60_000, 0, false)));
+    assertThat(restarted.producers().isNewProducer(1)).isFalse();
+    assertThat(copyOf(restarted).producers().forgottenBelow()).isEqualTo(new ForgottenBelow(2, 0));
 
-    apply(restarted, new PartitionCommand.Trim(1));
-    apply(restarted, requireNonNull(restarted.forgetIdle(60_000, 0, false)));
+    apply(restarted, new CleanupCommand.Trim(1));
+    apply(restarted, requireNonNull(restarted.producers().forgetIdle(60_000, 0, false)));
 
-    assertThat(restarted.producerCount()).isZero();
+    assertThat(restarted.producers().count()).isZero();
   }
 
   @Test
   void oldestEighthOfIdleDevicesLeaveMemoryWhenRoomIsRunningOut() {
     IntStream.rangeClosed(1, 80).forEach(device -> save(devicesBatch(device, 0)));
-    assertThat(state.forgetIdle(60_000, 0, true)).isNull();
+    assertThat(state.producers().forgetIdle(60_000, 0, true)).isNull();
     state.setTime(100_000);
 
-    assertThat(state.forgetIdle(60_000, 0, true))
-        .isEqualTo(new PartitionCommand.ForgetIdle(new ForgottenBelow(80, 10)));
+    assertThat(state.producers().forgetIdle(60_000, 0, true))
+        .isEqualTo(new ProducerCommand.ForgetIdle(new ForgottenBelow(80, 10)));
   }
 
   @Test
@@ -333,10 +332,10 @@ class PartitionStateTest {
     save(Payload.of(1, Headers.batch(dropped, 0, 0, 1)));
     save(Payload.of(2, Headers.batch(kept, 0, 0, 1)));
     PartitionState restarted = copyOf(state);
-    apply(restarted, new PartitionCommand.ForgetIdle(ForgottenBelow.both(1)));
+    apply(restarted, new ProducerCommand.ForgetIdle(ForgottenBelow.both(1)));
 
-    assertThat(copyOf(restarted).hasDroppedFromPeriodOf(dropped)).isTrue();
-    assertThat(copyOf(restarted).hasDroppedFromPeriodOf(kept)).isFalse();
+    assertThat(copyOf(restarted).producers().hasDroppedFromPeriodOf(dropped)).isTrue();
+    assertThat(copyOf(restarted).producers().hasDroppedFromPeriodOf(kept)).isFalse();
   }
 
   @Test
@@ -347,7 +346,8 @@ class PartitionStateTest {
     ByteBuffer withHint = withSection(hint.ignorable(99, "hint", null, hint::text));
     ByteBuffer withNeeded = withSection(needed.tagged(99, "needed", null, needed::text));
 
-    assertThat(PartitionState.decode(1, withHint).trailOf(9)).isEqualTo(copyOf(state).trailOf(9));
+    assertThat(PartitionState.decode(1, withHint).producers().trailOf(9))
+        .isEqualTo(copyOf(state).producers().trailOf(9));
     assertThat(withHint.getLong()).as("what follows the state").isEqualTo(42);
     assertThatThrownBy(() -> PartitionState.decode(1, withNeeded))
         .isInstanceOf(TooNewException.class);
@@ -373,9 +373,9 @@ class PartitionStateTest {
 
   @Test
   void commandsOfLevel4KeepTheirNineBytesAndLaterOnesHaveAnyLength() {
-    var idle = new PartitionCommand.ForgetIdle(new ForgottenBelow(1L << 50, 1L << 40));
+    var idle = new ProducerCommand.ForgetIdle(new ForgottenBelow(1L << 50, 1L << 40));
 
-    assertThat(new PartitionCommand.Purge(5).encode())
+    assertThat(new CleanupCommand.Purge(5).encode())
         .isEqualTo(ByteBuffer.allocate(9).put((byte) 3).putLong(5).flip());
     assertThat(idle.encode().remaining()).isGreaterThan(9);
     assertThat(PartitionCommand.decode(idle.encode())).isEqualTo(idle);
@@ -396,9 +396,9 @@ class PartitionStateTest {
 
   private static void forget(PartitionState replica, long producer) {
     long index = replica.appliedIndex() + 1;
-    var command = new PartitionCommand.ForgetProducer(producer);
+    var command = new ProducerCommand.ForgetProducer(producer);
     replica.appended(new Entry(index, 1, Entry.Kind.COMMAND, 0, 0, command.encode()));
-    assertThat(replica.isForgetting()).isTrue();
+    assertThat(replica.producers().isForgetting()).isTrue();
     replica.commit(index);
   }
 
@@ -420,11 +420,11 @@ class PartitionStateTest {
   @Test
   void truncatedEntriesLeaveNothingBehind() {
     append(batch(1, 0, 0, 1));
-    append(Entry.Kind.COMMAND, 0, new PartitionCommand.ForgetProducers(0).encode());
+    append(Entry.Kind.COMMAND, 0, new ProducerCommand.ForgetProducers(0).encode());
 
     state.truncateAfter(0);
 
-    assertThat(state.isForgetting()).isFalse();
+    assertThat(state.producers().isForgetting()).isFalse();
     assertThat(state.uncommittedBytes()).isZero();
   }
 
@@ -447,7 +447,7 @@ class PartitionStateTest {
   }
 
   private long startAfterTrimBefore(long offset) {
-    append(Entry.Kind.COMMAND, 0, new PartitionCommand.Trim(offset).encode());
+    append(Entry.Kind.COMMAND, 0, new CleanupCommand.Trim(offset).encode());
     state.commit(lastIndex);
     return state.startOffset();
   }

@@ -5,7 +5,7 @@ import dev.keelson.archive.SimBucket;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.ArchiveCommand;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayDeque;
@@ -73,9 +73,9 @@ public final class ArchiveChecker {
     var named = new ArrayDeque<ObjectName>();
     var confirmed = new HashSet<Long>();
     for (WrittenEntry at = partition.lastCommitted(); at.index > 0; at = at.previous()) {
-      if (at.command instanceof PartitionCommand.Archived(long nonce, _)) {
+      if (at.command instanceof ArchiveCommand.Archived(long nonce, _)) {
         confirmed.add(nonce);
-      } else if (at.command instanceof PartitionCommand.Uploaded(var object, _)
+      } else if (at.command instanceof ArchiveCommand.Uploaded(var object, _)
           && confirmed.remove(object.name().nonce())
           && object.endOffset() > partition.lastCommitted().startOffset) {
         named.addFirst(object.name());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.partition.state.ForgottenBelow;
 import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.ProducerCommand;
 import dev.keelson.sim.clients.Publish;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,13 +61,13 @@ final class ForgettingChecker {
   void committed(WrittenEntry entry, PartitionCommand command) {
     Stream<WrittenEntry> gone =
         switch (command) {
-          case PartitionCommand.ForgetProducers(int kept) ->
+          case ProducerCommand.ForgetProducers(int kept) ->
               inMemory().sorted(Comparator.comparingLong(last -> -last.endOffset)).skip(kept);
-          case PartitionCommand.ForgetIdle(ForgottenBelow below) ->
+          case ProducerCommand.ForgetIdle(ForgottenBelow below) ->
               inMemory()
                   .filter(
                       last -> last.endOffset <= below.of(requireNonNull(last.publish).isSelfNamed));
-          case PartitionCommand.ForgetProducer(long key) ->
+          case ProducerCommand.ForgetProducer(long key) ->
               inMemory().filter(last -> producerOf(last) == key);
           default -> Stream.empty();
         };

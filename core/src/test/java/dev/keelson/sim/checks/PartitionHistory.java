@@ -15,7 +15,7 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.archive.RestorePoint;
-import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.raft.Entry;
@@ -334,7 +334,7 @@ public final class PartitionHistory {
             "%s is restored to offset %d, after %s"
                 .formatted(this, seed.endOffset(), lastCommitted()));
       }
-      ByteBuffer trim = new PartitionCommand.Trim(seed.startOffset()).encode();
+      ByteBuffer trim = new CleanupCommand.Trim(seed.startOffset()).encode();
       var written =
           new WrittenEntry(
               new Entry(seed.index(), point.term(), Entry.Kind.COMMAND, 0, 0, trim),

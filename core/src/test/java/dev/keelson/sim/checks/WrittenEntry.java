@@ -2,6 +2,7 @@ package dev.keelson.sim.checks;
 
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
@@ -127,9 +128,9 @@ public final class WrittenEntry {
     endOffset = previous.endOffset + records;
     command = kind == Entry.Kind.COMMAND ? PartitionCommand.decode(entry.payload()) : null;
     startOffset =
-        command instanceof PartitionCommand.Trim trim
+        command instanceof CleanupCommand.Trim trim
             ? Math.clamp(trim.offset(), previous.startOffset, endOffset)
-            : command instanceof PartitionCommand.Untrim back
+            : command instanceof CleanupCommand.Untrim back
                 ? Math.min(back.offset(), previous.startOffset)
                 : previous.startOffset;
     checksum = checksum(entry.payload().duplicate());

@@ -1,0 +1,64 @@
+package dev.keelson.partition.state;
+
+import dev.keelson.archive.ArchiveIndex;
+import java.util.List;
+
+/** Which of a partition's messages the bucket has, as of the committed entries. */
+final class ArchiveSection implements Section {
+  private static final int ARCHIVE = 3;
+
+  private final LogPosition log;
+  private ArchiveIndex index = ArchiveIndex.EMPTY;
+
+  ArchiveSection(LogPosition log) {
+    this.log = log;
+  }
+
+  ArchiveIndex index() {
+    return index;
+  }
+
+  Change changeBy(ArchiveCommand command) {
+    return Change.onCommit(() -> index = after(command));
+  }
+
+  private ArchiveIndex after(ArchiveCommand command) {
+    return switch (command) {
+      case ArchiveCommand.Uploaded(var object, long clockMillis) ->
+          index.offer(object, clockMillis, log.serviceMillis());
+      case ArchiveCommand.Archived(long nonce, _) -> index.confirm(nonce);
+      case ArchiveCommand.Copied(long offset) ->
+          index.inheriting(offset, index.inherited().endOffset());
+      case ArchiveCommand.Floor(long offset) ->
+          index.brokenBelow(Math.min(offset, log.startOffset()));
+    };
+  }
+
+  /** Takes an index whose ages were measured by another node's clock. */
+  void receive(ArchiveIndex received) {
+    index = received.receivedAt(log.serviceMillis());
+  }
+
+  /** The index as it was before these, its last confirmations. */
+  ArchiveIndex before(List<ArchiveCommand.Archived> confirmations) {
+    ArchiveIndex earlier = index;
+    for (ArchiveCommand.Archived confirmation : confirmations.reversed()) {
+      earlier = earlier.withoutLast(confirmation.displaced());
+    }
+    return earlier;
+  }
+
+  void rewind(List<ArchiveCommand.Archived> confirmations) {
+    index = before(confirmations);
+  }
+
+  @Override
+  public void describe(SnapshotFields fields) {
+    fields.tagged(
+        ARCHIVE,
+        index.readAt(log.serviceMillis()),
+        ArchiveIndex.EMPTY,
+        ArchiveIndex::write,
+        in -> index = ArchiveIndex.read(in));
+  }
+}
