@@ -11,6 +11,7 @@ import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
@@ -67,8 +68,9 @@ public final class NodeHealth {
       boolean suspected,
       Fitness fitness,
       boolean keepsMovesWaiting,
-      boolean refusesClients) {
-    static final Status UNHEARD = new Status(0, false, Fitness.FIT, false, false);
+      boolean refusesClients,
+      boolean isSlow) {
+    static final Status UNHEARD = new Status(0, false, Fitness.FIT, false, false, false);
 
     static Status read(Decoder in) {
       return in.end(
@@ -77,11 +79,12 @@ public final class NodeHealth {
               in.flag(),
               in.constant(FITNESSES),
               in.tagged(1, in::flag, false),
-              in.tagged(2, in::flag, false)));
+              in.tagged(2, in::flag, false),
+ in.tagged(3, in::flag, false)));
     }
 
     Status with(long newSequence, boolean isSuspected) {
-      return new Status(newSequence, isSuspected, fitness, keepsMovesWaiting, refusesClients);
+      return new Status(newSequence, isSuspected, fitness, keepsMovesWaiting, refusesClients, isSlow);
     }
 
     boolean supersedes(Status other) {
@@ -150,6 +153,15 @@ public final class NodeHealth {
   }
 
   /**
+   * Whether the node last said that its disk is slow or frozen, however many others are too. Below
+   * {@link Feature#SPARES}, this is true only of a disk that is far slower than two of its peers.
+   */
+  public boolean isSlow(int node) {
+    Status status = statusOf(node);
+    return status.isSlow() || status.fitness() == Fitness.SLOW;
+  }
+
+  /**
    * Whether new partitions may be placed on the node. A slow disk does not prevent that: slowness
    * passes, and meanwhile the partition layer moves leadership elsewhere.
    */
@@ -196,16 +208,19 @@ public final class NodeHealth {
   }
 
   /** Called every {@link #CHECK_NANOS}. It sends nothing unless something has changed. */
-  public void check(Fitness ownFitness, boolean keepsMovesWaiting) {
+  public void check(DiskReport disk, boolean keepsMovesWaiting) {
     awakeClock = new AwakeClock(loop.nanos(), awakeNanos());
     Status own = statusOf(peers.self());
+    // An older node would echo the status without this field, which this node would then refute.
+    boolean isSlow = disk.isSlow() && cache.metadata().isOn(Feature.SPARES);
     var now =
         new Status(
             own.sequence(),
             false,
-            ownFitness,
+            disk.fitness(),
             keepsMovesWaiting,
-            loop.nanos() < refusesClientsUntilNanos);
+            loop.nanos() < refusesClientsUntilNanos,
+ isSlow);
     if (!now.equals(own)) {
       put(peers.self(), now.with(own.sequence() + 1, false));
     }
@@ -323,6 +338,7 @@ public final class NodeHealth {
       out.constant(status.fitness())
           .ignorable(1, status.keepsMovesWaiting(), false, out::flag)
           .ignorable(2, status.refusesClients(), false, out::flag)
+.ignorable(3, status.isSlow(), false, out::flag)
           .end();
     }
     return out.end().written();

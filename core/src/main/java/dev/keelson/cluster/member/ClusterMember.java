@@ -301,6 +301,11 @@ public final class ClusterMember implements Cluster {
     return gossip.health().fitnessOf(node);
   }
 
+  /** See {@link NodeHealth#isSlow}. */
+  public boolean isSlow(int node) {
+    return gossip.health().isSlow(node);
+  }
+
   @Override
   public List<Integer> neighbours() {
     return gossip.gossipPeers().members();
@@ -447,7 +452,7 @@ public final class ClusterMember implements Cluster {
   }
 
   private void check() {
-    gossip.health().check(replicaManager.disk().fitness(), replicaManager.keepsMovesWaiting());
+    gossip.health().check(replicaManager.disk(), replicaManager.keepsMovesWaiting());
     registration.check();
     if (registration.wasAnswered()) {
       startRecord.writeIfMissing();

@@ -100,6 +100,22 @@ class GossipTest {
   }
 
   @Test
+  void twoSlowDisksOfThreeAreKnownToBeSlowUntilTheyRecover() {
+    var three = Simulation.ofNodes(3).withStream("scans");
+    var health = (ClusterMember) three.node(1).core().cluster();
+    three.node(2).disk().freeze();
+    three.node(3).disk().setSyncNanos(seconds(2));
+
+    three.runFor(seconds(4));
+    assertThat(List.of(1, 2, 3)).filteredOn(health::isSlow).containsExactly(2, 3);
+
+    three.node(2).disk().thaw();
+    three.node(3).disk().setSyncNanos(millis(1));
+    three.runFor(seconds(10));
+    assertThat(List.of(1, 2, 3)).noneMatch(health::isSlow);
+  }
+
+  @Test
   void aNodeThatReturnsIsReadyOnlyWhenItHasCaughtUp() {
     victim.crash();
     cluster.runFor(seconds(3));
