@@ -80,11 +80,12 @@ public final class NodeHealth {
               in.constant(FITNESSES),
               in.tagged(1, in::flag, false),
               in.tagged(2, in::flag, false),
- in.tagged(3, in::flag, false)));
+              in.tagged(3, in::flag, false)));
     }
 
     Status with(long newSequence, boolean isSuspected) {
-      return new Status(newSequence, isSuspected, fitness, keepsMovesWaiting, refusesClients, isSlow);
+      return new Status(
+          newSequence, isSuspected, fitness, keepsMovesWaiting, refusesClients, isSlow);
     }
 
     boolean supersedes(Status other) {
@@ -220,7 +221,7 @@ public final class NodeHealth {
             disk.fitness(),
             keepsMovesWaiting,
             loop.nanos() < refusesClientsUntilNanos,
- isSlow);
+            isSlow);
     if (!now.equals(own)) {
       put(peers.self(), now.with(own.sequence() + 1, false));
     }
@@ -338,7 +339,7 @@ public final class NodeHealth {
       out.constant(status.fitness())
           .ignorable(1, status.keepsMovesWaiting(), false, out::flag)
           .ignorable(2, status.refusesClients(), false, out::flag)
-.ignorable(3, status.isSlow(), false, out::flag)
+          .ignorable(3, status.isSlow(), false, out::flag)
           .end();
     }
     return out.end().written();
