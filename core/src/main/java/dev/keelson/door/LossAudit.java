@@ -1,8 +1,8 @@
 package dev.keelson.door;
 
-import dev.keelson.partition.Outcome;
-import dev.keelson.partition.state.ProducerQuestion;
+import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.record.Home;
+import dev.keelson.record.Refusal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +28,8 @@ final class LossAudit {
     this.survey = survey;
   }
 
-  /** Asks every home. {@code done} gets null, or what one of them said in place of an answer. */
-  void run(Consumer<@Nullable Outcome> done) {
+  /** Asks every home. {@code done} gets null, or the refusal if one of them does not answer. */
+  void run(Consumer<@Nullable Refusal> done) {
     survey.ask(survey.allHomes(), () -> false, ifAnswered(() -> count(done), done));
   }
 
@@ -38,7 +38,7 @@ final class LossAudit {
    * the producer since its loss. That spares most connections of a stream that was once restored. A
    * request that begins below the highest number also learns how many were kept from there on.
    */
-  void runUnlessSettled(int sequence, Consumer<@Nullable Outcome> done) {
+  void runUnlessSettled(int sequence, Consumer<@Nullable Refusal> done) {
     List<Home> highest = List.of(survey.highest());
     Runnable decide =
         () -> {
@@ -54,7 +54,7 @@ final class LossAudit {
   }
 
   /** The counts are younger than the highest number, so writes in between cannot fake a hole. */
-  private void count(Consumer<@Nullable Outcome> done) {
+  private void count(Consumer<@Nullable Refusal> done) {
     countedBelow = survey.highestNext();
     List<Home> homes = survey.allHomes();
     Runnable askSince = () -> askIfWrittenSince(mayHaveHole() ? homes : List.of(), done);
@@ -62,7 +62,7 @@ final class LossAudit {
   }
 
   /** A node of release 0.5.0 has only the upper bound, and gives a higher number for the lower. */
-  private void askBounds(List<Home> homes, Consumer<@Nullable Outcome> done) {
+  private void askBounds(List<Home> homes, Consumer<@Nullable Refusal> done) {
     BiConsumer<Home, Integer> takeLeast =
         (home, least) -> leastByHome.put(home, Math.min(least, mostByHome.getOrDefault(home, 0)));
     Runnable askLeast =
@@ -71,7 +71,7 @@ final class LossAudit {
         ProducerQuestion.MOST_MESSAGES, homes, mostByHome::put, ifAnswered(askLeast, done));
   }
 
-  private void countFrom(int sequence, Consumer<@Nullable Outcome> done) {
+  private void countFrom(int sequence, Consumer<@Nullable Refusal> done) {
     if (hasHole() && !hasWrittenSince) {
       survey.askCountsFrom(sequence, (_, count) -> keptFromRequest += count, done);
     } else {
@@ -79,12 +79,12 @@ final class LossAudit {
     }
   }
 
-  private void askIfWrittenSince(List<Home> homes, Consumer<@Nullable Outcome> done) {
+  private void askIfWrittenSince(List<Home> homes, Consumer<@Nullable Refusal> done) {
     survey.askIfWrittenSinceTheLoss(homes, () -> hasWrittenSince = true, done);
   }
 
-  private static Consumer<@Nullable Outcome> ifAnswered(
-      Runnable then, Consumer<@Nullable Outcome> done) {
+  private static Consumer<@Nullable Refusal> ifAnswered(
+      Runnable then, Consumer<@Nullable Refusal> done) {
     return failure -> {
       if (failure == null) {
         then.run();

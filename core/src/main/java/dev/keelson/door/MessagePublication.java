@@ -42,15 +42,6 @@ import org.jspecify.annotations.Nullable;
 public abstract class MessagePublication extends Publication {
   public static final int MAX_MESSAGES = 10_000;
 
-  private static final Refusal STALE =
-      OfferedBatch.tryAgain(
-          "Not stored: this node has yet to hear of partitions that were added, or a recovery has lost them. In that case start the lost nodes, or run 'keelson recover --resume-cleanup'.");
-  private static final Refusal UNTOLD =
-      OfferedBatch.tryAgain("Not stored: a partition could not say which numbers are saved.");
-  private static final Refusal UNFINISHED =
-      OfferedBatch.tryAgain(
-          "Not stored: an earlier batch may be saved only in part, and must come first.");
-
   final String stream;
   final Numbering numbering;
   final Piece lookup;
@@ -272,16 +263,14 @@ public abstract class MessagePublication extends Publication {
             plan();
           }
         };
-    survey().ask(survey().unasked(), () -> false, ifAnswered(STALE, then));
+    survey().ask(survey().unasked(), () -> false, ifAnswered(then));
   }
 
   /** The message before this request's first may have had any key. */
   private void lookForGap() {
     awaitSurvey();
-    Runnable makeSure =
-        () -> survey().askIfNoneIsMissing(ifAnswered(UNFINISHED, () -> ifGap(this::tellOfGap)));
-    survey()
-        .ask(survey().allHomes(), survey()::followsOn, ifAnswered(STALE, () -> ifGap(makeSure)));
+    Runnable makeSure = () -> survey().askIfNoneIsMissing(ifAnswered(() -> ifGap(this::tellOfGap)));
+    survey().ask(survey().allHomes(), survey()::followsOn, ifAnswered(() -> ifGap(makeSure)));
   }
 
   /**
@@ -324,13 +313,13 @@ public abstract class MessagePublication extends Publication {
     Runnable askAgain = () -> survey().ask(List.of(piece.home()), () -> false, orPlan(judge));
     Runnable makeSure = () -> survey().askIfNoneIsMissing(orPlan(askAgain));
     // Only a number that cannot be a forgotten one is stored without every home's answer.
-    Consumer<@Nullable Outcome> then =
+    Consumer<@Nullable Refusal> then =
         failure -> {
           boolean isNew =
               !survey().hasForgottenAny()
                   && !survey().mayHaveForgotten(piece.home())
                   && survey().highestNext() <= number;
-          (isNew ? orPlan(makeSure) : ifAnswered(STALE, makeSure)).accept(failure);
+          (isNew ? orPlan(makeSure) : ifAnswered(makeSure)).accept(failure);
         };
     // Only the home with the highest number is sure to vouch for a forgotten one.
     BooleanSupplier isEnough =
@@ -346,7 +335,7 @@ public abstract class MessagePublication extends Publication {
         .reduce(Math.min(numbering.sequence() + messages, survey().highestNext()), Math::min);
   }
 
-  private Consumer<@Nullable Outcome> orPlan(Runnable ifAnswered) {
+  private Consumer<@Nullable Refusal> orPlan(Runnable ifAnswered) {
     return failure -> resume(failure == null ? ifAnswered : this::plan);
   }
 
@@ -383,14 +372,14 @@ public abstract class MessagePublication extends Publication {
           }
           plan();
         };
-    audit.runUnlessSettled(numbering.sequence(), ifAnswered(STALE, then));
+    audit.runUnlessSettled(numbering.sequence(), ifAnswered(then));
   }
 
   /** In a stream that has had no loss, the audit asks nothing and finds no hole. */
   private void audit(Consumer<LossAudit> then) {
     var audit = new LossAudit(survey());
     if (mayHaveHoles()) {
-      audit.run(ifAnswered(STALE, () -> then.accept(audit)));
+      audit.run(ifAnswered(() -> then.accept(audit)));
     } else {
       then.accept(audit);
     }
@@ -413,16 +402,8 @@ public abstract class MessagePublication extends Publication {
     onNeed(Need.BATCHES);
   }
 
-  private Consumer<@Nullable Outcome> ifAnswered(Refusal ifFenced, Runnable then) {
-    return failure ->
-        resume(
-            () -> {
-              if (failure == null) {
-                then.run();
-              } else {
-                refuse(isFenced(failure) ? ifFenced : UNTOLD);
-              }
-            });
+  private Consumer<@Nullable Refusal> ifAnswered(Runnable then) {
+    return failure -> resume(failure == null ? then : () -> refuse(failure));
   }
 
   private static boolean isFenced(Outcome outcome) {
@@ -531,10 +512,10 @@ public abstract class MessagePublication extends Publication {
     if (outcome == null) {
       refuse(requireNonNull(piece.refusal()));
     } else if (isFenced(outcome)) {
-      refuse(STALE);
+      refuse(Survey.STALE);
     } else if (outcome instanceof Outcome.OutOfSequence && survey().isSpread()) {
       survey().forgetProgress();
-      refuse(UNTOLD); // The partition has forgotten the producer since it was asked.
+      refuse(Survey.UNTOLD); // The partition has forgotten the producer since it was asked.
     } else if (survey().isSpread()
         && (outcome instanceof Outcome.Reused || outcome instanceof Outcome.Used)) {
       boolean differs = outcome instanceof Outcome.Reused reused && reused.missingInARow() == 0;
@@ -544,7 +525,8 @@ public abstract class MessagePublication extends Publication {
         awaitSurvey();
         audit(audit -> goOnAfterLoss(answered, audit));
       } else {
-        refuse(UNTOLD); // The loss came during this request, which has not kept its messages.
+        refuse(
+            Survey.UNTOLD); // The loss came during this request, which has not kept its messages.
       }
     } else {
       end(outcome);
@@ -561,7 +543,7 @@ public abstract class MessagePublication extends Publication {
                 outcome instanceof Outcome.Reused reused
                     ? new Outcome.Reused(reused.sequence(), survey().highestNext())
                     : new Outcome.Used(survey().highestNext()));
-    survey().ask(survey().allHomes(), () -> false, ifAnswered(STALE, then));
+    survey().ask(survey().allHomes(), () -> false, ifAnswered(then));
   }
 
   /** Some originals were not found. That must not send the producer past messages that are lost. */

@@ -10,7 +10,7 @@ import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.Unstamped;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.record.Recompression;
 import dev.keelson.record.RecordBatches;
@@ -380,9 +380,9 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
       publication.countUp();
       BatchSender sender = onSend();
       if (sender.onlyAsks()) {
-        Payload.setJudgedLongBefore(bytes, lookedUpAt);
+        Unstamped.setJudgedLongBefore(bytes, lookedUpAt);
       } else {
-        Payload.setJudgedAt(bytes, lookedUpAt);
+        Unstamped.setJudgedAt(bytes, lookedUpAt);
       }
       door().partitions.publish(partitionId, key, sender, bytes, this);
     }
@@ -429,7 +429,7 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
       return;
     }
     publication.countUp();
-    Payload.setJudgedAt(bytes, door().cluster.metadata().settingsVersion());
+    Unstamped.setJudgedAt(bytes, door().cluster.metadata().settingsVersion());
     SequenceQuestion.ask(
         door().partitions,
         partitionId,

@@ -6,12 +6,11 @@ import dev.keelson.cluster.metadata.PartitionFate;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.BatchSender;
-import dev.keelson.partition.Outcome;
-import dev.keelson.partition.state.Payload;
-import dev.keelson.partition.state.ProducerQuestion;
+import dev.keelson.partition.ProducerAnswer;
+import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.quota.QuotaMeter;
 import dev.keelson.record.Home;
-import java.nio.ByteBuffer;
+import dev.keelson.record.Refusal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,10 +42,15 @@ import org.jspecify.annotations.Nullable;
  * each home that has passed it is searched, and a lost message goes to the latest that has not.
  */
 final class Survey {
-  private static final ByteBuffer WHERE_IS_IT = ProducerQuestion.NEXT.encode();
-  private static final ByteBuffer WHERE_IS_IT_IF_NONE_IS_MISSING =
-      ProducerQuestion.NEXT_IF_NONE_IS_MISSING.encode();
-  private static final Outcome FENCED = new Outcome.Refused(Outcome.Reason.FENCED);
+  static final Refusal STALE =
+      OfferedBatch.tryAgain(
+          "Not stored: this node has yet to hear of partitions that were added, or a recovery has lost them. In that case start the lost nodes, or run 'keelson recover --resume-cleanup'.");
+  static final Refusal UNTOLD =
+      OfferedBatch.tryAgain("Not stored: a partition could not say which numbers are saved.");
+  private static final Refusal UNFINISHED =
+      OfferedBatch.tryAgain(
+          "Not stored: an earlier batch may be saved only in part, and must come first.");
+
   private static final List<Integer> ONLY_THE_FIRST = List.of(1);
 
   private final FrontDoor door;
@@ -250,16 +254,15 @@ final class Survey {
 
   /**
    * Asks the homes for the producer's next number. {@code done} gets null once all have answered or
-   * it {@code isEnough}, and otherwise what one of them said instead.
+   * it {@code isEnough}, and otherwise the refusal for one that has not.
    */
-  void ask(Collection<Home> homes, BooleanSupplier isEnough, Consumer<@Nullable Outcome> done) {
-    // Where numbers are not spread, a higher epoch would stand for a producer that begins again.
-    ByteBuffer question = isSpread() ? WHERE_IS_IT : WHERE_IS_IT_IF_NONE_IS_MISSING;
-    new Round(List.copyOf(homes), question, this::takePosition, isEnough, done).askMore();
+  void ask(Collection<Home> homes, BooleanSupplier isEnough, Consumer<@Nullable Refusal> done) {
+    new Round(List.copyOf(homes), ProducerQuestion.NEXT, this::takePosition, isEnough, done)
+        .askMore();
   }
 
-  private boolean takePosition(Home home, Outcome answer) {
-    if (answer instanceof Outcome.Used(int next) && isSpread()) {
+  private boolean takePosition(Home home, ProducerAnswer answer) {
+    if (answer instanceof ProducerAnswer.AtLeast(int next) && isSpread()) {
       requireNonNull(progress).noteMayBeForgotten();
       forgetfulHomes.add(home);
       if (unasked.contains(home) && home.spread() < spread()) {
@@ -298,39 +301,43 @@ final class Survey {
       ProducerQuestion bound,
       List<Home> homes,
       BiConsumer<Home, Integer> counts,
-      Consumer<@Nullable Outcome> done) {
-    new Round(homes, bound.encode(), numbersTo(counts), () -> false, done).askMore();
+      Consumer<@Nullable Refusal> done) {
+    new Round(homes, bound, numbersTo(counts), () -> false, done).askMore();
   }
 
   /** Asks how many messages from this number on each home has at least. */
   void askCountsFrom(
-      int number, BiConsumer<Home, Integer> counts, Consumer<@Nullable Outcome> done) {
+      int number, BiConsumer<Home, Integer> counts, Consumer<@Nullable Refusal> done) {
     List<Home> homes = allHomes().stream().filter(home -> isUsed(home, number)).toList();
-    BiPredicate<Home, Outcome> take =
-        numbersTo(counts).or((_, answer) -> answer instanceof Outcome.Used);
-    new Round(homes, ProducerQuestion.MESSAGES_FROM.encode(number), take, () -> false, done)
-        .askMore();
+    var question = new ProducerQuestion(ProducerQuestion.Kind.MESSAGES_FROM, number);
+    new Round(homes, question, numbersTo(counts), () -> false, done).askMore();
   }
 
   /**
    * Runs {@code ifSo} for each of the homes that the last loss cut, and that has a later message.
    */
-  void askIfWrittenSinceTheLoss(List<Home> homes, Runnable ifSo, Consumer<@Nullable Outcome> done) {
-    BiPredicate<Home, Outcome> take =
+  void askIfWrittenSinceTheLoss(List<Home> homes, Runnable ifSo, Consumer<@Nullable Refusal> done) {
+    BiPredicate<Home, ProducerAnswer> take =
         (_, answer) -> {
-          boolean vouches = answer instanceof Outcome.OutOfSequence(int next) && next > 0;
-          if (vouches || answer.equals(FENCED)) {
+          boolean vouches = answer instanceof ProducerAnswer.Value(int next) && next > 0;
+          if (vouches || answer instanceof ProducerAnswer.Unfinished) {
             ifSo.run();
           }
-          return answer instanceof Outcome.OutOfSequence || answer.equals(FENCED);
+          return answer instanceof ProducerAnswer.Value
+              || answer instanceof ProducerAnswer.Unfinished;
         };
-    new Round(usedAndLastCutOf(homes), WHERE_IS_IT_IF_NONE_IS_MISSING, take, () -> false, done)
+    new Round(
+            usedAndLastCutOf(homes),
+            ProducerQuestion.NEXT_IF_NONE_IS_MISSING,
+            take,
+            () -> false,
+            done)
         .askMore();
   }
 
-  private static BiPredicate<Home, Outcome> numbersTo(BiConsumer<Home, Integer> taker) {
+  private static BiPredicate<Home, ProducerAnswer> numbersTo(BiConsumer<Home, Integer> taker) {
     return (home, answer) -> {
-      if (answer instanceof Outcome.OutOfSequence(int number)) {
+      if (answer instanceof ProducerAnswer.Value(int number)) {
         taker.accept(home, number);
         return true;
       }
@@ -339,16 +346,16 @@ final class Survey {
   }
 
   /** As {@link #ask}, but {@code done} gets null only if all before {@link #expected} is saved. */
-  void askIfNoneIsMissing(Consumer<@Nullable Outcome> done) {
+  void askIfNoneIsMissing(Consumer<@Nullable Refusal> done) {
     List<Home> homes =
         allHomes().stream()
             .filter(home -> home.equals(highest) || (isUsed(home, 0) && wasCut(home)))
             .toList();
-    Consumer<@Nullable Outcome> judge =
+    Consumer<@Nullable Refusal> judge =
         failure -> {
           // The rest of a batch is still on its way, or was acknowledged and then lost or
           // forgotten.
-          isLastBatchUnfinished = FENCED.equals(failure);
+          isLastBatchUnfinished = UNFINISHED.equals(failure);
           boolean mayNeverCome =
               isLastBatchUnfinished && (isUnheardSinceALoss() || !forgetfulHomes.isEmpty());
           if (mayNeverCome) {
@@ -356,13 +363,14 @@ final class Survey {
           }
           done.accept(mayNeverCome ? null : failure);
         };
-    new Round(homes, WHERE_IS_IT_IF_NONE_IS_MISSING, this::takeVouched, () -> false, judge)
+    new Round(
+            homes, ProducerQuestion.NEXT_IF_NONE_IS_MISSING, this::takeVouched, () -> false, judge)
         .askMore();
   }
 
-  private boolean takeVouched(Home home, Outcome answer) {
-    if (!(answer instanceof Outcome.OutOfSequence(int next))) {
-      return answer.equals(FENCED) && !home.equals(highest);
+  private boolean takeVouched(Home home, ProducerAnswer answer) {
+    if (!(answer instanceof ProducerAnswer.Value(int next))) {
+      return answer instanceof ProducerAnswer.Unfinished && !home.equals(highest);
     } else if (isUsed(home, next)) {
       doubt(home);
     } else {
@@ -456,7 +464,6 @@ final class Survey {
   }
 
   private void note(Home home, int next) {
-
     nextByHome.put(home, next);
     if (unasked.remove(home) && progress != null && home.spread() < spread()) {
       progress.noteClosed(home, next);
@@ -472,23 +479,23 @@ final class Survey {
     private static final int FIRST_WAVE = 32;
 
     private final List<Home> homes;
-    private final ByteBuffer question;
+    private final ProducerQuestion question;
 
     /** Takes what a home has said, and returns false if that is no answer. */
-    private final BiPredicate<Home, Outcome> taker;
+    private final BiPredicate<Home, ProducerAnswer> taker;
 
     private final BooleanSupplier isEnough;
-    private @Nullable Consumer<@Nullable Outcome> done;
-    private @Nullable Outcome failure;
+    private @Nullable Consumer<@Nullable Refusal> done;
+    private @Nullable Refusal failure;
     private int asked;
     private int open;
 
     Round(
         List<Home> homes,
-        ByteBuffer question,
-        BiPredicate<Home, Outcome> taker,
+        ProducerQuestion question,
+        BiPredicate<Home, ProducerAnswer> taker,
         BooleanSupplier isEnough,
-        Consumer<@Nullable Outcome> done) {
+        Consumer<@Nullable Refusal> done) {
       this.homes = homes;
       this.question = question;
       this.taker = taker;
@@ -508,20 +515,29 @@ final class Survey {
       for (Home home : wave) {
         quota.chargeRequest(0);
         long key = home.producerKey(numbering.key(), topic.linksProducerKeys());
-        ByteBuffer batch = Payload.selfNamed(key, question);
-        Payload.setJudgedLongBefore(batch, door.cluster.metadata().version());
-        door.partitions.publish(
-            topic.partitionId(home.partition()), key, sender, batch, answer -> take(home, answer));
+        door.partitions.ask(
+            topic.partitionId(home.partition()),
+            key,
+            sender,
+            door.cluster.metadata().version(),
+            question,
+            answer -> take(home, answer));
       }
     }
 
-    private void take(Home home, Outcome answer) {
-      Consumer<@Nullable Outcome> waiting = done;
+    private void take(Home home, ProducerAnswer answer) {
+      Consumer<@Nullable Refusal> waiting = done;
       if (waiting == null) {
         return;
       }
       if (!taker.test(home, answer)) {
-        failure = answer;
+        failure =
+            switch (answer) {
+              case ProducerAnswer.Stale _ -> STALE;
+              case ProducerAnswer.Unfinished _ -> UNFINISHED;
+              case ProducerAnswer.Unavailable _, ProducerAnswer.Value _, ProducerAnswer.AtLeast _ ->
+                  UNTOLD;
+            };
       }
       if (--open == 0 && asked < homes.size() && !isEnough.getAsBoolean()) {
         askMore();

@@ -42,6 +42,21 @@ public interface Partitions {
     publish(partitionId, producerKey, BatchSender.NOBODY, batch, done);
   }
 
+  /**
+   * Asks the leader, wherever it is, about a self-named producer. From then on the partition stores
+   * no numbered batch whose {@link BatchSender#spread} is lower than the asker's.
+   *
+   * @param metadataVersion the asker's
+   * @param done called once, within half a minute
+   */
+  void ask(
+      long partitionId,
+      long producerKey,
+      BatchSender asker,
+      long metadataVersion,
+      ProducerQuestion question,
+      Consumer<ProducerAnswer> done);
+
   /** The handle of the partition's leader if this node is serving as that, or else null. */
   @Nullable LeaderHandle leadership(long partitionId);
 

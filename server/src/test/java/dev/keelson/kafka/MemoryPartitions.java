@@ -1,5 +1,7 @@
 package dev.keelson.kafka;
 
+import dev.keelson.partition.ProducerAnswer;
+import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
@@ -128,7 +130,9 @@ final class MemoryPartitions implements Partitions {
   }
 
   @Override
-  public void findMilestones(long partitionId, Consumer<@Nullable Milestones> done) {
+public void ask(long partitionId, long producerKey, BatchSender asker, long metadataVersion, ProducerQuestion question, Consumer<ProducerAnswer> done) {throw new UnsupportedOperationException();}
+
+@Override public void findMilestones(long partitionId, Consumer<@Nullable Milestones> done) {
     throw new UnsupportedOperationException();
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.partition.state.Unstamped;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.only;
 import static dev.keelson.kafka.KafkaRequests.produce;
@@ -149,7 +150,7 @@ class SavedRetryTest {
   @Test
   void attemptAdmittedBeforeARefusalStaysOutThroughRestartsOfAllReplicas() {
     ByteBuffer attempt = numbered(0, LARGE);
-    Payload.setJudgedAt(attempt, leader.metadata().version());
+    Unstamped.setJudgedAt(attempt, leader.metadata().version());
     configure(SIZE);
     assertThat(upload(device, 0, LARGE).status()).isEqualTo(413);
     cluster.runFor(seconds(120));

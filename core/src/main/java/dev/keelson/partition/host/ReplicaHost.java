@@ -14,7 +14,9 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ProducerAnswer;
 import dev.keelson.partition.ProducerLimits;
+import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
@@ -33,6 +35,7 @@ import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.replication.CatchUpFlow;
 import dev.keelson.partition.replication.CopyMemory;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.QuestionCodec;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.peer.health.Sickness;
@@ -213,6 +216,24 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
       owner.fail(failure);
       throw failure;
     }
+  }
+
+  @Override
+  public void ask(
+      long partitionId,
+      long producerKey,
+      BatchSender asker,
+      long metadataVersion,
+      ProducerQuestion question,
+      Consumer<ProducerAnswer> done) {
+    ByteBuffer batch =
+        QuestionCodec.batchOf(question, producerKey, asker.spread(), metadataVersion);
+    publish(
+        partitionId,
+        producerKey,
+        asker,
+        batch,
+        outcome -> done.accept(QuestionCodec.answerIn(outcome, question)));
   }
 
   /** A publish on its way to its partition's shard, and then its outcome on the way back. */

@@ -5,6 +5,7 @@ import dev.keelson.partition.archive.TieredLog;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
+import dev.keelson.partition.state.Unstamped;
 import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -94,7 +95,7 @@ abstract sealed class Comparison implements LogScans.Scan
 
   @Override
   public long owner() {
-    int user = Payload.user(publish.payload());
+    int user = Unstamped.user(publish.payload());
     return user == 0 ? replica.partitionId() : -user;
   }
 

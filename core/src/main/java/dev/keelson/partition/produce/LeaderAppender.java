@@ -9,6 +9,8 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Reason;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ProducerAnswer;
+import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.partition.produce.ProducerRecall.Finding;
@@ -20,10 +22,11 @@ import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerCommand;
-import dev.keelson.partition.state.ProducerQuestion;
 import dev.keelson.partition.state.ProducerTrail;
+import dev.keelson.partition.state.QuestionCodec;
 import dev.keelson.partition.state.SequenceCheck;
 import dev.keelson.partition.state.TransactionalBatches;
+import dev.keelson.partition.state.Unstamped;
 import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.Store;
@@ -276,12 +279,12 @@ public final class LeaderAppender {
       return true;
     }
     if (confirmed
-        && Payload.isQuestion(publish.payload())
+        && Unstamped.isQuestion(publish.payload())
         && !barEarlierAttempts(publish.payload())) {
       publish.refuse(Reason.OVERLOADED);
       return true;
     }
-    int spread = Payload.spread(publish.payload());
+    int spread = Unstamped.spread(publish.payload());
     if (spread > replica.state().logGates().spread()) {
       var command = new GateCommand.KeysSpread(spread);
       replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
@@ -293,6 +296,17 @@ public final class LeaderAppender {
         publish.refuse(Reason.OVERLOADED); // The search goes on, for the client's next attempt.
       }
       return confirmed;
+    }
+    ProducerQuestion question = QuestionCodec.questionIn(publish.payload());
+    if (question != null
+        && !question.searchesLog()
+        && spread == replica.state().logGates().spread()) {
+      if (confirmed) {
+        answer(question, publish, finding);
+      } else {
+        holdUntilConfirmed(publish);
+      }
+      return true;
     }
     boolean mustRestart = finding.cannotJudge(replica, publish.payload());
     SequenceCheck check =
@@ -308,9 +322,7 @@ public final class LeaderAppender {
       if (check instanceof SequenceCheck.Early) {
         return false;
       }
-      onHolding();
-      unconfirmed.addLast(publish);
-      confirm();
+      holdUntilConfirmed(publish);
       return true;
     }
     switch (check) {
@@ -331,11 +343,7 @@ public final class LeaderAppender {
       case SequenceCheck.Early(int expected) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
       case SequenceCheck.Overlap(int expected)
-          when ProducerQuestion.in(publish.payload()) == ProducerQuestion.NEXT
-              && finding.mayLackLaterBatches(replica, publish.payload()) ->
-          await(last, publish, new Outcome.Used(expected));
-      case SequenceCheck.Overlap(int expected)
-          when expected <= Payload.firstNumber(publish.payload()) ->
+          when expected <= Unstamped.firstNumber(publish.payload()) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
       case SequenceCheck.Overlap(int expected) when finding.lastBatch() != null ->
           answerRetry(publish, finding, new Outcome.OutOfSequence(expected));
@@ -345,6 +353,27 @@ public final class LeaderAppender {
     return true;
   }
 
+  private void holdUntilConfirmed(PendingProduce publish) {
+    onHolding();
+    unconfirmed.addLast(publish);
+    confirm();
+  }
+
+  /** The answer describes the whole log, so it waits until that has committed. */
+  private void answer(ProducerQuestion question, PendingProduce publish, Finding finding) {
+    ByteBuffer payload = publish.payload();
+    ProducerAnswer answer =
+        replica
+            .state()
+            .producers()
+            .answer(
+                question,
+                Payload.producerKey(payload),
+                finding.lastBatch(),
+                finding.mayLackLaterBatches(replica, payload));
+    await(replica.log().lastIndex(), publish, QuestionCodec.outcomeOf(answer));
+  }
+
   /**
    * The answer to a question lets the stream's settings refuse a batch for good. So the log must
    * first keep out the attempts that earlier settings admitted, and that are still on their way.
@@ -352,7 +381,7 @@ public final class LeaderAppender {
    */
   private boolean barEarlierAttempts(ByteBuffer question) {
     long known = replica.metadataVersion();
-    long version = Payload.judgedAt(question, known);
+    long version = Unstamped.judgedAt(question, known);
     if (version > replica.state().logGates().admitsSince() && version <= known) {
       var command = new GateCommand.AdmitSince(version);
       replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
@@ -366,7 +395,7 @@ public final class LeaderAppender {
     return since > 0
         && publish.epoch == PendingProduce.ANY_EPOCH
         && Payload.producerKey(publish.payload()) != Partitions.NO_PRODUCER
-        && Payload.judgedAt(publish.payload(), replica.metadataVersion()) < since;
+        && Unstamped.judgedAt(publish.payload(), replica.metadataVersion()) < since;
   }
 
   /** A sender that was paused cannot know that it is late, so the log must keep it out. */
@@ -423,7 +452,7 @@ public final class LeaderAppender {
    */
   private static boolean mayReuseNumbers(ByteBuffer payload) {
     return Payload.isSelfNamed(payload)
-        || Payload.reusesNumbers(payload)
+        || Unstamped.reusesNumbers(payload)
         || (Payload.isTransactional(payload)
             && TransactionalBatches.transactionOf(payload).sharesEpoch());
   }
@@ -442,8 +471,7 @@ public final class LeaderAppender {
             : ProducerTrail.endingWith(recalled);
     if (trail == null) {
       publish.refuse(Reason.OVERLOADED); // It has just left memory. The next attempt recalls it.
-    } else if (Payload.hasRecords(payload)
-        || ProducerQuestion.in(payload) == ProducerQuestion.MESSAGES_FROM) {
+    } else if (Payload.hasRecords(payload) || QuestionCodec.questionIn(payload) != null) {
       onHolding();
       compared.add(publish);
       RetryComparison.start(producers.scans(), replica, publish, trail, ifEqual);
@@ -474,7 +502,7 @@ public final class LeaderAppender {
 
   /** Takes room for a new producer, and has the log say whose it is. False if there is none. */
   private boolean admit(ByteBuffer payload) {
-    int user = Payload.user(payload);
+    int user = Unstamped.user(payload);
     if (!producers.admit(replica, user)) {
       return false;
     }

@@ -6,6 +6,7 @@ import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
+import dev.keelson.partition.state.Unstamped;
 import dev.keelson.schema.Feature;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Read;
@@ -61,8 +62,8 @@ final class ProducerRecall implements LogScans.Scan {
     boolean cannotJudge(Replica replica, ByteBuffer payload) {
       return lastBatch != null
           && Payload.isSelfNamed(payload)
-          && Payload.spread(payload) <= 1
-          && !Payload.isQuestion(payload)
+          && Unstamped.spread(payload) <= 1
+          && !Unstamped.isQuestion(payload)
           && Payload.sequence(payload) >= ProducerTrail.endingWith(lastBatch).next()
           && mayLackItsMark(lastBatch, replica)
           && replica.isOn(Feature.PRODUCER_RESTARTS);
@@ -133,7 +134,7 @@ final class ProducerRecall implements LogScans.Scan {
   private Question questionOf(ByteBuffer payload) {
     long key = Payload.producerKey(payload);
     return isForSelfNamed || Payload.wantsAppendTime(payload)
-        ? new Question(key, ANY_TIME, false, Payload.spread(payload) > 1)
+        ? new Question(key, ANY_TIME, false, Unstamped.spread(payload) > 1)
         : new Question(
             key, Payload.firstTimeMillis(payload), Payload.sequence(payload) != 0, false);
   }

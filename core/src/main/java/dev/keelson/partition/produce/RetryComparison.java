@@ -3,9 +3,10 @@ package dev.keelson.partition.produce;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
-import dev.keelson.partition.state.ProducerQuestion;
 import dev.keelson.partition.state.ProducerTrail;
+import dev.keelson.partition.state.QuestionCodec;
 import dev.keelson.partition.state.TransactionalBatches;
+import dev.keelson.partition.state.Unstamped;
 import dev.keelson.record.decode.RecordReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -58,10 +59,10 @@ final class RetryComparison extends Comparison {
       Outcome ifEqual) {
     ByteBuffer sent = publish.payload();
     // A producer's first offset is known only for as long as its numbers have had no gap.
-    if (Payload.spread(sent) > 1
+    if (Unstamped.spread(sent) > 1
         && (trail.firstOffset() < 0
-            || Payload.firstNumber(sent) != Payload.sequence(sent)
-            || ProducerQuestion.in(sent) == ProducerQuestion.MESSAGES_FROM)) {
+            || Unstamped.firstNumber(sent) != Payload.sequence(sent)
+            || QuestionCodec.questionIn(sent) != null)) {
       scans.request(new SpreadComparison(scans, replica, publish, trail, ifEqual));
       return;
     }

@@ -2,10 +2,13 @@ package dev.keelson.partition.produce;
 
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.ProducerAnswer;
+import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
-import dev.keelson.partition.state.ProducerQuestion;
 import dev.keelson.partition.state.ProducerTrail;
+import dev.keelson.partition.state.QuestionCodec;
+import dev.keelson.partition.state.Unstamped;
 import dev.keelson.record.decode.RecordReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,8 +20,8 @@ import org.agrona.collections.IntArrayList;
 /**
  * As {@link RetryComparison}, for a producer whose numbers in this partition have gaps. A number
  * then says nothing of its offset, so the log is read backwards from the producer's last batch, in
- * stretches that double, until the first number has been passed. The same search answers {@link
- * ProducerQuestion#MESSAGES_FROM}.
+ * stretches that double, until the first number has been passed. The same search answers a question
+ * that {@linkplain ProducerQuestion#searchesLog needs one}.
  */
 final class SpreadComparison extends Comparison {
   /** The digests of the sent messages whose originals have yet to be found, by number. */
@@ -43,8 +46,8 @@ final class SpreadComparison extends Comparison {
       ProducerTrail trail,
       Outcome ifEqual) {
     super(scans, replica, publish, trail, ifEqual);
-    onlyCounts = ProducerQuestion.in(publish.payload()) == ProducerQuestion.MESSAGES_FROM;
-    first = Payload.firstNumber(publish.payload());
+    onlyCounts = QuestionCodec.questionIn(publish.payload()) != null;
+    first = Unstamped.firstNumber(publish.payload());
     ProducerTrail.Batch last = trail.latest().getFirst();
     from = last.offset();
     to = from + Math.max(1, last.records());
@@ -71,7 +74,7 @@ final class SpreadComparison extends Comparison {
     cursor = Math.max(cursor, tiered().startOffset());
     boolean hasEarlier = lowestSeen > first && from > tiered().startOffset();
     if (onlyCounts && (readBytes >= MAX_READ_BYTES || (cursor >= to && !hasEarlier))) {
-      answer(new Outcome.OutOfSequence(seenFromFirst));
+      answer(QuestionCodec.outcomeOf(new ProducerAnswer.Value(seenFromFirst)));
     } else if (!onlyCounts && (sought.isEmpty() || readBytes >= MAX_READ_BYTES)) {
       conclude(sought.isEmpty(), firstOffset);
     } else if (cursor < to) {

@@ -15,7 +15,7 @@ public final class Payload {
   public static final int BATCH = 8;
 
   private static final int BASE_OFFSET = BATCH;
-  private static final int LEADER_EPOCH = BATCH + 12;
+  static final int LEADER_EPOCH = BATCH + 12;
   private static final int CHECKSUM = BATCH + 17;
   private static final int ATTRIBUTES = BATCH + 21;
   private static final int LAST_OFFSET_DELTA = BATCH + 23;
@@ -31,17 +31,8 @@ public final class Payload {
   private static final int TRANSACTIONAL_ATTRIBUTE = 0x10;
   private static final int MARKER_ATTRIBUTE = 0x20;
 
-  /** Above the user, and three bits that 0.3.0 may set. */
-  private static final int ONLY_ASKS = 1 << 19;
-
-  /** Earlier releases ignore it. */
-  private static final int REUSES_NUMBERS = 1 << 20;
-
   /** The bit by which a superseded batch's key differs from its producer ID. */
   private static final long SUPERSEDED = 2;
-
-  private static final int SPREAD_SHIFT = 24;
-  private static final int SKIPPED_SHIFT = 48;
 
   private Payload() {}
 
@@ -49,7 +40,7 @@ public final class Payload {
     return of(producerKey, BatchSender.NOBODY, batch);
   }
 
-  /** The sender travels to the leader where the leader will stamp the offset. */
+  /** See {@link Unstamped}. */
   public static ByteBuffer of(long producerKey, BatchSender sender, ByteBuffer batch) {
     return fill(ByteBuffer.allocate(BATCH + batch.remaining()), producerKey, sender, batch);
   }
@@ -60,29 +51,7 @@ public final class Payload {
     int length = batch.remaining();
     payload.putLong(0, producerKey).put(BATCH, batch, batch.position(), length);
     requireValid(payload);
-    long spread = (long) sender.spread() << SPREAD_SHIFT | (long) sender.skipped() << SKIPPED_SHIFT;
-    int flags = (sender.onlyAsks() ? ONLY_ASKS : 0) | (sender.reusesNumbers() ? REUSES_NUMBERS : 0);
-    return payload.putLong(BASE_OFFSET, sender.user() | flags | spread);
-  }
-
-  /** {@link BatchSender#reusesNumbers}, but only until the batch is stamped. */
-  public static boolean reusesNumbers(ByteBuffer payload) {
-    return (baseOffset(payload) & REUSES_NUMBERS) != 0;
-  }
-
-  /** {@link BatchSender#spread}, but only until the batch is stamped. */
-  public static int spread(ByteBuffer payload) {
-    return (int) ((baseOffset(payload) & ((1L << SKIPPED_SHIFT) - 1)) >>> SPREAD_SHIFT);
-  }
-
-  /** The number of the batch's first message, but only until the batch is stamped. */
-  public static int firstNumber(ByteBuffer payload) {
-    return sequence(payload) - (int) (baseOffset(payload) >>> SKIPPED_SHIFT);
-  }
-
-  /** {@link BatchSender#user}, but only until the batch is stamped. */
-  public static int user(ByteBuffer payload) {
-    return (int) baseOffset(payload) & BatchSender.MAX_USER;
+    return payload.putLong(BASE_OFFSET, Unstamped.baseOffsetOf(sender));
   }
 
   /**
@@ -99,10 +68,12 @@ public final class Payload {
   }
 
   /** A copy of a batch's header, as a self-named producer's. Its checksum is no longer right. */
-  public static ByteBuffer selfNamed(long producerKey, ByteBuffer batch) {
+  static ByteBuffer selfNamed(long producerKey, short epoch, int sequence, ByteBuffer batch) {
     return ByteBuffer.allocate(HEADER_BYTES - BATCH)
         .put(0, batch, batch.position(), HEADER_BYTES - BATCH)
-        .putLong(PRODUCER_ID - BATCH, producerKey & Long.MAX_VALUE);
+        .putLong(PRODUCER_ID - BATCH, producerKey & Long.MAX_VALUE)
+        .putShort(PRODUCER_EPOCH - BATCH, epoch)
+        .putInt(BASE_SEQUENCE - BATCH, sequence);
   }
 
   /**
@@ -139,25 +110,6 @@ public final class Payload {
   /** A copy of the payload without its records. */
   public static ByteBuffer headerOf(ByteBuffer payload) {
     return ByteBuffer.allocate(HEADER_BYTES).put(0, payload, payload.position(), HEADER_BYTES);
-  }
-
-  /**
-   * Notes by which version of the metadata a batch was judged. Its low half travels to the leader
-   * where the leader will stamp its epoch.
-   */
-  public static void setJudgedAt(ByteBuffer batch, long version) {
-    batch.putInt(batch.position() + LEADER_EPOCH - BATCH, (int) version);
-  }
-
-  /** For a question that leads to no refusal, and so needs no earlier attempt to be kept out. */
-  public static void setJudgedLongBefore(ByteBuffer question, long version) {
-    setJudgedAt(question, version - (1 << 30));
-  }
-
-  /** The version nearest to {@code near} that was noted. Only until the batch is stamped. */
-  public static long judgedAt(ByteBuffer payload, long near) {
-    int ahead = payload.getInt(payload.position() + LEADER_EPOCH) - (int) near;
-    return Math.max(0, near + ahead);
   }
 
   public static boolean hasRecords(ByteBuffer payload) {
@@ -278,11 +230,6 @@ public final class Payload {
     return baseOffsetOfBatch(batch)
         + batch.getInt(batch.position() + LAST_OFFSET_DELTA - BATCH)
         + 1;
-  }
-
-  /** Whether the batch only asks if it is saved. Only until the batch is stamped. */
-  public static boolean isQuestion(ByteBuffer payload) {
-    return !hasRecords(payload) || (baseOffset(payload) & ONLY_ASKS) != 0;
   }
 
   static int batchChecksum(ByteBuffer payload) {

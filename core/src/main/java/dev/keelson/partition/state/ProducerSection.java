@@ -4,6 +4,8 @@ import static dev.keelson.partition.state.ProducerStates.SEQUENCE_MASK;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ProducerAnswer;
+import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.partition.state.ProducerStates.Producer;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -310,35 +312,50 @@ public final class ProducerSection implements Section {
     return inLog(key) == null;
   }
 
+  /**
+   * Answers a question that does not {@linkplain ProducerQuestion#searchesLog search the log}.
+   *
+   * @param recalled the producer's last batch from before it left memory
+   * @param mayLackLater whether the partition may have forgotten later batches
+   */
+  public ProducerAnswer answer(
+      ProducerQuestion question, long key, @Nullable ByteBuffer recalled, boolean mayLackLater) {
+    indexUncommitted();
+    Producer producer = recalled == null ? inLog(key) : Producer.endingWith(recalled);
+    int next = producer == null ? 0 : producer.next();
+    return switch (question.kind()) {
+      case NEXT -> mayLackLater ? new ProducerAnswer.AtLeast(next) : new ProducerAnswer.Value(next);
+      case NEXT_IF_NONE_IS_MISSING -> {
+        if (resumeOffset > 0
+            && (recalled == null ? saved().lastOffsetOf(key) : Payload.baseOffset(recalled))
+                < resumeOffset) {
+          yield new ProducerAnswer.Value(0);
+        }
+        boolean isUnfinished = producer != null && producer.epoch() == SpreadNumbers.SIDE_BY_SIDE;
+        yield isUnfinished ? new ProducerAnswer.Unfinished() : new ProducerAnswer.Value(next);
+      }
+      case MOST_MESSAGES -> new ProducerAnswer.Value(saved().mostMessagesOf(key));
+      case LEAST_MESSAGES -> new ProducerAnswer.Value(saved().leastMessagesOf(key));
+      case MESSAGES_FROM -> throw new IllegalArgumentException(question + " needs the log");
+    };
+  }
+
   /** {@code spread} is {@link Gates#spread} at the end of the log. */
   SequenceCheck checkSequence(ByteBuffer payload, @Nullable ByteBuffer recalled, int spread) {
     long key = Payload.producerKey(payload);
     if (key == Partitions.NO_PRODUCER) {
       return SequenceCheck.NEXT;
-    } else if (Payload.spread(payload) > 0 && Payload.spread(payload) < spread) {
+    } else if (Unstamped.spread(payload) > 0 && Unstamped.spread(payload) < spread) {
       return new SequenceCheck.Fenced();
-    } else if (Payload.spread(payload) > 1) {
-      ProducerQuestion question = ProducerQuestion.in(payload);
-      if (question == ProducerQuestion.MOST_MESSAGES) {
-        return new SequenceCheck.Overlap(saved().mostMessagesOf(key));
-      } else if (question == ProducerQuestion.LEAST_MESSAGES) {
-        return new SequenceCheck.Overlap(saved().leastMessagesOf(key));
-      }
+    } else if (Unstamped.spread(payload) > 1) {
       indexUncommitted();
       Producer found = recalled == null ? null : Producer.endingWith(recalled);
       return found == null
-          ? SpreadNumbers.check(
-              payload,
-              inLog(key),
-              saved().get(key),
-              resumeOffset > 0
-                  && !Payload.hasRecords(payload)
-                  && saved().lastOffsetOf(key) < resumeOffset)
-          : SpreadNumbers.check(
-              payload, found, found, Payload.baseOffset(requireNonNull(recalled)) < resumeOffset);
+          ? SpreadNumbers.check(payload, inLog(key), saved().get(key))
+          : SpreadNumbers.check(payload, found, found);
     }
     SequenceCheck check = checkSequence(key, payload, recalled);
-    if (!Payload.isQuestion(payload)) {
+    if (!Unstamped.isQuestion(payload)) {
       return check;
     }
     // A question is neither appended, nor kept waiting for its predecessors.

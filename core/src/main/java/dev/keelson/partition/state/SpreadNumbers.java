@@ -17,27 +17,15 @@ public final class SpreadNumbers {
 
   private SpreadNumbers() {}
 
-  /**
-   * The producer stands at {@code inLog}, and as far as has committed, at {@code saved}. If its
-   * last batch is from before a recovery or a restore, the partition vouches for no number.
-   */
+  /** The producer stands at {@code inLog}, and as far as has committed, at {@code saved}. */
   static SequenceCheck check(
-      ByteBuffer payload,
-      @Nullable Producer inLog,
-      @Nullable Producer saved,
-      boolean mayHaveLostLater) {
+      ByteBuffer payload, @Nullable Producer inLog, @Nullable Producer saved) {
     int next = inLog == null ? 0 : inLog.next();
     long end = (long) Payload.sequence(payload) + Payload.records(payload);
-    boolean asksIfNoneIsMissing =
-        ProducerQuestion.in(payload) == ProducerQuestion.NEXT_IF_NONE_IS_MISSING;
-    if (asksIfNoneIsMissing && mayHaveLostLater) {
-      return new SequenceCheck.Overlap(0);
-    } else if (asksIfNoneIsMissing && inLog != null && inLog.epoch() == SIDE_BY_SIDE) {
-      return new SequenceCheck.Fenced();
-    } else if (end <= next) {
+    if (end <= next) {
       return new SequenceCheck.Repeat(-1, saved != null && end <= saved.next());
     }
-    return Payload.firstNumber(payload) < next || Payload.isQuestion(payload)
+    return Unstamped.firstNumber(payload) < next || Unstamped.isQuestion(payload)
         ? new SequenceCheck.Overlap(next)
         : SequenceCheck.NEXT;
   }
