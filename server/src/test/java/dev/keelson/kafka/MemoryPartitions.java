@@ -1,7 +1,5 @@
 package dev.keelson.kafka;
 
-import dev.keelson.partition.ProducerAnswer;
-import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
@@ -9,6 +7,8 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ProducerAnswer;
+import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.TrafficCounters;
@@ -130,9 +130,18 @@ final class MemoryPartitions implements Partitions {
   }
 
   @Override
-public void ask(long partitionId, long producerKey, BatchSender asker, long metadataVersion, ProducerQuestion question, Consumer<ProducerAnswer> done) {throw new UnsupportedOperationException();}
+  public void ask(
+      long partitionId,
+      long producerKey,
+      BatchSender asker,
+      long metadataVersion,
+      ProducerQuestion question,
+      Consumer<ProducerAnswer> done) {
+    throw new UnsupportedOperationException();
+  }
 
-@Override public void findMilestones(long partitionId, Consumer<@Nullable Milestones> done) {
+  @Override
+  public void findMilestones(long partitionId, Consumer<@Nullable Milestones> done) {
     throw new UnsupportedOperationException();
   }
 

@@ -1,6 +1,5 @@
 package dev.keelson.kafka;
 
-import dev.keelson.partition.state.Unstamped;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.only;
 import static dev.keelson.kafka.KafkaRequests.produce;
@@ -16,7 +15,7 @@ import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
-import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.Unstamped;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
