@@ -65,6 +65,11 @@ record FaultSteps(Scope scope, @Nullable Rule leftOut) {
   private static void rollBack(Partition p, int m, Step step) {
     Member member = p.get(m);
     Absence absence = p.absence();
+    if (member.isSpare()) {
+      step.to(
+          p.with(m, member.rolledBack(0, 1)).withAbsence(absence.forgottenBy(m)),
+          () -> nameOf(m) + " goes back to before it was made");
+    }
     for (int i = member.start(); i <= member.durable(); i++) {
       int length = i;
       int term = Math.max(1, Logs.termAt(member.log(), length));

@@ -31,6 +31,24 @@ record Promises(Scope scope, @Nullable Rule leftOut, RaftSteps raft) {
     return null;
   }
 
+  /** Here only real copies count, since a deletion cannot be undone when a lost disk is noticed. */
+  static Partition afterDeleting(Partition p, int deleted, Voters voters) {
+    Partition next = p.with(deleted, Member.DELETED);
+    int sound = next.those(m -> next.get(m).status() != Status.LOST);
+    for (int i = p.trimmed() + 1; i <= Logs.length(p.saved()); i++) {
+      int index = i;
+      int lacking = p.those(m -> p.get(m).isSpare() && p.get(m).start() >= index) & voters.all();
+      int holders = holdersOf(next, p.saved(), index) & sound;
+      if (lacking != 0
+          && !p.get(deleted).isSpare()
+          && holdersOf(p, p.saved(), index) != holdersOf(next, p.saved(), index)
+          && Integer.bitCount(holders) < 2) {
+        return next.breaking("only %s is left with entry %d".formatted(namesOf(holders), index));
+      }
+    }
+    return next;
+  }
+
   private @Nullable String servedWithAGap(Partition p) {
     for (int m = 0; m < p.size(); m++) {
       Member member = p.get(m);
@@ -109,6 +127,9 @@ record Promises(Scope scope, @Nullable Rule leftOut, RaftSteps raft) {
         if (holders != 0 && (holders & asked) == 0) {
           return "a recovery from %s drops saved entry %d".formatted(namesOf(left), index);
         }
+        if ((holders & ~spares) != 0 && Logs.shared(survivor, p.saved()) < index) {
+          return "a recovery from %s sets saved entry %d aside".formatted(namesOf(left), index);
+        }
       }
     }
     return null;
@@ -123,7 +144,10 @@ record Promises(Scope scope, @Nullable Rule leftOut, RaftSteps raft) {
           !member.isSpare()
               || leftOut == Rule.RECOVERY_TAKES_NO_SPARE_FOR_A_WHOLE_LOG
               || (whole & holdersOf(p, member.log(), member.start())) != 0;
-      if ((asked >> m & 1) != 0 && isUsable && Logs.rank(member.disk()) > Logs.rank(best)) {
+      boolean isBetter =
+          Logs.rank(member.disk()) > Logs.rank(best)
+              || leftOut == Rule.RECOVERY_GOES_ON_FROM_THE_BEST_LOG;
+      if ((asked >> m & 1) != 0 && isUsable && isBetter) {
         best = member.disk();
       }
     }

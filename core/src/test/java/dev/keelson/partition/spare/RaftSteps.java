@@ -138,10 +138,26 @@ record RaftSteps(Scope scope, @Nullable Rule leftOut) {
                 .startingAt(leader.start(), false);
         step.to(p.with(f, filled), () -> nameOf(f) + " installs the snapshot of " + nameOf(l));
       }
+    } else if (follower.isSpare() && follower.log() == 0) {
+      startAgain(p, l, f, step);
     } else if (shared < Logs.length(leader.log())) {
       step.to(
           p.with(f, follower.following(leader.term(), Logs.prefix(leader.log(), shared + 1))),
           () -> nameOf(f) + " fsyncs " + (shared + 1));
+    }
+  }
+
+  /** A spare that went back to before it was made is given its start once more. */
+  private void startAgain(Partition p, int l, int f, Step step) {
+    Member leader = p.get(l);
+    Member spare = p.get(f);
+    int latest =
+        leftOut == Rule.SPARE_THAT_WENT_BACK_KEEPS_ITS_START ? Integer.MAX_VALUE : spare.start();
+    for (int i = spare.start(); i <= Math.min(latest, leader.commit()) && !leader.isSpare(); i++) {
+      int start = i;
+      Member started =
+          spare.following(leader.term(), Logs.prefix(leader.log(), start)).startingAt(start, true);
+      step.to(p.with(f, started), () -> nameOf(f) + " starts again, and lacks up to " + start);
     }
   }
 

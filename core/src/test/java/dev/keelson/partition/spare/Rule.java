@@ -9,6 +9,7 @@ import static dev.keelson.partition.spare.Scope.Extra.TRIM;
 enum Rule {
   MAJORITY_HAS_WHAT_A_SPARE_LACKS(Scope.of("s", 3, 1)),
   LEADER_COUNTS_ONLY_ITS_DISK(Scope.of("s", 3, 1)),
+  REPORTS_END_WITH_A_REBOOT(Scope.of("s", 4, 2).withRollback()),
   HISTORY_IS_CHECKED_AT_THE_VOTE(Scope.of("sw", 4, 1).withWipe()),
   HISTORY_IS_CHECKED_AT_EVERY_CHANGE(Scope.of("s", 4, 1)),
   ONE_SPARE_HOLDS_NO_HISTORY_FOR_ANOTHER(Scope.of("ss", 5, 1)),
@@ -31,8 +32,11 @@ enum Rule {
   TERM_OF_A_SPARE_COUNTS_AFTER_A_REBOOT(Scope.of("s", 4, 2).withRollback()),
   SPARE_MADE_IN_AN_ABSENCE_SHUTS_IT_OUT(Scope.of("s", 4, 2, ABSENCE).withRollback()),
   METADATA_NAMES_EVERY_SPARE(Scope.of("s", 4, 2).withRollback()),
+  SPARE_THAT_WENT_BACK_KEEPS_ITS_START(Scope.of("s", 4, 1).withRollback()),
   LOG_IS_DELETED_ONLY_AFTER_THE_COMMIT(Scope.of("s", 5, 1, DELETIONS)),
+  NO_WHOLE_LOG_IS_DELETED_WHILE_A_SPARE_VOTES(Scope.of("s", 4, 1, DELETIONS).withWipe()),
 
+  RECOVERY_GOES_ON_FROM_THE_BEST_LOG(Scope.of("s", 3, 1, RECOVERIES)),
   RECOVERY_TAKES_NO_SPARE_FOR_A_WHOLE_LOG(Scope.of("s", 3, 1, RECOVERIES)),
   RECOVERY_KEEPS_WHAT_ONLY_A_SPARE_HAS(Scope.of("s", 3, 1, RECOVERIES)),
   RECOVERY_KEEPS_WHAT_ONLY_A_LEARNER_HAS(Scope.of("s", 3, 1, RECOVERIES));

@@ -112,7 +112,10 @@ record SpareSteps(Scope scope, @Nullable Rule leftOut) {
     }
     for (int rest = spares; rest != 0; rest &= rest - 1) {
       int s = Integer.numberOfTrailingZeros(rest);
-      int holders = RaftSteps.acknowledging(p, l, p.get(s).start());
+      int start = p.get(s).start();
+      int holders =
+          RaftSteps.acknowledging(p, l, start)
+              | p.those(m -> isBelieved(p.get(m)) && Logs.shared(p.get(m).owed(), log) >= start);
       holders |= leftOut == Rule.LEADER_COUNTS_ONLY_ITS_DISK ? 1 << l : 0;
       holders &= leftOut == Rule.ONE_SPARE_HOLDS_NO_HISTORY_FOR_ANOTHER ? ~(1 << s) : ~spares;
       if (leftOut == Rule.ONE_SPARE_HOLDS_NO_HISTORY_FOR_ANOTHER && (joining >> s & 1) == 0) {
@@ -123,6 +126,11 @@ record SpareSteps(Scope scope, @Nullable Rule leftOut) {
       }
     }
     return true;
+  }
+
+  /** A report from before a rollback is believed until the leader has heard of the reboot. */
+  private boolean isBelieved(Member rolledBack) {
+    return rolledBack.status() == Status.IN_DOUBT || leftOut == Rule.REPORTS_END_WITH_A_REBOOT;
   }
 
   /**
@@ -139,10 +147,17 @@ record SpareSteps(Scope scope, @Nullable Rule leftOut) {
         || !(isCommitted || leftOut == Rule.LOG_IS_DELETED_ONLY_AFTER_THE_COMMIT)) {
       return;
     }
+    boolean keepsWholeLogs =
+        (p.those(m -> p.get(m).isSpare()) & voters.all()) != 0
+            && leftOut != Rule.NO_WHOLE_LOG_IS_DELETED_WHILE_A_SPARE_VOTES;
     for (int i = 0; i < p.size(); i++) {
       int m = i;
-      if (m != l && !voters.contains(m) && p.get(m).takesPart()) {
-        step.to(p.with(m, Member.DELETED), () -> nameOf(m) + " is deleted");
+      Member member = p.get(m);
+      if (m != l
+          && !voters.contains(m)
+          && member.takesPart()
+          && (member.isSpare() || !keepsWholeLogs)) {
+        step.to(Promises.afterDeleting(p, m, voters), () -> nameOf(m) + " is deleted");
       }
     }
   }
