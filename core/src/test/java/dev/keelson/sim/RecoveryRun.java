@@ -63,32 +63,44 @@ public final class RecoveryRun {
   private List<SimNode> outOfReach = List.of();
 
   private final boolean keepsThePause;
+  private final boolean hasSpares;
   private boolean isPaused;
 
   public RecoveryRun(long seed, @Nullable Consumer<String> trace) {
-    this(seed, trace, false, false);
+    this(seed, trace, false, false, false);
   }
 
   public static RecoveryRun withAnArchive(long seed, @Nullable Consumer<String> trace) {
-    return new RecoveryRun(seed, trace, false, true);
+    return new RecoveryRun(seed, trace, false, true, false);
+  }
+
+  /** A run in which disasters strike while spares vote. */
+  public static RecoveryRun withSpares(
+      long seed, @Nullable Consumer<String> trace, boolean hasArchive) {
+    return new RecoveryRun(seed, trace, false, hasArchive, true);
   }
 
   /** A run in which cleanup, once paused, stays so until all disasters are over. */
   public static RecoveryRun withALastingPause(long seed) {
-    return new RecoveryRun(seed, null, true, false);
+    return new RecoveryRun(seed, null, true, false, false);
   }
 
   private RecoveryRun(
-      long seed, @Nullable Consumer<String> trace, boolean keepsThePause, boolean hasArchive) {
+      long seed,
+      @Nullable Consumer<String> trace,
+      boolean keepsThePause,
+      boolean hasArchive,
+      boolean hasSpares) {
     random = new SplittableRandom(seed);
     this.keepsThePause = keepsThePause;
+    this.hasSpares = hasSpares;
     var eagerCompaction =
         List.of(
             set(CLEANUP_POLICY, "compact"),
             set(SEGMENT_MS, 500),
             set(MIN_CLEANABLE_DIRTY_RATIO, 0));
     cluster =
-        Simulation.setup(3 + random.nextInt(3))
+        Simulation.setup((hasSpares ? 4 : 3) + random.nextInt(3))
             .seed(seed)
             .archive(hasArchive)
             .trace(trace)
@@ -113,10 +125,13 @@ public final class RecoveryRun {
   public Simulation run() {
     cluster.usesFrontDoor = true;
     for (int disasters = 1 + random.nextInt(2); disasters > 0; disasters--) {
-      switch (random.nextInt(4)) {
-        case 0 -> pauseAMajority();
-        case 1 -> loseTheSurvivor();
-        default -> loseAMajority();
+      int kind = random.nextInt(4);
+      if (hasSpares || kind > 1) {
+        loseAMajority();
+      } else if (kind == 0) {
+        pauseAMajority();
+      } else {
+        loseTheSurvivor();
       }
       recoverUnderFaults(); // Those that had no replica within reach before.
       operator.awaitWhole();
@@ -287,6 +302,13 @@ public final class RecoveryRun {
   private List<SimNode> disaster() {
     List<SimNode> nodes = shuffled(cluster.nodes());
     publishFor(millis(random.nextInt(1_000)));
+    if (hasSpares) {
+      SimNode bad = anyRunningNode();
+      bad.disk().freeze();
+      publishFor(millis(1_500 + random.nextInt(5_000)));
+      bad.disk().thaw();
+      publishFor(millis(random.nextInt(2) * (long) random.nextInt(2_000)));
+    }
     if (random.nextBoolean()) {
       nodes.getLast().host().isolate();
       publishFor(millis(random.nextInt(2_000)));

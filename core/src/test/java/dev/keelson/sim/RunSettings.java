@@ -18,6 +18,7 @@ import java.util.List;
  * @param changesNodes whether nodes are added, drained and removed
  * @param losesMajorities whether folders are copied back even where that leaves no majority
  * @param keys how many keys each partition's messages have; 0 in a run with no compacted topics
+ * @param hasBadNodes whether one node after another is bad for long enough to be given spares
  */
 public record RunSettings(
     int nodes,
@@ -40,10 +41,16 @@ public record RunSettings(
     int longestMessageBytes,
     boolean changesNodes,
     boolean losesMajorities,
-    int keys) {
+    int keys,
+    boolean hasBadNodes) {
 
   static RunSettings draw(Dice dice) {
-    int nodes = dice.pick(List.of(3, 3, 3, 3, 4, 4, 5, 5, 6, 7));
+    return draw(dice, false);
+  }
+
+  static RunSettings draw(Dice dice, boolean hasBadNodes) {
+    int nodes =
+        dice.pick(hasBadNodes ? List.of(4, 4, 5, 5, 6, 7) : List.of(3, 3, 3, 3, 4, 4, 5, 5, 6, 7));
     boolean disksLie = dice.chance(0.4);
     double share = dice.pick(List.of(0.15, 0.3, 0.6));
     List<FaultKind> faults =
@@ -52,7 +59,7 @@ public record RunSettings(
             .toList();
     int seedNodes = nodes >= 5 && dice.chance(0.3) ? 5 : dice.chance(0.1) ? 1 : 3;
     // Some runs are long enough for moves to overlap, and for the longest timeouts to fire.
-    boolean lengthy = dice.chance(0.12);
+    boolean lengthy = dice.chance(0.12) || hasBadNodes;
     return new RunSettings(
         nodes,
         seedNodes,
@@ -63,18 +70,20 @@ public record RunSettings(
         dice.scaled(micros(300), millis(8)),
         dice.scaled(micros(30), millis(3)),
         dice.chance(0.3) ? 0 : dice.scaled(micros(20), millis(2)),
-        dice.chance(0.3) ? dice.scaled(millis(500), seconds(4)) : seconds(600),
+        dice.chance(0.3) ? dice.scaled(millis(500), seconds(hasBadNodes ? 15 : 4)) : seconds(600),
         dice.chance(0.5) ? seconds(1) : RestartWait.NO_LIMIT,
         faults.isEmpty() ? List.of(FaultKind.POWER_CUT, FaultKind.ISOLATION) : faults,
         Arrays.stream(Moment.values()).filter(_ -> dice.chance(0.3)).toList(),
-        dice.scaled(millis(lengthy ? 400 : 60), millis(lengthy ? 3_000 : 1_500)),
-        dice.scaled(millis(200), seconds(lengthy ? 40 : 5)),
+        dice.scaled(millis(lengthy ? 400 : 60), millis(lengthy ? 3_000 : 1_500))
+            * (hasBadNodes ? 3 : 1),
+        dice.scaled(millis(200), seconds(lengthy && !hasBadNodes ? 40 : 5)),
         lengthy ? dice.scaled(seconds(25), seconds(70)) : dice.scaled(seconds(4), seconds(16)),
         dice.scaled(millis(lengthy ? 20 : 2), millis(lengthy ? 200 : 40)),
         (int) dice.scaled(20, 12_000),
-        dice.chance(lengthy ? 0.8 : 0.4),
+        dice.chance(lengthy && !hasBadNodes ? 0.8 : 0.4),
         faults.contains(FaultKind.COPIED_FOLDER) && dice.chance(0.2),
-        dice.chance(0.5) ? 0 : (int) dice.scaled(2, 1_000));
+        dice.chance(0.5) ? 0 : (int) dice.scaled(2, 1_000),
+        hasBadNodes);
   }
 
   /** Whoever limits the restart wait says that no disk goes back while its peers are away. */

@@ -25,6 +25,7 @@ final class SeededRun {
       int faults,
       long elections,
       long entries,
+      long spares,
       Liveness.Tally probes,
       boolean excusedAnOverloadedDisk) {
     static Summary of(Simulation simulation, int faults, Liveness.Tally probes, boolean excused) {
@@ -35,6 +36,7 @@ final class SeededRun {
           faults,
           partitions.stream().mapToLong(PartitionHistory::elections).sum(),
           partitions.stream().mapToLong(partition -> partition.lastCommitted().index).sum(),
+          partitions.stream().mapToLong(partition -> partition.copies.sparesThatVoted()).sum(),
           probes,
           excused);
     }
@@ -57,8 +59,21 @@ final class SeededRun {
   /** With {@code hasLongFaults}, those in force halfway last for five minutes to three hours. */
   static Summary run(
       long seed, @Nullable Consumer<String> trace, boolean hasArchive, boolean hasLongFaults) {
+    return run(seed, trace, hasArchive, hasLongFaults, false);
+  }
+
+  static Summary withBadNodes(long seed, @Nullable Consumer<String> trace, boolean hasArchive) {
+    return run(seed, trace, hasArchive, false, true);
+  }
+
+  private static Summary run(
+      long seed,
+      @Nullable Consumer<String> trace,
+      boolean hasArchive,
+      boolean hasLongFaults,
+      boolean hasBadNodes) {
     var dice = new Dice(new SplittableRandom(~seed));
-    RunSettings settings = RunSettings.draw(dice);
+    RunSettings settings = RunSettings.draw(dice, hasBadNodes);
     Simulation simulation = settings.setup(seed).archive(hasArchive).trace(trace).startUnformed();
     simulation.usesFrontDoor = true;
     simulation.trace.add("", () -> "seed " + seed + ": " + settings);

@@ -81,11 +81,18 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--long-faults", description = "Let some faults last for up to three hours.")
   boolean longFaults;
 
+  // This has spares vote in most runs, where ordinary faults are mostly too short for that. It is
+  // off since such a run takes some times as long. Turn it on after changing spares, memberships or
+  // placements. See journal/spares-model.md.
+  @Option(names = "--spares", description = "Let one node after another be bad for many seconds.")
+  boolean spares;
+
   private final LongSummaryStatistics simulatedNanos = new LongSummaryStatistics();
   private Liveness.Tally probes = Liveness.Tally.NONE;
   private long faults;
   private long elections;
   private long entries;
+  private long sparesThatVoted;
   private long failures;
   private long runsWithAnOverloadedDisk;
 
@@ -95,10 +102,17 @@ public final class Simulate implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (spares && (restores || crowds || longFaults)) {
+      System.err.println("--spares goes only with --archive, --transactions and --recoveries");
+      return 2;
+    }
     return replayed != null ? replay(replayed) : runMany();
   }
 
   private SeededRun.Summary run(long seed, @Nullable Consumer<String> trace) {
+    if (spares) {
+      return runWithSpares(seed, trace);
+    }
     if (transactions && !restores) {
       return TransactionRun.run(seed, trace, archive, TransactionWorkload.Plant.NONE);
     }
@@ -121,6 +135,16 @@ public final class Simulate implements Callable<Integer> {
       return SeededRun.Summary.of(run.run(), 0, Liveness.Tally.NONE, false);
     }
     return SeededRun.run(seed, trace, archive, longFaults);
+  }
+
+  private SeededRun.Summary runWithSpares(long seed, @Nullable Consumer<String> trace) {
+    if (recoveries) {
+      Simulation simulation = RecoveryRun.withSpares(seed, trace, archive).run();
+      return SeededRun.Summary.of(simulation, 0, Liveness.Tally.NONE, false);
+    }
+    return transactions
+        ? TransactionRun.withBadNodes(seed, trace, archive)
+        : SeededRun.withBadNodes(seed, trace, archive);
   }
 
   private int replay(long seed) throws IOException {
@@ -157,7 +181,8 @@ public final class Simulate implements Callable<Integer> {
         (com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     System.out.printf(
         "%d seeds passed and %d failed in %d s, at %.3f s of CPU a seed. Those that passed had"
-            + " %.1f simulated hours, %d faults, %d elections and %d committed entries.%n",
+            + " %.1f simulated hours, %d faults, %d elections, %d spares that voted and %d"
+            + " committed entries.%n",
         passed,
         failures,
         Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
@@ -165,6 +190,7 @@ public final class Simulate implements Callable<Integer> {
         simulatedNanos.getSum() / 3.6e12,
         faults,
         elections,
+        sparesThatVoted,
         entries);
     System.out.printf(
         "They saved %d publishes that were owed: %d during faults, and %d of those after a wait.%n",
@@ -197,6 +223,7 @@ public final class Simulate implements Callable<Integer> {
     runsWithAnOverloadedDisk += summary.excusedAnOverloadedDisk() ? 1 : 0;
     elections += summary.elections();
     entries += summary.entries();
+    sparesThatVoted += summary.spares();
     digest += summary.fingerprint();
     if (simulatedNanos.getCount() % PROGRESS_EVERY == 0) {
       System.out.println(simulatedNanos.getCount() + " passed");
@@ -208,7 +235,8 @@ public final class Simulate implements Callable<Integer> {
     String what =
         failure instanceof Invariant.Violation ? failure.getMessage() : failure.toString();
     System.out.printf(
-        "FAILED, replay with bin/simulate%s%s --seed %d: %s%n",
+        "FAILED, replay with bin/simulate%s%s%s --seed %d: %s%n",
+        spares ? " --spares" : "",
         transactions
             ? " --transactions"
             : crowds

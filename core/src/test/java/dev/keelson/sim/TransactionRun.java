@@ -24,7 +24,21 @@ final class TransactionRun {
       @Nullable Consumer<String> trace,
       boolean hasArchive,
       TransactionWorkload.Plant plant) {
-    RunSettings settings = RunSettings.draw(new Dice(new SplittableRandom(~seed)));
+    return run(seed, trace, hasArchive, plant, false);
+  }
+
+  static SeededRun.Summary withBadNodes(
+      long seed, @Nullable Consumer<String> trace, boolean hasArchive) {
+    return run(seed, trace, hasArchive, TransactionWorkload.Plant.NONE, true);
+  }
+
+  private static SeededRun.Summary run(
+      long seed,
+      @Nullable Consumer<String> trace,
+      boolean hasArchive,
+      TransactionWorkload.Plant plant,
+      boolean hasBadNodes) {
+    RunSettings settings = RunSettings.draw(new Dice(new SplittableRandom(~seed)), hasBadNodes);
     boolean deletes = hasArchive && seed % 2 == 0;
     Setup setup = settings.setup(seed).archive(hasArchive).trace(trace);
     Simulation simulation =

@@ -6,6 +6,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.state.ArchiveCommand;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayDeque;
@@ -29,31 +30,60 @@ public final class ArchiveChecker {
   private void check() {
     for (Placement placement : simulation.metadata().placements()) {
       PartitionHistory partition = simulation.history.of(placement.partitionId());
-      List<ObjectName> stored =
-          simulation.bucket().keysOf(partition.partitionId).stream()
-              .map(SimBucket::nameIn)
-              .sorted(Comparator.comparingLong(ObjectName::endOffset))
-              .toList();
+      List<ObjectName> stored = objectsOf(partition, simulation);
       for (SimNode node : simulation.nodes()) {
         WatchedLog log = node.log(partition.partitionId);
         if (log != null
             && !partition.mayLoseCommits
             && partition.partitionId != Cluster.CONTROLLER_PARTITION) {
-          requireCovered(partition, log, stored, node);
+          requireCovered(partition, log, stored, node, !hasOrdinarySlot(node, log, placement));
         }
       }
     }
   }
 
-  /** Every single replica must be whole, together with the bucket. */
-  private static void requireCovered(
-      PartitionHistory partition, WatchedLog log, List<ObjectName> stored, SimNode node) {
-    long offset = Math.max(partition.lastCommitted().startOffset, log.last().startOffset);
+  private static boolean hasOrdinarySlot(SimNode node, WatchedLog log, Placement placement) {
+    var slot = new ReplicaSlot(node.id(), log.generation());
+    return placement.slots().contains(slot) || placement.leaving().contains(slot);
+  }
+
+  private static List<ObjectName> objectsOf(PartitionHistory partition, Simulation simulation) {
+    return simulation.bucket().keysOf(partition.partitionId).stream()
+        .map(SimBucket::nameIn)
+        .sorted(Comparator.comparingLong(ObjectName::endOffset))
+        .toList();
+  }
+
+  /** The first offset from {@code offset} on that the bucket lacks. */
+  static long endOfRunFrom(long offset, Simulation simulation, PartitionHistory partition) {
+    return endOfRunFrom(offset, objectsOf(partition, simulation));
+  }
+
+  private static long endOfRunFrom(long offset, List<ObjectName> stored) {
+    long end = offset;
     for (ObjectName name : stored) {
-      if (name.firstOffset() <= offset) {
-        offset = Math.max(offset, name.endOffset());
+      if (name.firstOffset() <= end) {
+        end = Math.max(end, name.endOffset());
       }
     }
+    return end;
+  }
+
+  /**
+   * Every single replica must be whole, together with the bucket. A spare must be so from where it
+   * began, and {@link SavedCopies} looks after what is older.
+   */
+  private static void requireCovered(
+      PartitionHistory partition,
+      WatchedLog log,
+      List<ObjectName> stored,
+      SimNode node,
+      boolean isSpare) {
+    long offset = Math.max(partition.lastCommitted().startOffset, log.last().startOffset);
+    if (isSpare) {
+      offset = Math.max(offset, partition.copies.firstOffsetOf(log.member()));
+    }
+    offset = endOfRunFrom(offset, stored);
     if (offset < log.startOffset()) {
       throw Invariant.EVERY_MESSAGE_HAS_A_PLACE.broken(
           "%s has %s from %d, and the bucket lacks %d"

@@ -20,6 +20,13 @@ public enum Invariant {
    */
   COMMITTED_IS_DURABLE_ON_MAJORITY,
   /**
+   * Each saved message stays fsynced on a majority of the voters by which the last commit was
+   * counted, unless it is trimmed or in the bucket. A lost disk counts for what it held.
+   */
+  SAVED_STAYS_ON_MAJORITY,
+  /** At most one vote lacks history, and no whole log is deleted that such a vote stands in for. */
+  SPARE_TAKES_NO_LOGS_PLACE,
+  /**
    * Membership changes by one voter, or by one step of a joint swap, at a time, and only after the
    * previous change and an entry of the leader's term have committed.
    */

@@ -51,6 +51,7 @@ public final class PartitionHistory {
   public final ResponseChecker answers = new ResponseChecker(this);
   public final CompactionChecker compaction = new CompactionChecker(this);
   public final SettingsHistory settings = new SettingsHistory(this);
+  public final SavedCopies copies = new SavedCopies(this);
   private final RunHistory history;
   private final List<WrittenEntry> byIndex = new ArrayList<>();
   private final List<WrittenEntry> committed = new ArrayList<>();
@@ -142,7 +143,7 @@ public final class PartitionHistory {
   }
 
   /** The sets of voters that must each give a majority: during a swap, the old and the new. */
-  private List<List<Long>> electoratesAt(WrittenEntry entry) {
+  List<List<Long>> electoratesAt(WrittenEntry entry) {
     List<Long> voters = votersAt(entry);
     if (entry.membership == null || !entry.membership.swapping()) {
       return List.of(voters);
@@ -295,6 +296,7 @@ public final class PartitionHistory {
         || Objects.requireNonNull(leader.log(partitionId)).generation() < version) {
       return;
     }
+    copies.forgetVoters();
     opening.recoveryVersion = version;
     opening.membership = Membership.initial(placement.initialVoters());
     while (version > recoveryVersion && !opening.includes(lastCommitted())) {
@@ -317,6 +319,7 @@ public final class PartitionHistory {
     isSealed = false;
     membershipChanges.clear();
     durable.clear();
+    copies.forgetVoters();
     RestorePoint seed =
         point.seedTerm() == 0
             ? null
@@ -377,6 +380,7 @@ public final class PartitionHistory {
   }
 
   private void giveUpLastCommitted() {
+    copies.forgetVoters();
     compaction.givenUp(lastCommitted());
     answers.givenUp(committed.removeLast());
   }
@@ -502,6 +506,7 @@ public final class PartitionHistory {
     }
     boolean first = lastCommitted().term != entry.term;
     recordCommitted(entry);
+    copies.committedBy(last, node);
     history.reached(first ? Moment.FIRST_COMMIT : Moment.COMMIT, node, partitionId);
   }
 
@@ -532,6 +537,24 @@ public final class PartitionHistory {
             ended ->
                 ended.fsynced.includes(entry)
                     && leader.isShardLinkedToProcess(partitionId, ended.process));
+  }
+
+  /** The offset after the saved messages that the member has fsynced, or had before a rollback. */
+  long savedEndOf(long member) {
+    return Stream.concat(
+            Stream.ofNullable(durable.get(member)),
+            rollbacks.getOrDefault(member, List.of()).stream().map(Rollback::lost))
+        .mapToLong(this::savedEndOf)
+        .max()
+        .orElse(0);
+  }
+
+  private long savedEndOf(WrittenEntry last) {
+    WrittenEntry at = last;
+    while (!at.equals(committedAt(at.index))) {
+      at = at.previous();
+    }
+    return at.endOffset;
   }
 
   private boolean holds(long member, WrittenEntry entry) {

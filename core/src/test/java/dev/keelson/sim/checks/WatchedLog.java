@@ -69,6 +69,7 @@ public final class WatchedLog implements StoredLog {
       unsynced.addFirst(new Unsynced(0, at));
     }
     history.recovered(member(), durable, node.previousProcessId());
+    noteStart();
   }
 
   /** The last entry of a log that recovery has found, once the log has been checked. */
@@ -110,8 +111,16 @@ public final class WatchedLog implements StoredLog {
     }
     if (!durable.equals(before)) {
       history.fsynced(member(), durable);
+      noteStart();
     }
     return durable;
+  }
+
+  /** An empty log may be one that has lost what its member still counts for. */
+  private void noteStart() {
+    if (durable.index > 0) {
+      history.copies.holdsFrom(member(), log.startOffset());
+    }
   }
 
   @Override
@@ -159,7 +168,9 @@ public final class WatchedLog implements StoredLog {
       throw Invariant.COMMITTED_NEVER_CHANGES.broken(
           "%s starts %s at %s, where %s is committed".formatted(node, history, base, start));
     }
+    durable();
     log.reset(base, startOffset, snapshot);
+    history.copies.startedAgain(member(), startOffset, node);
     last = start;
     durable = start.upTo(0);
     unsynced.clear();
@@ -232,6 +243,9 @@ public final class WatchedLog implements StoredLog {
   public void delete() {
     node.trace(() -> history + " is deleted");
     durable();
+    if (node.isRunning() && !node.promises.wasTamperedWith()) {
+      history.copies.deleted(member(), node);
+    }
     onDelete.run();
     log.delete();
   }

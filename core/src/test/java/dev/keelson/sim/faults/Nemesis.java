@@ -28,6 +28,17 @@ public final class Nemesis {
   private static final int MAX_AMBUSHES = 25;
   private static final long UNLIMITED_BYTES = 1L << 40;
 
+  private static final List<FaultKind> GIVEN_SPARES =
+      List.of(
+          FaultKind.FROZEN_DISK,
+          FaultKind.FROZEN_DISK,
+          FaultKind.SLOW_DISK,
+          FaultKind.POWER_CUT,
+          FaultKind.CRASH,
+          FaultKind.PAUSE,
+          FaultKind.ISOLATION,
+          FaultKind.STUTTER);
+
   public final FaultsInForce faults;
   public final Rollbacks rollbacks;
   private final Simulation simulation;
@@ -69,6 +80,20 @@ public final class Nemesis {
     }
     hold(false);
     strikeLater();
+    if (settings.hasBadNodes()) {
+      makeANodeBad();
+    }
+  }
+
+  /** The next such fault may begin before this one has ended, and may strike one of its spares. */
+  private void makeANodeBad() {
+    long forNanos = dice.scaled(seconds(3), seconds(25));
+    if (mayStrike()) {
+      inflict(dice.pick(GIVEN_SPARES), anyNode(), forNanos);
+    }
+    if (!stopped) {
+      simulation.after(dice.scaled(forNanos / 3, 2 * forNanos), this::makeANodeBad);
+    }
   }
 
   /** Inflicts nothing more, and leaves what is broken as it is. */
