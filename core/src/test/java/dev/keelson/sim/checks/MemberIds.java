@@ -25,7 +25,7 @@ public final class MemberIds {
   public static boolean exists(long member, Placement placement, Simulation simulation) {
     Integer incarnation = simulation.node(ReplicaSlot.nodeOf(member)).promises.incarnation();
     return incarnation != null
-        && Stream.concat(placement.slots().stream(), placement.leaving().stream())
+        && placement.allSlots().stream()
             .anyMatch(slot -> slot.member(incarnation) == member);
   }
 
