@@ -6,7 +6,6 @@ import dev.keelson.raft.Membership;
 import dev.keelson.sim.Simulation;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Helpers that count and print Raft's member ids; see {@link ReplicaSlot#member}. */
@@ -25,8 +24,7 @@ public final class MemberIds {
   public static boolean exists(long member, Placement placement, Simulation simulation) {
     Integer incarnation = simulation.node(ReplicaSlot.nodeOf(member)).promises.incarnation();
     return incarnation != null
-        && placement.allSlots().stream()
-            .anyMatch(slot -> slot.member(incarnation) == member);
+        && placement.allSlots().stream().anyMatch(slot -> slot.member(incarnation) == member);
   }
 
   static String describe(List<Long> members) {
