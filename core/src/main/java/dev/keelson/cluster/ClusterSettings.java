@@ -16,6 +16,8 @@ import dev.keelson.schema.Release;
  *     the balancing of load
  * @param rebuildAfterNanos how long a node may be down before its replicas are rebuilt elsewhere.
  *     The value that counts is that of the node which leads the controller.
+ * @param growsController whether the controller may have five replicas. It is false only in the
+ *     simulator, for stories that need nodes which hold none.
  */
 public record ClusterSettings(
     String rack,
@@ -25,6 +27,7 @@ public record ClusterSettings(
     int maxReplicas,
     int capacity,
     long rebuildAfterNanos,
+    boolean growsController,
     Release release) {
 
   public static final long DEFAULT_REBUILD_AFTER_NANOS = Nanos.seconds(600);

@@ -48,9 +48,10 @@ class LargeClusterTest {
     cluster.runFor(seconds(3));
     report("links a node: %s".formatted(links));
     report("idle frames a second a node: %d".formatted((sentFrames() - frames) / 3 / NODES));
-    // Six in copysets and four on the rings. The controller's three replicas have each other too.
+    // Six in copysets and four on the rings. The controller's five replicas have each other too.
+    List<Integer> controllers = cluster.metadata().placements().getFirst().replicas();
     assertThat(cluster.nodes())
-        .allMatch(node -> node.core().peers().up().size() <= (node.id() <= 3 ? 12 : 10));
+        .allMatch(node -> node.core().peers().up().size() <= (controllers.contains(node.id()) ? 14 : 10));
 
     loseTenNodes();
   }

@@ -10,6 +10,7 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,11 @@ class ManyFailuresTest {
               100 * NODES)
           .requestTimeoutNanos(millis(500));
   private final Simulation cluster = load.cluster;
+
+  @BeforeEach
+  void letTheControllerGrow() {
+    cluster.await("five voters", () -> cluster.votersOf(0).getFirst().size() == 5);
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"cut", "crash", "power"})

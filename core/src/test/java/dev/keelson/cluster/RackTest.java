@@ -14,6 +14,7 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -108,7 +109,9 @@ class RackTest {
    */
   @Test
   void noMoveLetsTwoVotersShareARackOnItsWay() {
-    var cluster = start("a,b,c").withStreams("s", 36);
+    racks.addAll(List.of("a", "b", "c"));
+    var setup = Simulation.setup(3).smallController().racks(id -> racks.get(id - 1));
+    var cluster = setup.start().withStreams("s", 36);
     for (String rack : "c,a,b,b,c,a".split(",", -1)) {
       racks.add(rack);
       cluster.addNode();
@@ -153,8 +156,11 @@ class RackTest {
   }
 
   private void expectOneReplicaInEachRack(Simulation cluster) {
-    assertThat(cluster.metadata().placements())
+    assertThat(Stories.partitionsOf(cluster))
         .allSatisfy(
             p -> assertThat(racksOf(p.replicas())).containsExactlyInAnyOrder("a", "b", "c"));
+    List<String> controllers = racksOf(cluster.metadata().placements().getFirst().replicas());
+    assertThat(List.of("a", "b", "c"))
+        .allMatch(rack -> 2 * Collections.frequency(controllers, rack) < controllers.size());
   }
 }

@@ -28,6 +28,7 @@ class ReassignmentTest {
   @Test
   void aBalancedHealthyClusterMovesNothingThroughARollingRestart() {
     var cluster = Simulation.ofNodes(6).withStreams("s", 50);
+    awaitNoMoves(cluster);
     List<Placement> before = cluster.metadata().placements();
 
     for (SimNode node : cluster.nodes()) {

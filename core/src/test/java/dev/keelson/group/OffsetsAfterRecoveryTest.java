@@ -31,7 +31,7 @@ class OffsetsAfterRecoveryTest {
   @CsvSource({"false, false", "true, false", "false, true"})
   void offsetOfAPartitionThatTheRecoveryLacksWaitsForTheMerge(
       boolean isAdded, boolean commitsInANamesake) {
-    var rig = new GroupCluster(Simulation.setup(7).start());
+    var rig = new GroupCluster(Simulation.setup(7).smallController().start());
     Simulation cluster = rig.cluster;
     var operator = new Operator(cluster);
     List<SimNode> voters = cluster.nodes().subList(0, 3);
@@ -84,7 +84,7 @@ class OffsetsAfterRecoveryTest {
   @ParameterizedTest
   @ValueSource(ints = {8, 11})
   void offsetsComeBackOnceIfTheRecoveryLackedTheGroupsTopicAndAnotherWasMade(int itsPartitions) {
-    Simulation cluster = Simulation.setup(7).start();
+    Simulation cluster = Simulation.setup(7).smallController().start();
     var operator = new Operator(cluster);
     SimNode survivor = cluster.node(7);
     cluster.runFor(seconds(5));

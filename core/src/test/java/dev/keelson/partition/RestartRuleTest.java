@@ -130,7 +130,7 @@ class RestartRuleTest extends OnePartition {
   @Test
   void rebootedReplicaThatIsBehindTakesPartWithoutTheController() {
     var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 3)));
-    cluster = Simulation.ofNodes(5).withTopics(List.of(scans));
+    cluster = Simulation.setup(5).smallController().start().withTopics(List.of(scans));
     cluster.runFor(seconds(2));
     assertThat(cluster.votersOf(CONTROLLER_PARTITION)).containsExactly(List.of(1, 2, 3));
     cluster.node(3).cutPower();
@@ -677,7 +677,7 @@ class RestartRuleTest extends OnePartition {
   @Test
   void cloneAndItsOriginalLoseNothingThoughAPeerThatMetTheCloneGoesBack() {
     var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 6)));
-    cluster = Simulation.ofNodes(6).withTopics(List.of(scans));
+    cluster = Simulation.setup(6).smallController().start().withTopics(List.of(scans));
     leader = cluster.node(4);
     suspect = cluster.node(5);
     stale = cluster.node(6);
@@ -719,7 +719,7 @@ class RestartRuleTest extends OnePartition {
   /** Node 5 has never met the clone. Only the metadata tells the original of it. */
   @Test
   void originalDoesNotMisleadAPartitionThatWasCreatedWhileItsCloneRan() {
-    cluster = Simulation.ofNodes(5);
+    cluster = Simulation.setup(5).smallController().start();
     leader = cluster.node(1);
     suspect = cluster.node(4);
     stale = cluster.node(5);
@@ -749,7 +749,7 @@ class RestartRuleTest extends OnePartition {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void originalDoesNotMisleadReplicasThatWereAddedAfterItsCloneRan(boolean newcomersRestart) {
-    Setup setup = Simulation.setup(8);
+    Setup setup = Simulation.setup(8).smallController();
     var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 6)));
     cluster = setup.start().withTopics(List.of(scans));
     suspect = cluster.node(5);
@@ -817,7 +817,7 @@ class RestartRuleTest extends OnePartition {
   /** The registration of the first boot waits in a paused seed until the second has a record. */
   @Test
   void nodeDoesNotTakeItsEarlierBootForAClone() {
-    cluster = Simulation.ofNodes(5);
+    cluster = Simulation.setup(5).smallController().start();
     suspect = cluster.node(4);
     cluster.runFor(seconds(3));
     cluster.node(1).pause();
@@ -855,7 +855,7 @@ class RestartRuleTest extends OnePartition {
 
   /** The limit passes before the node can register. */
   private void rebootWithALimitAndRemoveIt(long inTouchNanos) {
-    Setup setup = Simulation.setup(5);
+    Setup setup = Simulation.setup(5).smallController();
     formWithScansOnOneFourAndFive(setup);
     suspect.cutPower();
     suspect.start();
@@ -891,7 +891,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   void commandThatFrozenDisksCannotSaveKeepsNoNodeFromConfirmingItsMetadata() {
-    formWithScansOnOneFourAndFive(Simulation.setup(5));
+    formWithScansOnOneFourAndFive(Simulation.setup(5).smallController());
     List.of(2, 3).forEach(node -> cluster.node(node).disk().freeze());
     var member = stale.core().cluster();
     var results = new ArrayList<CommandResult>();
@@ -910,7 +910,7 @@ class RestartRuleTest extends OnePartition {
 
   /** A secured node lets nobody in until the controller has answered it. */
   private void rebootAfterAFreezeOf(long nanos) {
-    formWithScansOnOneFourAndFive(Simulation.setup(5));
+    formWithScansOnOneFourAndFive(Simulation.setup(5).smallController());
     List<SimDisk> frozen = List.of(cluster.node(2).disk(), cluster.node(3).disk());
     frozen.forEach(SimDisk::freeze);
     cluster.runFor(nanos);
@@ -932,7 +932,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   void nodeThatHasFoundACloneWaitsForNobodyAtItsNextCleanStart() {
-    formWithScansOnOneFourAndFive(Simulation.setup(5));
+    formWithScansOnOneFourAndFive(Simulation.setup(5).smallController());
     var clone =
         new RecordedStart(
             suspect.store().incarnation(),
@@ -979,7 +979,7 @@ class RestartRuleTest extends OnePartition {
   /** The record of its own reboot is no clone's, however often the process starts again. */
   @Test
   void nodeThatWasOnlyDownWhileAPartitionWasCreatedWaitsForNobody() {
-    cluster = Simulation.ofNodes(5);
+    cluster = Simulation.setup(5).smallController().start();
     suspect = cluster.node(4);
     suspect.cutPower();
     suspect.start();
@@ -1023,7 +1023,7 @@ class RestartRuleTest extends OnePartition {
   @ParameterizedTest
   @ValueSource(ints = {300, 600, 1_000, 2_000})
   void firstNodeThatRebootsBeforeTheControllerHasOthersCallsAllThatItKnows(int afterMillis) {
-    cluster = Simulation.setup(12).seedNodes(1).startUnformed();
+    cluster = Simulation.setup(12).smallController().seedNodes(1).startUnformed();
     suspect = cluster.node(1);
     cluster.await("the others", () -> suspect.metadata().nodes().size() == 12);
     cluster.runFor(millis(afterMillis));
@@ -1116,7 +1116,7 @@ class RestartRuleTest extends OnePartition {
   @Test
   void onlyVoterThatGoesBackToBeforeItWasMovedAwayNeverLeads() {
     var scans = new NewTopic("scans", 1, 1, TopicSettings.DEFAULT, List.of(List.of(4)));
-    cluster = Simulation.ofNodes(5).withTopics(List.of(scans));
+    cluster = Simulation.setup(5).smallController().start().withTopics(List.of(scans));
     suspect = cluster.node(4);
     cluster.runFor(seconds(3));
     SimDisk.Backup backup = suspect.disk().backup();
@@ -1206,7 +1206,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   void powerCutDoesNotMakeAClusterWaitForNodesThatItHadAlreadyReplaced() {
-    cluster = Simulation.setup(5).rebuildAfterNanos(seconds(5)).start().withStreams("s", 10);
+    cluster = Simulation.setup(5).smallController().rebuildAfterNanos(seconds(5)).start().withStreams("s", 10);
     List<SimNode> left = cluster.nodes().subList(2, 5);
     for (SimNode lost : cluster.nodes().subList(0, 2)) {
       lost.cutPower();
@@ -1288,7 +1288,7 @@ class RestartRuleTest extends OnePartition {
   @Test
   void onlyVoterThatGoesBackToBeforeItHadOthersSavesNothing() {
     var scans = new NewTopic("scans", 1, 1, TopicSettings.DEFAULT, List.of(List.of(4)));
-    cluster = Simulation.ofNodes(6).withTopics(List.of(scans));
+    cluster = Simulation.setup(6).smallController().start().withTopics(List.of(scans));
     suspect = cluster.node(4);
     cluster.runFor(seconds(3));
     SimDisk.Backup backup = suspect.disk().backup();
@@ -1310,7 +1310,7 @@ class RestartRuleTest extends OnePartition {
   @Test
   void cloneThatHasMetThreeOfFourOtherVotersLosesNothingThatItsOriginalSaves() {
     var scans = new NewTopic("scans", 1, 5, TopicSettings.DEFAULT, List.of(List.of(4, 5, 6, 7, 8)));
-    cluster = Simulation.ofNodes(8).withTopics(List.of(scans));
+    cluster = Simulation.setup(8).smallController().start().withTopics(List.of(scans));
     leader = cluster.node(4);
     suspect = cluster.node(5);
     cluster.runFor(seconds(3));
@@ -1344,7 +1344,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   void replicaOfFiveThatHasNoWitnessStopsNothingAndTakesPartOnTheOperatorsWord() {
-    cluster = Simulation.ofNodes(5).withStream("scans", 5);
+    cluster = Simulation.setup(5).smallController().start().withStream("scans", 5);
     List<SimNode> followers = cluster.followersOf("scans");
     leader = cluster.leaderOf("scans");
     followers.get(0).cutPower();

@@ -27,6 +27,7 @@ public final class Setup {
   int seedNodes;
   int firstSeed = 1;
   boolean founds = true;
+  private boolean growsController = true;
   IntFunction<String> rackOf = _ -> "";
   public IntFunction<StoreSettings> store = node -> SimDisk.settings(node, 1 << 20);
   long unansweredBytes = 1 << 20;
@@ -56,6 +57,12 @@ public final class Setup {
 
   public Setup seed(long value) {
     seed = value;
+    return this;
+  }
+
+  /** Keeps the controller at three replicas, so that a story can tell its nodes from the others. */
+  public Setup smallController() {
+    growsController = false;
     return this;
   }
 
@@ -232,6 +239,7 @@ public final class Setup {
             maxReplicas.applyAsInt(id),
             capacity,
             rebuildAfterNanos,
+            growsController,
             releaseOf.apply(id));
     return new Core.Settings(
         id,

@@ -312,6 +312,7 @@ public final class ServerCommand implements Callable<Integer> {
             archiving == null ? memory().maxReplicas() : memory().maxArchivedReplicas(),
             capacity,
             Nanos.seconds(Math.min(rebuildAfterSeconds, Integer.MAX_VALUE)),
+            /* growsController= */ true,
             Release.ofThisBuild(Version.current()).limitedTo(maxFeatureLevel)),
         new BrokerSettings(autoCreateTopics, defaultPartitions),
         new MqttSettings(topicMap(), autoCreateTopics ? defaultPartitions : 0),

@@ -151,7 +151,7 @@ public final class Controller {
     this.absences = absences;
     log = new ControllerLog(loop, leadership, cache);
     placer = new Placer(node -> health.canTakeReplicas(node) && rollCall.isPresent(node));
-    mover = new ReplicaMover(loop, health, placer, leaders, settings.rebuildAfterNanos());
+    mover = new ReplicaMover(loop, health, placer, leaders, settings);
     balancer =
         new TrafficBalancer(loop, cache::metadata, survey::ask, health::canBePreferred, mover);
     this.announcedEpoch = announcedEpoch;

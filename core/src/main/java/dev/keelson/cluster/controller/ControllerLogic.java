@@ -28,6 +28,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Capacity;
+import dev.keelson.cluster.placement.ControllerReplicas;
 import dev.keelson.cluster.placement.FreedRoom;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.returned.Ledger;
@@ -702,7 +703,7 @@ final class ControllerLogic {
     boolean tooFewNodes =
         widestCreated > others
             || delta.committed().samplePlacements().stream()
-                .anyMatch(p -> p.slots().size() > others);
+                .anyMatch(p -> ControllerReplicas.fewestFor(p) > others);
     nodesInService = UNCOUNTED;
     if (tooFewNodes) {
       return Verdict.NOT_ENOUGH_NODES;

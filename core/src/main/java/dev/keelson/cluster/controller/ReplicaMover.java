@@ -3,6 +3,7 @@ package dev.keelson.cluster.controller;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.balance.TrafficBalancer;
 import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.metadata.Change;
@@ -12,6 +13,7 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Node.State;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.placement.Capacity;
+import dev.keelson.cluster.placement.ControllerReplicas;
 import dev.keelson.cluster.placement.PinnedRepair;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.placement.Racks;
@@ -46,7 +48,6 @@ final class ReplicaMover implements TrafficBalancer.Mover {
 
   private static final long CHECK_GAP_NANOS = Nanos.millis(200);
   private static final int MOVES_AT_ONCE_PER_NODE = 8;
-  private static final int CONTROLLER_REPLICAS = 3;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Loop loop;
@@ -54,6 +55,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   private final Placer placer;
   private final LeaderlessMoves leaderless;
   private final long rebuildAfterNanos;
+  private final boolean growsController;
   private final List<Move> planned = new ArrayList<>();
   private final Set<Long> moving = new TreeSet<>();
   private final Map<Integer, Long> graceUntilNanos = new HashMap<>();
@@ -69,12 +71,13 @@ final class ReplicaMover implements TrafficBalancer.Mover {
       NodeHealth health,
       Placer placer,
       Controller.Leaders leaders,
-      long rebuildAfterNanos) {
+      ClusterSettings settings) {
     this.loop = loop;
     this.health = health;
     this.placer = placer;
     leaderless = new LeaderlessMoves(loop, leaders);
-    this.rebuildAfterNanos = rebuildAfterNanos;
+    rebuildAfterNanos = settings.rebuildAfterNanos();
+    growsController = settings.growsController();
     planAtNanos = loop.nanos() + QUIET_NANOS;
   }
 
@@ -262,33 +265,15 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     }
   }
 
-  /**
-   * Plans the move of the controller partition. Replaces slots on nodes that are out of service,
-   * adds some if the cluster began with too few, and spreads them over the racks: the founders may
-   * all have been in one.
-   */
   private void planController(Placement placement, Metadata metadata) {
-    List<Integer> active = Placer.active(metadata).stream().map(Node::id).toList();
     List<Integer> current = placement.replicas();
     if (current.stream().anyMatch(id -> metadata.node(id) == null)
         || (placement.isMoving() && canFinish(placement))) {
       return;
     }
-    var candidates = new ArrayList<>(current);
-    candidates.retainAll(active);
-    active.stream()
-        .filter(id -> !current.contains(id) && health.keepsUp(id))
-        .forEach(candidates::add);
-    int wanted =
-        candidates.size() >= CONTROLLER_REPLICAS
-            ? Math.max(current.size(), CONTROLLER_REPLICAS)
-            : current.size();
-    if (candidates.size() >= wanted) {
-      // The present slots are the first candidates, so one is given up only for a better spread.
-      List<Integer> to = new Racks(metadata.nodes()).spread(candidates, wanted);
-      if (!Set.copyOf(to).equals(Set.copyOf(current))) {
-        planned.add(new Move(placement, to));
-      }
+    List<Integer> to = ControllerReplicas.wanted(placement, metadata, health::keepsUp, growsController);
+    if (!Set.copyOf(to).equals(Set.copyOf(current))) {
+      planned.add(new Move(placement, to));
     }
   }
 

@@ -72,7 +72,7 @@ public final class Capacity {
   public boolean canDoWithout(int id) {
     long wanted = 0;
     for (var shape : delta.committed().shapes().entrySet()) {
-      wanted += (long) shape.getValue() * shape.getKey().slots().size();
+      wanted += (long) shape.getValue() * ControllerReplicas.fewestFor(shape.getKey());
     }
     long partitions = delta.partitionCount();
     long room = 0;

@@ -14,6 +14,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.placement.ControllerReplicas;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.RecoveryPoint;
@@ -405,7 +406,10 @@ final class RecoveryPlanner {
     List<Integer> before = placement.replicas();
     var chosen = new LinkedHashSet<>(List.of(survivor));
     logs.forEach(log -> chosen.add(log.node()));
-    while (chosen.size() < before.size()) {
+    // Two nodes are enough to run a controller of three. It grows again when there are more.
+    int fewest = ControllerReplicas.fewestFor(placement);
+    int count = chosen.size() <= fewest ? fewest : before.size();
+    while (chosen.size() < count) {
       List<String> racks =
           chosen.stream().map(metadata::node).map(node -> node == null ? "" : node.rack()).toList();
       Node spare =
@@ -424,7 +428,7 @@ final class RecoveryPlanner {
       addedReplicas.incrementAndGet(spare.id());
     }
     chosen.addAll(before);
-    List<Integer> nodes = List.copyOf(chosen).subList(0, before.size());
-    return before.containsAll(nodes) ? before : nodes;
+    List<Integer> nodes = List.copyOf(chosen).subList(0, count);
+    return count == before.size() && before.containsAll(nodes) ? before : nodes;
   }
 }

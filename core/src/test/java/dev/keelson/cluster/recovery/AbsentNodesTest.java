@@ -8,6 +8,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -22,7 +23,7 @@ class AbsentNodesTest {
   private List<SimNode> off;
 
   AbsentNodesTest() {
-    form(3);
+    form(Simulation.setup(5).smallController());
   }
 
   @ParameterizedTest
@@ -71,7 +72,7 @@ class AbsentNodesTest {
 
   @Test
   void controllerOfFiveDoesNotWaitForTwoVotersThatAreDeclaredDead() {
-    form(5);
+    form(Simulation.setup(5).seedNodes(5));
     off.forEach(SimNode::cutPower);
     cluster.runFor(seconds(3));
     off.forEach(node -> cluster.submit(new Command.DeclareDead(node.id())));
@@ -82,11 +83,10 @@ class AbsentNodesTest {
     assertServes();
   }
 
-  private void form(int seeds) {
+  private void form(Setup setup) {
     var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)));
     cluster =
-        Simulation.setup(5)
-            .seedNodes(seeds)
+        setup
             .rebuildAfterNanos(seconds(30))
             .start()
             .withTopics(List.of(scans));

@@ -64,7 +64,7 @@ class HistoryTest {
 
   private boolean resumesAtOnce = true;
   private Runnable beforeTheCut = () -> {};
-  private Simulation cluster = Simulation.ofNodes(5);
+  private Simulation cluster = Simulation.setup(5).smallController().start();
   private Operator operator = new Operator(cluster);
 
   /**
@@ -1663,7 +1663,7 @@ class HistoryTest {
   /** The recovery gives node 1 back its slot in the controller, whose log it has deleted. */
   @Test
   void aLoneSurvivorDoesNotWaitForANodeThatHoldsBackWithNoReplicaOfTheController() {
-    cluster = Simulation.setup(5).rebuildAfterNanos(seconds(5)).start();
+    cluster = Simulation.setup(5).smallController().rebuildAfterNanos(seconds(5)).start();
     operator = new Operator(cluster);
     cluster.runFor(seconds(3));
     for (int replaced : List.of(3, 1)) {
@@ -1725,7 +1725,7 @@ class HistoryTest {
   }
 
   private void ofNodes(int count) {
-    cluster = Simulation.setup(count).start();
+    cluster = Simulation.setup(count).smallController().start();
     operator = new Operator(cluster);
     cluster.runFor(seconds(5));
   }
