@@ -51,7 +51,8 @@ class LargeClusterTest {
     // Six in copysets and four on the rings. The controller's five replicas have each other too.
     List<Integer> controllers = cluster.metadata().placements().getFirst().replicas();
     assertThat(cluster.nodes())
-        .allMatch(node -> node.core().peers().up().size() <= (controllers.contains(node.id()) ? 14 : 10));
+        .allMatch(
+            node -> node.core().peers().up().size() <= (controllers.contains(node.id()) ? 14 : 10));
 
     loseTenNodes();
   }

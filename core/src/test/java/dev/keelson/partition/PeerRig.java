@@ -97,7 +97,8 @@ final class PeerRig {
       var disk = new SimDisk(new SimLoop(scheduler));
       store = DiskStore.open(loop, disk, disk.queues(), SimDisk.settings(id, 256 << 10), _ -> {});
       var cluster =
-          new ClusterSettings("", at, at, at, 1_000, 0, seconds(600), true, Release.ofThisBuild("test"));
+          new ClusterSettings(
+              "", at, at, at, 1_000, 0, seconds(600), true, Release.ofThisBuild("test"));
       core =
           new Core(
               loop,

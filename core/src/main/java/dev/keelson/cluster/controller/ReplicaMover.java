@@ -271,7 +271,8 @@ final class ReplicaMover implements TrafficBalancer.Mover {
         || (placement.isMoving() && canFinish(placement))) {
       return;
     }
-    List<Integer> to = ControllerReplicas.wanted(placement, metadata, health::keepsUp, growsController);
+    List<Integer> to =
+        ControllerReplicas.wanted(placement, metadata, health::keepsUp, growsController);
     if (!Set.copyOf(to).equals(Set.copyOf(current))) {
       planned.add(new Move(placement, to));
     }

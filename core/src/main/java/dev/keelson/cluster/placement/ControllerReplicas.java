@@ -25,15 +25,20 @@ public final class ControllerReplicas {
    * founders may all have been in one. A replica on an active node is given up only for a better
    * spread, or when the controller shrinks.
    */
-  public static List<Integer> wanted(Placement now, Metadata metadata, IntPredicate keepsUp, boolean mayHaveFive) {
+  public static List<Integer> wanted(
+      Placement now, Metadata metadata, IntPredicate keepsUp, boolean mayHaveFive) {
     List<Integer> current = now.replicas();
     List<Integer> active = Placer.active(metadata).stream().map(Node::id).toList();
     var candidates = new ArrayList<>(current);
     candidates.retainAll(active);
-    active.stream().filter(id -> !current.contains(id) && keepsUp.test(id)).forEach(candidates::add);
+    active.stream()
+        .filter(id -> !current.contains(id) && keepsUp.test(id))
+        .forEach(candidates::add);
     var racks = new Racks(metadata.nodes());
     int count =
-        mayHaveFive && suitFive(candidates, racks) ? MOST : candidates.size() < FEWEST ? current.size() : FEWEST;
+        mayHaveFive && suitFive(candidates, racks)
+            ? MOST
+            : candidates.size() < FEWEST ? current.size() : FEWEST;
     if (candidates.size() < count) {
       return current;
     } else if (count < current.size()) {

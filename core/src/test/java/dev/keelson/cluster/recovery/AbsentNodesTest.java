@@ -85,11 +85,7 @@ class AbsentNodesTest {
 
   private void form(Setup setup) {
     var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)));
-    cluster =
-        setup
-            .rebuildAfterNanos(seconds(30))
-            .start()
-            .withTopics(List.of(scans));
+    cluster = setup.rebuildAfterNanos(seconds(30)).start().withTopics(List.of(scans));
     running = cluster.nodes().subList(0, 3);
     off = cluster.nodes().subList(3, 5);
     cluster.runFor(seconds(10));
