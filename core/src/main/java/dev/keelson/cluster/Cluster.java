@@ -5,6 +5,7 @@ import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.partition.Roster;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -78,10 +79,13 @@ public interface Cluster {
    */
   @Nullable LeaderAndEpoch leaderOf(long partitionId);
 
-  /**
-   * The nodes whose replicas, by that leader's last word, have no vote, are out of touch or lag.
-   */
-  List<Integer> replicasBehind(long partitionId);
+  /** That leader's last word on the other replicas. */
+  Roster rosterOf(long partitionId);
+
+  /** The slots' nodes whose replicas, by that word, have no vote, are out of touch or lag. */
+  default List<Integer> replicasBehind(long partitionId) {
+    return rosterOf(partitionId).behind();
+  }
 
   /**
    * Whether the node is believed to be running. A death takes a second or two to be believed, and a

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param minDisks on how many disks a message must be, even while new replicas catch up ({@code
  *     min.insync.replicas})
  * @param hiddenAt the metadata version at which its stream was deleted and hidden, or 0
+ * @param spares a spare's slot is also among {@code slots} if it is to become whole
  */
 public record Assignment(
     long partitionId,
@@ -29,7 +30,8 @@ public record Assignment(
     RecoveryPoint recovery,
     int minDisks,
     long hiddenAt,
-    Resumption resumption) {
+    Resumption resumption,
+    List<Spare> spares) {
   /**
    * The lowest leader epoch and offset from now on. They lie beyond those of other streams that
    * have had this stream's name, whose readers would otherwise pass over its new messages.
@@ -56,7 +58,8 @@ public record Assignment(
         RecoveryPoint.NONE,
         1,
         0,
-        Resumption.NONE);
+        Resumption.NONE,
+        List.of());
   }
 
   public boolean isLeaving(int node) {
@@ -64,7 +67,9 @@ public record Assignment(
   }
 
   public Stream<ReplicaSlot> slotsAndLeaving() {
-    return Stream.concat(slots.stream(), leaving.stream());
+    return Stream.of(slots.stream(), leaving.stream(), spares.stream().map(Spare::slot))
+        .flatMap(some -> some)
+        .distinct();
   }
 
   /** Whether a slot, wanted or leaving, has this member id when its node is at that incarnation. */

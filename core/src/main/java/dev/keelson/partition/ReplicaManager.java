@@ -96,8 +96,8 @@ public interface ReplicaManager {
     /** Has this node's replica of that generation deleted, and an empty one made in its place. */
     void renewSlot(long partitionId, long generation);
 
-    /** Tells all nodes which replicas the leader of this epoch, which is here, cannot count on. */
-    void behind(long partitionId, int epoch, List<Integer> nodes);
+    /** Tells all nodes on which replicas the leader of this epoch, which is here, can count. */
+    void announce(long partitionId, int epoch, Roster roster);
 
     /**
      * Calls back, on the caller's loop, once this node's replicas have been assigned every change

@@ -12,6 +12,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.Roster;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.schema.Release;
@@ -142,8 +143,8 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
-  public List<Integer> replicasBehind(long partitionId) {
-    return behind;
+  public Roster rosterOf(long partitionId) {
+    return new Roster(behind, List.of(), List.of());
   }
 
   @Override

@@ -474,6 +474,7 @@ public final class TrafficBalancer {
       Placement placement = partition.placement();
       return !placement.pinned()
           && !placement.isMoving()
+          && placement.spares().isEmpty()
           && !staysUntilNanos.containsKey(placement.partitionId())
           && placement.equals(delta.placement(placement.partitionId()));
     }

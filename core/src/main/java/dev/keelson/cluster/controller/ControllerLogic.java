@@ -655,7 +655,14 @@ final class ControllerLogic {
     }
     List<Integer> added = nodes.stream().filter(node -> now.slotOf(node) == null).toList();
     TopicSettings settings = topic.settings();
-    if (!isValidAssignment(nodes, added) || settings.objection(nodes.size(), delta) != null) {
+    List<Integer> arriving =
+        nodes.stream()
+            .filter(
+                node ->
+                    added.contains(node)
+                        || (now.hasSpareOn(node) && !now.replicas().contains(node)))
+            .toList();
+    if (!isValidAssignment(nodes, arriving) || settings.objection(nodes.size(), delta) != null) {
       return Verdict.INVALID_ASSIGNMENT;
     } else if (nodes.size() > nodesInService()) {
       return Verdict.NOT_ENOUGH_NODES; // A draining node among them could never be replaced.

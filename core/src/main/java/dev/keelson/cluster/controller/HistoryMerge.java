@@ -21,6 +21,7 @@ import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.placement.NameEnds;
 import dev.keelson.loop.Steps;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.Assignment.Spare;
 import dev.keelson.partition.RecoveryPoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -132,6 +133,9 @@ final class HistoryMerge {
         }
       } else if (isNews.test(History.placementFact(partitionId))) {
         mergePlacement(their, placement);
+      }
+      if (our != null && our.partitionIds().contains(partitionId)) {
+        mergeSpares(placement);
       }
     }
     if (our != null) {
@@ -260,7 +264,11 @@ final class HistoryMerge {
   private void follow(Placement our, Placement their) {
     var leaving = new ArrayList<ReplicaSlot>();
     their.leaving().forEach(slot -> leaving.add(usable(slot, our)));
-    our.allSlots().stream().filter(slot -> their.slotOf(slot.node()) == null).forEach(leaving::add);
+    our.slotsAndLeaving().stream()
+        .filter(
+            slot -> their.slotsAndLeaving().stream().noneMatch(one -> one.node() == slot.node()))
+        .forEach(leaving::add);
+    leaving.removeIf(slot -> our.hasSpareOn(slot.node()));
     var followed =
         new Placement(
             their.partitionId(),
@@ -269,7 +277,39 @@ final class HistoryMerge {
             List.copyOf(leaving),
             their.initialVoters(),
             their.recovery());
-    delta.add(new Change.Placed(followed.withPinned(their.pinned())));
+    List<Spare> spares =
+        our.spares().stream()
+            .filter(
+                spare ->
+                    followed.slotOf(spare.slot().node()) == null
+                        || followed.slots().contains(spare.slot()))
+            .toList();
+    delta.add(
+        new Change.Placed(followed.withPinned(their.pinned()).withSpares(spares, delta.version())));
+  }
+
+  /**
+   * A spare that only the other history has made may vote, so it stays until a leader lets it go.
+   */
+  private void mergeSpares(Placement their) {
+    Placement our = requireNonNull(delta.placement(their.partitionId()));
+    if (fork.isOfRival() || our.recovery().version() != their.recovery().version()) {
+      return;
+    }
+    var spares = new ArrayList<>(our.spares());
+    for (Spare spare : their.spares()) {
+      ReplicaSlot held = our.slotOf(spare.slot().node());
+      if (held == null
+          ? !fork.present().contains(spare.slot().node())
+          : held.equals(spare.slot())
+              && !our.hasSpareOn(held.node())
+              && our.slots().contains(held)) {
+        spares.add(new Spare(spare.slot(), spare.forNode(), false));
+      }
+    }
+    if (!spares.equals(our.spares())) {
+      delta.add(new Change.Placed(our.withSpares(spares, delta.version())));
+    }
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.keelson.cluster.table.PartitionTable;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Roster;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -17,12 +18,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +55,9 @@ public final class LeaderGossip {
 
   private static final int SEVERAL_SOURCES = -1;
 
-  /**
-   * The nodes whose replicas a leader cannot count on. {@code revision} counts the changes within
-   * an epoch.
-   */
-  public record Behind(int revision, List<Integer> nodes) {
-    static final Behind NONE = new Behind(0, List.of());
+  /** {@code revision} counts the changes of the roster within an epoch. */
+  record Behind(int revision, Roster roster) {
+    static final Behind NONE = new Behind(0, Roster.ALL_WELL);
   }
 
   record Announcement(long partitionId, int node, int epoch, Behind behind) {}
@@ -69,6 +70,7 @@ public final class LeaderGossip {
   private final CoalescedTask flood;
   private final PartitionTable<LeaderAndEpoch> leaders = new PartitionTable<>();
   private final PartitionTable<Behind> behind = new PartitionTable<>();
+  private final Set<Long> withReplicasBehind = new LinkedHashSet<>();
   private final List<LongConsumer> listeners = new ArrayList<>();
   private final SequencedSet<Long> unsent = new LinkedHashSet<>();
   private final Map<Integer, TableSender> senders = new HashMap<>();
@@ -105,6 +107,7 @@ public final class LeaderGossip {
     historyId = History.idOf(cache.metadata());
     leaders.clear();
     behind.clear();
+    withReplicasBehind.clear();
     Arrays.fill(digests, 0);
     gossipPeers.broadcastExcept(
         SEVERAL_SOURCES, GossipPeers.message(Kind.LEADERS_WANTED).end().written());
@@ -125,7 +128,16 @@ public final class LeaderGossip {
   }
 
   /** Any loop may ask. */
-  public Behind behind(long partitionId) {
+  public Roster rosterOf(long partitionId) {
+    return behind(partitionId).roster;
+  }
+
+  /** A view, for the control loop. */
+  public Set<Long> partitionsWithReplicasBehind() {
+    return Collections.unmodifiableSet(withReplicasBehind);
+  }
+
+  private Behind behind(long partitionId) {
     return Objects.requireNonNullElse(behind.get(partitionId), Behind.NONE);
   }
 
@@ -134,11 +146,11 @@ public final class LeaderGossip {
   }
 
   /** For a partition that this node leads. */
-  public void announceBehind(long partitionId, int epoch, List<Integer> nodes) {
+  public void announce(long partitionId, int epoch, Roster roster) {
     Behind known = behind(partitionId);
-    if (!known.nodes.equals(nodes)) {
+    if (!known.roster.equals(roster)) {
       learn(
-          self, new Announcement(partitionId, self, epoch, new Behind(known.revision + 1, nodes)));
+          self, new Announcement(partitionId, self, epoch, new Behind(known.revision + 1, roster)));
     }
   }
 
@@ -167,9 +179,9 @@ public final class LeaderGossip {
   private void revise(int source, Announcement heard) {
     Behind known = behind(heard.partitionId);
     boolean contradictsThisLeader =
-        heard.node == self && source != self && !heard.behind.nodes.equals(known.nodes);
+        heard.node == self && source != self && !heard.behind.roster.equals(known.roster);
     if (contradictsThisLeader && heard.behind.revision >= known.revision) {
-      var again = new Behind(heard.behind.revision + 1, known.nodes);
+      var again = new Behind(heard.behind.revision + 1, known.roster);
       put(self, new Announcement(heard.partitionId, self, heard.epoch, again));
     } else if (heard.behind.revision > known.revision) {
       put(source, heard);
@@ -184,6 +196,11 @@ public final class LeaderGossip {
       behind.remove(partitionId);
     } else {
       behind.put(partitionId, heard.behind);
+    }
+    if (heard.behind.roster.behind().isEmpty()) {
+      withReplicasBehind.remove(partitionId);
+    } else {
+      withReplicasBehind.add(partitionId);
     }
     toggleInDigest(partitionId);
     unsentSource = unsent.isEmpty() || unsentSource == source ? source : SEVERAL_SOURCES;
@@ -278,7 +295,28 @@ public final class LeaderGossip {
   }
 
   private static Behind readBehind(Decoder in) {
-    return in.tagged(1, () -> new Behind(in.integer(), in.list(in::integer)), Behind.NONE);
+    Map.Entry<Integer, List<Integer>> first =
+        in.tagged(1, () -> Map.entry(in.integer(), in.list(in::integer)));
+    return first == null
+        ? Behind.NONE
+        : new Behind(
+            first.getKey(),
+            new Roster(
+                first.getValue(),
+                in.tagged(2, () -> in.list(in::integer), List.of()),
+                in.tagged(3, () -> in.list(in::integer), List.of())));
+  }
+
+  private static Encoder write(Encoder out, Behind behind) {
+    Roster roster = behind.roster;
+    Consumer<List<Integer>> nodes = some -> out.list(some, out::number);
+    return out.ignorable(
+            1,
+            behind,
+            Behind.NONE,
+            _ -> out.number(behind.revision).list(roster.behind(), out::number))
+        .ignorable(2, roster.standby(), List.of(), nodes)
+        .ignorable(3, roster.votingSpares(), List.of(), nodes);
   }
 
   private void flood() {
@@ -298,12 +336,7 @@ public final class LeaderGossip {
       LeaderAndEpoch leader = leaders.get(partitionId);
       if (leader != null) {
         out.flag(true).number(partitionId).number(leader.node()).number(leader.epoch());
-        out.ignorable(
-                1,
-                behind(partitionId),
-                Behind.NONE,
-                some -> out.number(some.revision).list(some.nodes, node -> out.number(node)))
-            .end();
+        write(out, behind(partitionId)).end();
       }
     }
     return out.flag(false).ignorable(1, historyId, 0L, out::number).end().written();
@@ -314,6 +347,7 @@ public final class LeaderGossip {
       toggleInDigest(partitionId);
       leaders.remove(partitionId);
       behind.remove(partitionId);
+      withReplicasBehind.remove(partitionId);
     }
   }
 
@@ -334,7 +368,9 @@ public final class LeaderGossip {
     LeaderAndEpoch leader = leaders.get(partitionId);
     Behind lagging = behind(partitionId);
     long revised =
-        lagging.equals(Behind.NONE) ? 0 : Hash.of(lagging.revision, lagging.nodes.hashCode());
+        lagging.equals(Behind.NONE)
+            ? 0
+            : Hash.of(lagging.revision, lagging.roster.behind().hashCode());
     return leader == null ? 0 : Hash.of(partitionId, leader.epoch() + revised);
   }
 }

@@ -46,6 +46,7 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.partition.Roster;
 import dev.keelson.peer.Founder;
 import dev.keelson.peer.Founding;
 import dev.keelson.peer.health.DiskReport.Fitness;
@@ -277,8 +278,8 @@ public final class ClusterMember implements Cluster {
   }
 
   @Override
-  public List<Integer> replicasBehind(long partitionId) {
-    return gossip.leaders().behind(partitionId).nodes();
+  public Roster rosterOf(long partitionId) {
+    return gossip.leaders().rosterOf(partitionId);
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Versions;
+import dev.keelson.partition.Roster;
 import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.schema.Feature;
 import java.util.LinkedHashSet;
@@ -183,8 +184,8 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   }
 
   @Override
-  public void behind(long partitionId, int epoch, List<Integer> nodes) {
-    loop.execute(() -> gossip.leaders().announceBehind(partitionId, epoch, nodes));
+  public void announce(long partitionId, int epoch, Roster roster) {
+    loop.execute(() -> gossip.leaders().announce(partitionId, epoch, roster));
   }
 
   @Override

@@ -321,8 +321,10 @@ final class ReplicaReconciler {
 
   private void countSlots(@Nullable WantedReplica replica, int sign) {
     if (replica != null) {
-      replica.assignment().slots().forEach(slot -> slotsByNode.addAndGet(slot.node(), sign));
-      replica.assignment().leaving().forEach(slot -> slotsByNode.addAndGet(slot.node(), sign));
+      replica
+          .assignment()
+          .slotsAndLeaving()
+          .forEach(slot -> slotsByNode.addAndGet(slot.node(), sign));
     }
   }
 
@@ -365,14 +367,15 @@ final class ReplicaReconciler {
             inOrderOfPreference(placement.slots()),
             placement.leaving(),
             placement.initialVoters(),
-            placement.isMoving(),
+            placement.isUnsettled(),
             topic == null
                 ? CleanupPolicy.KEEP_ALL
                 : PausedCleanup.policyOf(topic, cache.metadata()),
             placement.recovery(),
             topic == null ? 1 : topic.settings().minInSyncReplicas(),
             topic == null ? 0 : topic.hiddenAt(),
-            topic == null ? Assignment.Resumption.NONE : topic.resumption());
+            topic == null ? Assignment.Resumption.NONE : topic.resumption(),
+            placement.spares());
     return new WantedReplica(
         assignment,
         slot.generation(),

@@ -108,9 +108,13 @@ public record Placement(
     return isMoving() ? Stream.concat(slots.stream(), leaving.stream()).toList() : slots;
   }
 
+  public List<Integer> spareNodes() {
+    return spares.stream().map(spare -> spare.slot().node()).toList();
+  }
+
   /** Whether the node's replica may lack the partition's history. */
   public boolean hasSpareOn(int node) {
-    return !spares.isEmpty() && spares.stream().anyMatch(spare -> spare.slot().node() == node);
+    return !spares.isEmpty() && spareNodes().contains(node);
   }
 
   /**

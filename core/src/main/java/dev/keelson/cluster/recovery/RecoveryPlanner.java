@@ -200,13 +200,15 @@ final class RecoveryPlanner {
             survivor.savedOffset(),
             survivor.endOffset(),
             lossOf(survivor, membership, logs),
-            Stream.concat(placement.replicas().stream(), voters.stream())
+            Stream.of(placement.replicas(), voters, placement.spareNodes())
+                .flatMap(List::stream)
                 .filter(node -> !answers.containsKey(node))
                 .distinct()
                 .sorted()
                 .toList(),
             membership.voters().stream()
-                .filter(voter -> !hasItsLog(voter, logs))
+                .filter(
+                    voter -> !hasItsLog(voter, logs) && !isSpareWithItsLog(voter, placement, logs))
                 .map(ReplicaSlot::nodeOf)
                 .filter(answers::containsKey)
                 .distinct()
@@ -230,12 +232,17 @@ final class RecoveryPlanner {
     }
   }
 
-  /** In the order of the slots. A log of a slot that has been taken away is about to be deleted. */
+  /**
+   * In the order of the slots. A log of a slot that has been taken away is about to be deleted. A
+   * spare that never got a log is no replica.
+   */
   private List<LogSummary> logsInSlots(Placement placement) {
     var found = new ArrayList<LogSummary>(3);
     for (ReplicaSlot slot : placement.allSlots()) {
       for (LogSummary log : logsByPartition.getOrDefault(placement.partitionId(), List.of())) {
-        if (log.node() == slot.node() && log.generation() == slot.generation()) {
+        if (log.node() == slot.node()
+            && log.generation() == slot.generation()
+            && (log.lastIndex() > 0 || !placement.hasSpareOn(slot.node()))) {
           found.add(log);
         }
       }
@@ -244,14 +251,21 @@ final class RecoveryPlanner {
   }
 
   private @Nullable Obstacle obstacleTo(Placement placement, List<LogSummary> logs) {
-    long answered =
-        placement.allSlots().stream().filter(slot -> answers.containsKey(slot.node())).count();
+    boolean lacksALog =
+        placement.allSlots().stream()
+            .map(ReplicaSlot::node)
+            .filter(node -> answers.containsKey(node) && !placement.hasSpareOn(node))
+            .anyMatch(node -> logs.stream().noneMatch(log -> log.node() == node));
     // A replica that waits for a node which is absent here too will never vote.
     List<LogSummary> voting =
         logs.stream().filter(log -> answers.keySet().containsAll(log.awaited())).toList();
-    if (voting.stream().anyMatch(log -> couldBeElected(log, voting))) {
+    if (voting.stream()
+        .anyMatch(
+            log ->
+                (log.complete() || placement.hasSpareOn(log.node()))
+                    && couldBeElected(log, voting))) {
       return Obstacle.HAS_MAJORITY;
-    } else if (logs.size() < answered) {
+    } else if (lacksALog) {
       return Obstacle.CHANGING;
     }
     return logs.isEmpty() ? Obstacle.NO_REPLICA : null;
@@ -262,8 +276,7 @@ final class RecoveryPlanner {
    * replica's, lists it as a voter.
    */
   private static boolean couldBeElected(LogSummary candidate, List<LogSummary> logs) {
-    return candidate.complete()
-        && logs.stream().anyMatch(log -> log.membership().voters().contains(candidate.member()))
+    return logs.stream().anyMatch(log -> log.membership().voters().contains(candidate.member()))
         && candidate
             .membership()
             .isMajority(
@@ -335,6 +348,10 @@ final class RecoveryPlanner {
                                     == voter));
   }
 
+  private static boolean isSpareWithItsLog(long voter, Placement placement, List<LogSummary> logs) {
+    return logs.stream().anyMatch(log -> log.member() == voter && placement.hasSpareOn(log.node()));
+  }
+
   private RecoveryOrder orderFor(Placement placement, List<LogSummary> logs, LogSummary survivor) {
     List<Integer> nodes = chooseNodes(placement, logs, survivor.node());
     List<Integer> present = nodes.stream().filter(answers::containsKey).toList();
@@ -399,8 +416,8 @@ final class RecoveryPlanner {
   }
 
   /**
-   * Nodes that answered keep their slots, and spare nodes take those of the others. With too few
-   * spare nodes a slot stays where it was, for the node's return or its replacement.
+   * Nodes that answered keep their slots, and free nodes take those of the others. With too few
+   * free nodes a slot stays where it was, for the node's return or its replacement.
    */
   private List<Integer> chooseNodes(Placement placement, List<LogSummary> logs, int survivor) {
     List<Integer> before = placement.replicas();
@@ -412,7 +429,7 @@ final class RecoveryPlanner {
     while (chosen.size() < count) {
       List<String> racks =
           chosen.stream().map(metadata::node).map(node -> node == null ? "" : node.rack()).toList();
-      Node spare =
+      Node free =
           metadata.nodes().stream()
               .filter(node -> node.state() == Node.State.ACTIVE && answers.containsKey(node.id()))
               .filter(node -> !chosen.contains(node.id()))
@@ -421,11 +438,11 @@ final class RecoveryPlanner {
                       .thenComparingInt(
                           node -> metadata.partitionsOn(node.id()) + addedReplicas.get(node.id())))
               .orElse(null);
-      if (spare == null) {
+      if (free == null) {
         break;
       }
-      chosen.add(spare.id());
-      addedReplicas.incrementAndGet(spare.id());
+      chosen.add(free.id());
+      addedReplicas.incrementAndGet(free.id());
     }
     chosen.addAll(before);
     List<Integer> nodes = List.copyOf(chosen).subList(0, count);

@@ -2,6 +2,7 @@ package dev.keelson.partition.host;
 
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaManager.Versions;
+import dev.keelson.partition.Roster;
 import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.schema.Feature;
 import java.util.List;
@@ -101,9 +102,9 @@ final class LateDirectory implements Directory {
   }
 
   @Override
-  public void behind(long partitionId, int epoch, List<Integer> nodes) {
+  public void announce(long partitionId, int epoch, Roster roster) {
     if (real != null) {
-      real.behind(partitionId, epoch, nodes);
+      real.announce(partitionId, epoch, roster);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.keelson.partition.OffsetJump;
 import dev.keelson.partition.RecoveryPoint.Cut;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.partition.Roster;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.replica.Replica;
@@ -111,34 +112,56 @@ final class ReplicaReports {
         Math.max(0, replica.log().commitIndex() - follower.durableIndex()));
   }
 
-  /**
-   * The assigned nodes whose replicas a leader cannot count on: they have no vote, are out of
-   * touch, or lag. One that was {@code alreadyBehind} stays so until it has caught up.
-   */
-  static List<Integer> behind(Replica leader, List<Integer> alreadyBehind) {
+  /** A replica that was out of sync {@code before} stays so until it has caught up. */
+  static Roster roster(Replica leader, Roster before) {
     Assignment assignment = leader.assignment();
-    List<Integer> behind = List.of();
-    for (ReplicaSlot slot : assignment == null ? List.<ReplicaSlot>of() : assignment.slots()) {
-      int node = slot.node();
-      if (node != nodeOf(leader.member())
-          && !isInSync(leader, node, alreadyBehind.contains(node))) {
-        behind = Stream.concat(behind.stream(), Stream.of(node)).toList();
-      }
+    if (assignment == null) {
+      return Roster.ALL_WELL;
     }
-    return behind;
+    boolean hasSpares = !assignment.spares().isEmpty();
+    List<Integer> behind = List.of();
+    List<Integer> standby = List.of();
+    List<Integer> votingSpares = List.of();
+    for (ReplicaSlot slot : assignment.slots()) {
+      int node = slot.node();
+      Part part = partOf(leader, node, before.slotLags(node));
+      behind = part == Part.VOTES ? behind : with(behind, node);
+      standby = part == Part.STANDS_BY && hasSpares ? with(standby, node) : standby;
+    }
+    for (Assignment.Spare spare : assignment.spares()) {
+      int node = spare.slot().node();
+      Part part = partOf(leader, node, before.spareLags(node));
+      votingSpares = part == Part.VOTES ? with(votingSpares, node) : votingSpares;
+      standby = part == Part.STANDS_BY && !standby.contains(node) ? with(standby, node) : standby;
+    }
+    return behind.isEmpty() && !hasSpares
+        ? Roster.ALL_WELL
+        : new Roster(behind, standby, votingSpares);
   }
 
-  private static boolean isInSync(Replica leader, int node, boolean wasBehind) {
+  private static List<Integer> with(List<Integer> nodes, int node) {
+    return Stream.concat(nodes.stream(), Stream.of(node)).toList();
+  }
+
+  private enum Part {
+    VOTES,
+    STANDS_BY,
+    LAGS
+  }
+
+  private static Part partOf(Replica leader, int node, boolean hasLagged) {
+    if (node == nodeOf(leader.member())) {
+      return Part.VOTES;
+    }
     for (Progress follower : leader.raft().followers()) {
       if (nodeOf(follower.member()) == node
-          && follower.isVoter()
           && leader.raft().isInTouch(follower)
           && !leader.hasLostItsDisk(follower.member())
-          && (wasBehind ? follower.isCaughtUp() : !follower.isLagging())) {
-        return true;
+          && (hasLagged ? follower.isCaughtUp() : !follower.isLagging())) {
+        return follower.isVoter() ? Part.VOTES : Part.STANDS_BY;
       }
     }
-    return false;
+    return Part.LAGS;
   }
 
   static LogSummary summary(Replica replica) {

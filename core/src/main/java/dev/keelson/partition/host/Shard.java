@@ -11,6 +11,7 @@ import dev.keelson.partition.Partitions;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.Roster;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.fetch.ColdReadThrottle;
@@ -516,7 +517,7 @@ final class Shard {
     private @Nullable LinkRounds pledgedOn;
 
     /** Null until the present leadership has made its first report. */
-    private @Nullable List<Integer> reportedBehind;
+    private @Nullable Roster reportedRoster;
 
     private Membership linkedFor = Membership.NONE;
     private int[] linkedNodes = NO_NODES;
@@ -630,10 +631,10 @@ final class Shard {
         // A busy leader stays awake, and Raft measures its followers only this often anyway.
         if (busyTicksLeft == 0
             || mayNeedBalancing
-            || reportedBehind == null
+            || reportedRoster == null
             || !links.health().fitness().canLead()
             || active.hasPeriodEnded(this, TICKS_PER_BUSY_REVIEW)) {
-          reportBehind();
+          reportRoster();
           mayNeedBalancing = balancer.mayAct(replica);
         }
         if (active.hasPeriodEnded(this, TICKS_PER_RECONFIGURATION)) {
@@ -682,12 +683,12 @@ final class Shard {
       onChanged();
     }
 
-    private void reportBehind() {
+    private void reportRoster() {
       if (leadership != null) {
-        List<Integer> before = reportedBehind;
-        reportedBehind = ReplicaReports.behind(replica, before == null ? List.of() : before);
-        if (!reportedBehind.equals(before)) {
-          node.directory.behind(replica.partitionId(), leadership.epoch(), reportedBehind);
+        Roster before = reportedRoster;
+        reportedRoster = ReplicaReports.roster(replica, before == null ? Roster.ALL_WELL : before);
+        if (!reportedRoster.equals(before)) {
+          node.directory.announce(replica.partitionId(), leadership.epoch(), reportedRoster);
         }
       }
     }
@@ -854,7 +855,7 @@ final class Shard {
     private void endLeadership() {
       LocalLeader ended = leadership;
       leadership = null;
-      reportedBehind = null;
+      reportedRoster = null;
       if (ended != null) {
         node.leaderships.set(known, null);
         ended.end();

@@ -5,9 +5,11 @@ import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.Roster;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -33,23 +35,25 @@ final class PartitionDescriber {
     }
     Replicas replicas =
         on(
-            placement.isMoving()
+            placement.isMoving() || !placement.spares().isEmpty()
                 ? placement.allSlots().stream().map(ReplicaSlot::node).toList()
                 : placement.replicas());
+    Roster roster = cluster.rosterOf(partitionId);
     List<Integer> joining = placement.joining();
-    List<Integer> behind = cluster.replicasBehind(partitionId);
+    IntPredicate isInSync =
+        node ->
+            placement.hasSpareOn(node)
+                ? roster.votingSpares().contains(node)
+                : !joining.contains(node) && !roster.behind().contains(node);
     described
         .setLeaderEpoch(leader.epoch())
         .setReplicaNodes(replicas.all)
         .setOfflineReplicas(replicas.offline)
         .setIsrNodes(
-            joining.isEmpty() && behind.isEmpty()
+            joining.isEmpty() && roster.behind().isEmpty() && placement.spares().isEmpty()
                 ? replicas.up
                 : on(replicas.up.stream()
-                        .filter(
-                            node ->
-                                node == leader.node()
-                                    || !(joining.contains(node) || behind.contains(node)))
+                        .filter(node -> node == leader.node() || isInSync.test(node))
                         .toList())
                     .all);
     if (!mayHaveLeader(placement, replicas)) {
@@ -83,6 +87,9 @@ final class PartitionDescriber {
                 || isMajorityUp(
                     on(replicas.all.stream().filter(node -> !joining.contains(node)).toList()))
             : isMajorityUp(replicas);
+    // At most one spare votes, in the place of a slot.
+    hasMajority |=
+        !placement.spares().isEmpty() && 2 * replicas.up.size() > placement.slots().size();
     return hasMajority || routing.leads(placement.partitionId());
   }
 

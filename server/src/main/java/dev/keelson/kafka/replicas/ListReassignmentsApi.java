@@ -74,7 +74,7 @@ public record ListReassignmentsApi(Cluster cluster, SlowResponses answers)
                 .add(
                     new OngoingPartitionReassignment()
                         .setPartitionIndex(index)
-                        .setReplicas(nodesOf(placement.allSlots()))
+                        .setReplicas(nodesOf(placement.slotsAndLeaving()))
                         .setAddingReplicas(placement.joining())
                         .setRemovingReplicas(nodesOf(placement.leaving())));
           }

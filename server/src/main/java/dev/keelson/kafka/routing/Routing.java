@@ -146,7 +146,9 @@ public final class Routing {
     return placement.replicas().stream()
         .filter(node -> isInRack(node, rack) && isUp(node) && partitions.isFitForReaders(node))
         .filter(node -> !cluster.refusesClients(node) && !placement.joining().contains(node))
-        .filter(node -> !cluster.replicasBehind(partitionId).contains(node))
+        .filter(
+            node ->
+                !cluster.replicasBehind(partitionId).contains(node) && !placement.hasSpareOn(node))
         .findFirst()
         .orElse(-1);
   }
