@@ -6,11 +6,9 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.transport.PeerRpc;
-import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
-import java.nio.ByteBuffer;
+import dev.keelson.schema.Encoder;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,54 +16,41 @@ import org.jspecify.annotations.Nullable;
  * Carries requests to one partition's leader, wherever it is. A request may be carried out more
  * than once.
  */
-public final class LeaderCalls<R> {
+public final class LeaderCalls<Q, R> {
   private static final long MAX_PAUSE_NANOS = Nanos.millis(250);
 
   private final Loop loop;
   private final PeerRpc rpc;
   private final Cluster cluster;
   private final long partitionId;
-  private final Service service;
-  private final Function<Decoder, R> reader;
+  private final Protocol<Q, R> protocol;
   private final R notHere;
   private int lastAnsweredBy = -1;
 
-  /** {@code notHere} is the reply of a node that does not lead, or cannot answer yet. */
+  /** It belongs to {@code loop}, which must be the partition's shard. */
   public LeaderCalls(
-      Loop loop,
-      PeerRpc rpc,
-      Cluster cluster,
-      long partitionId,
-      Service service,
-      Function<Decoder, R> reader,
-      R notHere) {
+      Loop loop, PeerRpc rpc, Cluster cluster, long partitionId, Protocol<Q, R> protocol) {
     this.loop = loop;
     this.rpc = rpc;
     this.cluster = cluster;
     this.partitionId = partitionId;
-    this.service = service;
-    this.reader = reader;
-    this.notHere = notHere;
+    this.protocol = protocol;
+    notHere = protocol.notHere();
   }
 
-  /** Asks until a leader answers. If none has in time, the reply is {@code notHere}. */
-  public void call(ByteBuffer request, long timeoutNanos, long patienceNanos, Consumer<R> done) {
-    call(() -> request, timeoutNanos, patienceNanos, done);
-  }
-
-  /** The same, but each attempt gets the request anew, and null ends the call. */
+  /**
+   * Asks until a leader answers. If none has in time, the reply is {@link Protocol#notHere}. Each
+   * attempt gets the request anew, and null ends the call.
+   */
   public void call(
-      Supplier<@Nullable ByteBuffer> request,
-      long timeoutNanos,
-      long patienceNanos,
-      Consumer<R> done) {
+      Supplier<@Nullable Q> request, long timeoutNanos, long patienceNanos, Consumer<R> done) {
     repeatWhile(then -> then.accept(true), request, timeoutNanos, patienceNanos, done);
   }
 
   /** The same, but each attempt after the first is made only once {@code isWanted} says yes. */
   public void repeatWhile(
       Consumer<Consumer<Boolean>> isWanted,
-      Supplier<@Nullable ByteBuffer> request,
+      Supplier<@Nullable Q> request,
       long timeoutNanos,
       long patienceNanos,
       Consumer<R> done) {
@@ -74,13 +59,13 @@ public final class LeaderCalls<R> {
 
   private void attempt(
       Consumer<Consumer<Boolean>> isWanted,
-      Supplier<@Nullable ByteBuffer> request,
+      Supplier<@Nullable Q> request,
       long timeoutNanos,
       long deadlineNanos,
       int failures,
       Consumer<R> done) {
-    ByteBuffer bytes = request.get();
-    if (bytes == null) {
+    Q asked = request.get();
+    if (asked == null) {
       done.accept(notHere);
       return;
     }
@@ -110,10 +95,10 @@ public final class LeaderCalls<R> {
     if (node == cluster.self() || rpc.pathTo(node) != null) {
       rpc.call(
           node,
-          service,
-          bytes.duplicate(),
+          protocol.service(),
+          protocol.writeRequest().apply(asked, new Encoder().bits(partitionId)).end().written(),
           timeoutNanos,
-          in -> reader.apply(new Decoder(in)),
+          in -> protocol.readReply().apply(new Decoder(in)),
           take);
     } else {
       take.accept(null); // A link is being opened, but the node may be dead.

@@ -18,7 +18,6 @@ import dev.keelson.mqtt.publish.MqttUser;
 import dev.keelson.mqtt.publish.ProducerProperties;
 import dev.keelson.mqtt.publish.Unreleased;
 import dev.keelson.mqtt.publish.Wills;
-import dev.keelson.mqtt.state.MqttState;
 import dev.keelson.mqtt.state.SessionHold;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.state.SessionTerms;
@@ -260,7 +259,7 @@ public final class Conversation {
             fail(StateReply.Plain.NOT_HERE);
           }
         };
-    broker.inflows.creator().create(MqttState.newTopic(), () -> peer.execute(goOn));
+    broker.state().prepare(() -> peer.execute(goOn));
   }
 
   private SessionName name() {

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * coordinator's loop.
  *
  * <p>A change takes effect in the table at once, and is saved later; whoever tells a client of it
- * waits for {@link #whenSaved}. One batch is in flight at a time and is retried until it is saved,
- * so the table never has to be rolled back, and a successor always loads a prefix of the changes.
+ * waits for {@link #whenSaved}. A batch is retried until it is saved, so the table never has to be
+ * rolled back, and with one batch in flight at a time a successor always loads a prefix of the
+ * changes.
  */
 public final class ChangeLog {
   /** The most that is read, or gathered into a batch, in one cycle of the loop. */
@@ -61,10 +62,6 @@ public final class ChangeLog {
   private boolean isWriteDue;
   private boolean awaitsRetry;
 
-  public ChangeLog(Loop loop, LeaderHandle leadership) {
-    this(loop, leadership, 1);
-  }
-
   /**
    * With several batches in flight, a change need not wait for the one before it. But a successor
    * may then load any of the changes that were not yet reported as saved, and lack others. That
@@ -76,12 +73,10 @@ public final class ChangeLog {
     this.leadership = leadership;
   }
 
-  /** Gives each saved batch to {@code replay}. Calls back unless the leadership ends first. */
-  public void load(Consumer<ByteBuffer> replay, Runnable done) {
-    load(() -> true, replay, done);
-  }
-
-  /** As {@link #load(Consumer, Runnable)}, but waits whenever {@code mayRead} says no. */
+  /**
+   * Gives each saved batch to {@code replay}, and waits whenever {@code mayRead} says no. Calls
+   * back unless the leadership ends first.
+   */
   public void load(BooleanSupplier mayRead, Consumer<ByteBuffer> replay, Runnable done) {
     loadFrom(leadership.startOffset(), mayRead, replay, done);
   }

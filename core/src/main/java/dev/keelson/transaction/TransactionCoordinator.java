@@ -4,25 +4,25 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.coordinator.CoordinatorRuntime;
+import dev.keelson.coordinator.HostedCoordinator;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
-import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.Transaction;
-import dev.keelson.record.ChangeLog;
+import dev.keelson.record.decode.RecordReader;
 import dev.keelson.schema.Feature;
 import dev.keelson.transaction.TransactionReply.Description;
 import dev.keelson.transaction.TransactionalId.Decision;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -35,14 +35,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * One leadership of one partition of the internal topic. It decides when an answer may be sent, and
  * writes the markers of each decision once that is saved. A successor writes them again.
  */
-final class TransactionCoordinator {
-  private static final long TICK_NANOS = Nanos.millis(200);
-  private static final long MAX_UNSENT_BYTES = 1 << 20;
-  private static final int MAX_UNANSWERED = 8_192;
-
-  /** The partitions of one transaction join from several nodes, a moment apart. */
-  private static final int BATCHES_IN_FLIGHT = 8;
-
+final class TransactionCoordinator implements HostedCoordinator {
   /** A busy ID is saved again sooner, so noting that its markers are written costs it nothing. */
   private static final long SAVE_COMPLETION_AFTER_MILLIS = 500;
 
@@ -54,15 +47,14 @@ final class TransactionCoordinator {
   /** An answer that is sent once its ID has all its markers, or else at the deadline. */
   private record Held(long deadlineNanos, Runnable send) {}
 
+  private final CoordinatorRuntime runtime;
   private final Loop loop;
   private final LeaderHandle leadership;
   private final StateClock clock;
   private final Markers markers;
   private final MarkerGate gate;
-  private final ChangeLog log;
   private final TransactionalIds ids;
   private final TransactionRules rules;
-  private final SequencedSet<Consumer<TransactionReply>> unanswered = new LinkedHashSet<>();
 
   /** An ID's markers go to groups in order, since a later offset must replace an earlier one. */
   private final Map<String, Queue<Runnable>> turnsAtGroups = new HashMap<>();
@@ -72,27 +64,17 @@ final class TransactionCoordinator {
   /** For each commit that lacks markers, when it is acknowledged all the same. */
   private final Map<Transaction, Long> commitDueNanos = new HashMap<>();
 
-  private boolean isLoaded;
   private volatile List<Description> lasting = List.of();
 
-  /** {@code onOver} runs soon after the leadership has ended. */
   TransactionCoordinator(
-      Loop loop,
-      LeaderHandle leadership,
-      StateClock clock,
-      long idBytes,
-      Markers markers,
-      LongSupplier producerIds,
-      RecoveryPoint recovery,
-      Consumer<TransactionCoordinator> onOver) {
-    this.loop = loop;
-    this.leadership = leadership;
-    this.clock = clock;
-
+      CoordinatorRuntime runtime, long idBytes, Markers markers, LongSupplier producerIds) {
+    this.runtime = runtime;
     this.markers = markers;
+    loop = runtime.loop;
+    leadership = runtime.leadership;
+    clock = runtime.clock;
     gate = new MarkerGate(loop);
-    log = new ChangeLog(loop, leadership, BATCHES_IN_FLIGHT);
-    ids = new TransactionalIds(log, clock, idBytes);
+    ids = new TransactionalIds(runtime.log, clock, idBytes);
     rules =
         new TransactionRules(
             loop,
@@ -100,12 +82,9 @@ final class TransactionCoordinator {
             clock,
             producerIds,
             () -> markers.cluster().metadata().isOn(Feature.LATE_WRITES),
-            recovery,
+            runtime.recovery,
             isNewerThanRecoveryOfController(),
-            (id, decision) -> log.whenSaved(() -> writeMarkers(id, decision)));
-    log.load(ids::replay, this::onLoaded);
-    leadership.watch(this::sendAskersOnIfOver);
-    loop.schedule(TICK_NANOS, () -> tick(onOver));
+            (id, decision) -> runtime.log.whenSaved(() -> writeMarkers(id, decision)));
   }
 
   private boolean isNewerThanRecoveryOfController() {
@@ -115,22 +94,18 @@ final class TransactionCoordinator {
         && leadership.partitionId() >= controller.recovery().version();
   }
 
-  boolean isOver() {
-    return leadership.isOver();
-  }
-
   /** See {@link Transactions#lasting}. Any loop may ask. */
   List<Description> lasting() {
     return lasting;
   }
 
-  /** Any loop may ask. */
-  long usedBytes() {
+  @Override
+  public long usedBytes() {
     return ids.usedBytes();
   }
 
-  /** Any loop may ask. */
-  double fullness() {
+  @Override
+  public double fullness() {
     return ids.fullness();
   }
 
@@ -139,34 +114,32 @@ final class TransactionCoordinator {
     return topic != null && !topic.name().equals(Topic.TRANSACTIONS);
   }
 
-  private void onLoaded() {
-    isLoaded = true;
+  @Override
+  public void replay(ByteBuffer batch) {
+    RecordReader.forEach(batch, ids::replay);
+  }
+
+  @Override
+  public void onLoaded() {
+    runtime.everyTick(this::tick);
     ids.active().forEach(id -> List.copyOf(id.decisions).forEach(each -> writeMarkers(id, each)));
     ids.after("").toList().forEach(rules::fenceIfRecovered);
   }
 
   void serve(TransactionRequest request, Consumer<TransactionReply> asker) {
-    if (!isLoaded || log.unsentBytes() > MAX_UNSENT_BYTES || unanswered.size() >= MAX_UNANSWERED) {
+    if (!runtime.admits(CoordinatorRuntime.MAX_UNANSWERED)) {
       asker.accept(TransactionReply.NOT_HERE);
       return;
     }
-    unanswered.add(asker);
+    Consumer<TransactionReply> answer = runtime.accept(asker, TransactionReply.NOT_HERE);
     TransactionReply reply = rules.apply(request);
-    Runnable send = () -> answerInDueTime(request, asker, reply);
-    // A deposed leader's answer may be stale. A commit of what is appended from now on shows that
-    // this one still leads.
-    log.whenSaved(
-        log.unsentBytes() > 0
-            ? send
-            : () ->
-                leadership.readIndex(
-                    leads -> (leads ? send : (Runnable) this::sendAskersOnIfOver).run()));
+    runtime.whenConfirmed(() -> answerInDueTime(request, answer, reply));
   }
 
   /**
    * Whoever hears of a commit must find all of it, and so must a new holder of the ID. While a
-   * participant lacks its marker, they get an error that clients retry: the first for {@link
-   * Transaction#MARKER_WAIT_NANOS} at most.
+   * participant lacks its marker, both get an error that clients retry. The committer gets it for
+   * {@link Transaction#MARKER_WAIT_NANOS} at most.
    */
   private void answerInDueTime(
       TransactionRequest request, Consumer<TransactionReply> asker, TransactionReply reply) {
@@ -183,7 +156,7 @@ final class TransactionCoordinator {
       answerAfterMarkers(
           end.holder().id(), asker, reply, this::delaysCommit, Errors.COORDINATOR_LOAD_IN_PROGRESS);
     } else {
-      answer(asker, reply);
+      asker.accept(reply);
     }
   }
 
@@ -195,10 +168,10 @@ final class TransactionCoordinator {
       Errors notYet) {
     TransactionalId id = ids.named(name);
     if (id == null || id.decisions.isEmpty()) {
-      answer(asker, reply);
+      asker.accept(reply);
       return;
     }
-    Runnable send = () -> answer(asker, mustWait.test(id) ? TransactionReply.of(notYet) : reply);
+    Runnable send = () -> asker.accept(mustWait.test(id) ? TransactionReply.of(notYet) : reply);
     awaitingMarkers
         .computeIfAbsent(id, _ -> new ArrayList<>(1))
         .add(new Held(loop.nanos() + MAX_WAIT_FOR_MARKERS_NANOS, send));
@@ -241,21 +214,9 @@ final class TransactionCoordinator {
     }
   }
 
-  private void answer(Consumer<TransactionReply> asker, TransactionReply reply) {
-    if (unanswered.remove(asker)) {
-      asker.accept(reply);
-    }
-  }
-
-  private void sendAskersOnIfOver() {
-    while (isOver() && !unanswered.isEmpty()) {
-      unanswered.removeFirst().accept(TransactionReply.NOT_HERE);
-    }
-  }
-
   /** Until it has loaded, it cannot tell which of its predecessor's markers are missing. */
   void holdMarkers(long cut, Consumer<Boolean> done) {
-    if (isLoaded) {
+    if (runtime.isLoaded()) {
       gate.hold(cut, done);
     } else {
       done.accept(false);
@@ -294,7 +255,7 @@ final class TransactionCoordinator {
     markers.insist(
         decision.participants().partitions(),
         (partitionId, then) -> markers.tryPartition(decision, partitionId, then),
-        () -> !isOver(),
+        () -> !leadership.isOver(),
         partitionId -> rules.onMarked(decision, Participants.ofPartitions(List.of(partitionId))),
         countDown);
     if (decision.participants().groups().isEmpty()) {
@@ -321,7 +282,7 @@ final class TransactionCoordinator {
             markers.insist(
                 decision.participants().groups(),
                 (group, then) -> markers.tryGroup(decision, group, then),
-                () -> !isOver(),
+                () -> !leadership.isOver(),
                 group -> rules.onMarked(decision, Participants.ofGroup(group)),
                 endTurn));
     if (turns.size() == 1) {
@@ -329,21 +290,16 @@ final class TransactionCoordinator {
     }
   }
 
-  private void tick(Consumer<TransactionCoordinator> onOver) {
-    if (isOver()) {
-      onOver.accept(this);
-      return;
-    }
+  private void tick() {
     awaitingMarkers.entrySet().stream()
         .filter(each -> each.getValue().getFirst().deadlineNanos <= loop.nanos())
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::sendHeldAnswers);
-    if (isLoaded && log.unsentBytes() <= MAX_UNSENT_BYTES) {
+    if (!runtime.isBacklogged()) {
       review(ids.active());
       ids.expireSome();
     }
-    loop.schedule(TICK_NANOS, () -> tick(onOver));
   }
 
   private void review(List<TransactionalId> active) {

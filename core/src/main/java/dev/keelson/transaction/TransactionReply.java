@@ -116,8 +116,7 @@ public record TransactionReply(
         .list(descriptions, each -> each.write(out))
         .ignorable(1, abortedBelow, 0L, out::number)
         .ignorable(2, openMillis, -1L, out::number)
-        .ignorable(3, abortedMillisAgo, 0L, out::number)
-        .end();
+        .ignorable(3, abortedMillisAgo, 0L, out::number);
   }
 
   static TransactionReply read(Decoder in) {

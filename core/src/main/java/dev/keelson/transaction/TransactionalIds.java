@@ -7,8 +7,6 @@ import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.record.decode.RecordReader;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -123,20 +121,12 @@ final class TransactionalIds {
     }
   }
 
-  /** Only nodes write to the partition, so a batch that cannot be read is a bug. */
-  void replay(ByteBuffer batch) {
-    try (RecordReader records = RecordReader.ofStored(batch)) {
-      while (records.next()) {
-        RecordReader.Fields fields = records.fields();
-        String name = UTF_8.decode(requireNonNull(fields.key())).toString();
-        TransactionalId id =
-            fields.value() == null ? null : TransactionalId.decode(name, fields.value());
-        put(name, id);
-        clock.onLoaded(id == null ? 0 : id.savedMillis);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  void replay(RecordReader.Fields record) {
+    String name = UTF_8.decode(requireNonNull(record.key())).toString();
+    ByteBuffer value = record.value();
+    TransactionalId id = value == null ? null : TransactionalId.decode(name, value);
+    put(name, id);
+    clock.onLoaded(id == null ? 0 : id.savedMillis);
   }
 
   private void put(String name, @Nullable TransactionalId id) {

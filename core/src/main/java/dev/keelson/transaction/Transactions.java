@@ -1,8 +1,6 @@
 package dev.keelson.transaction;
 
-import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.Command;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.archive.ConsistentCuts;
@@ -10,42 +8,38 @@ import dev.keelson.cluster.archive.CutSteps;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Node;
-import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.returned.Coordinators;
+import dev.keelson.coordinator.CoordinatorHost;
+import dev.keelson.coordinator.CoordinatorRuntime;
 import dev.keelson.coordinator.LeaderCalls;
-import dev.keelson.coordinator.StateClock;
+import dev.keelson.coordinator.Protocol;
 import dev.keelson.coordinator.StateTopic;
 import dev.keelson.group.Groups;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
-import dev.keelson.loop.ServiceClock;
-import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ProducerIds;
 import dev.keelson.partition.Transaction;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
-import dev.keelson.schema.Decoder;
-import dev.keelson.schema.Encoder;
 import dev.keelson.schema.Feature;
 import dev.keelson.transaction.TransactionReply.Description;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.agrona.collections.MutableInteger;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -67,31 +61,33 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   private static final long LISTED_AFTER_LEADING_NANOS = Nanos.seconds(10);
   private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(2);
   private static final long PATIENCE_NANOS = Nanos.seconds(5);
-  private static final int MAX_AWAITING_TOPIC = 10_000;
   private static final int WIRE_VERSION_OF_RESOLVE = 7;
   private static final int MAX_ID_CHARS = 1_000;
 
-  private record Addressed(long partitionId, TransactionRequest request) {
-    static Addressed read(ByteBuffer bytes) {
-      var in = new Decoder(bytes);
-      return new Addressed(in.bits(), TransactionRequest.read(in));
-    }
-  }
+  /** The partitions of one transaction join from several nodes, a moment apart. */
+  private static final int BATCHES_IN_FLIGHT = 8;
+
+  private static final Protocol<TransactionRequest, TransactionReply> PROTOCOL =
+      new Protocol<>(
+          Service.TRANSACTIONS,
+          TransactionRequest::write,
+          TransactionRequest::read,
+          TransactionReply::write,
+          TransactionReply::read,
+          TransactionReply.NOT_HERE);
 
   private final Loops loops;
   private final Function<Loop, PeerRpc> rpcs;
-  private final Partitions partitions;
   private final Cluster cluster;
-  private final ServiceClock clock;
+  private final StateTopic topic;
+  private final CoordinatorHost<TransactionCoordinator> coordinators;
   private final Markers markers;
   private final long nodeBytes;
-
-  private final List<Runnable> awaitingTopic = new ArrayList<>();
   private final Map<Long, Long> listedUntilNanos = new HashMap<>();
 
-  // Each entry belongs to its partition's shard.
-  private final Map<Long, LeaderCalls<TransactionReply>> calls = new ConcurrentHashMap<>();
-  private final Map<Long, TransactionCoordinator> coordinators = new ConcurrentHashMap<>();
+  /** Each entry belongs to its partition's shard. */
+  private final Map<Long, LeaderCalls<TransactionRequest, TransactionReply>> calls =
+      new ConcurrentHashMap<>();
 
   /**
    * {@code nodeBytes} is the heap for IDs. Each partition gets an equal part, since one node may
@@ -106,25 +102,21 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
       long nodeBytes) {
     this.loops = control.loops();
     this.rpcs = rpcs;
-    this.partitions = partitions;
     this.cluster = cluster;
     this.nodeBytes = nodeBytes;
-    clock = new ServiceClock(control, 0);
+    topic = new StateTopic(cluster, Topic.TRANSACTIONS, StateTopic.COMPACTED, () -> PARTITIONS);
     markers = new Markers(loops, partitions, cluster, groups);
-
+    coordinators =
+        new CoordinatorHost<>(
+            control,
+            partitions,
+            cluster,
+            this::coordinatedIds,
+            BATCHES_IN_FLIGHT,
+            this::newCoordinator);
+    coordinators.serve(rpcs, PROTOCOL, TransactionCoordinator::serve);
     new OrphanSweeper(control, markers, this::inquire);
     cluster.onLeaderChange(this::onLeaderChange);
-    partitions.onLeadership(leadership -> startCoordinator(leadership.partitionId()));
-    // A node may come to lead a partition before its metadata names the topic.
-    control.every(Nanos.seconds(1), () -> coordinatedIds().forEach(this::startCoordinator));
-    for (Loop shard : loops.shards()) {
-      rpcs.apply(shard)
-          .respond(
-              Service.TRANSACTIONS,
-              Addressed::read,
-              (_, asked, reply) ->
-                  serve(asked, answer -> reply.accept(answer.write(new Encoder()).written())));
-    }
   }
 
   public static boolean isValidId(String id) {
@@ -146,47 +138,27 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   /** A sentence for a client, or null if the cluster can have transactions. */
   public @Nullable String whyOff() {
-    Topic topic = cluster.metadata().topic(Topic.TRANSACTIONS);
-    return topic == null || topic.settings().internal()
+    Topic named = cluster.metadata().topic(Topic.TRANSACTIONS);
+    return named == null || named.settings().internal()
         ? null
         : "This cluster has no transactions while a stream has the name "
             + Topic.TRANSACTIONS
             + ". Delete that stream.";
   }
 
-  /**
-   * Creates the internal topic if need be, and calls back whether or not that worked. Only for the
-   * control loop.
-   */
+  /** See {@link StateTopic#prepare}. */
   public void prepare(Runnable done) {
-    if (!partitionIds().isEmpty() || !areOn() || awaitingTopic.size() >= MAX_AWAITING_TOPIC) {
-      done.run();
-      return;
-    }
-    awaitingTopic.add(done);
-    if (awaitingTopic.size() == 1) {
-      cluster.submit(
-          Actor.KEELSON,
-          new Command.CreateTopics(List.of(StateTopic.named(Topic.TRANSACTIONS, PARTITIONS))),
-          _ -> {
-            List<Runnable> waiting = List.copyOf(awaitingTopic);
-            awaitingTopic.clear();
-            waiting.forEach(Runnable::run);
-          });
-    }
+    topic.prepare(done);
   }
 
   /** The ID's partition, or -1 before {@link #prepare} has worked. */
   public long partitionOf(String id) {
-    return partitionIdOf(Hash.of(id));
+    return topic.partitionOf(Hash.of(id));
   }
 
   /** Where an ID's requests are best sent: to its coordinator, or else here, to be forwarded. */
   public @Nullable Node nodeFor(String id) {
-    LeaderAndEpoch leader = cluster.leaderOf(partitionOf(id));
-    return leader == null
-        ? null
-        : cluster.metadata().node(cluster.isUp(leader.node()) ? leader.node() : cluster.self());
+    return topic.nodeFor(partitionOf(id));
   }
 
   /**
@@ -205,7 +177,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
    */
   public @Nullable List<Integer> listedPartitions() {
     var listed = new ArrayList<Integer>();
-    List<Long> all = partitionIds();
+    List<Long> all = topic.partitionIds();
     for (long partitionId : all) {
       LeaderAndEpoch leader = cluster.leaderOf(partitionId);
       if (leader == null || !cluster.isUp(leader.node())) {
@@ -220,7 +192,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   private void onLeaderChange(long partitionId) {
     LeaderAndEpoch leader =
-        partitionIds().contains(partitionId) ? cluster.leaderOf(partitionId) : null;
+        topic.partitionIds().contains(partitionId) ? cluster.leaderOf(partitionId) : null;
     if (leader != null && leader.node() == cluster.self()) {
       listedUntilNanos.put(partitionId, Long.MAX_VALUE);
     } else if (leader != null) {
@@ -305,7 +277,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
         || request instanceof TransactionRequest.Verify) {
       prepareIfMissing();
     }
-    sendTo(partitionIdOf(hash), request, isWaiting, done);
+    sendTo(topic.partitionOf(hash), request, isWaiting, done);
   }
 
   /** A producer from before a restore looks for no coordinator, but only one can refuse it. */
@@ -366,7 +338,6 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
       BooleanSupplier isWaiting,
       Consumer<TransactionReply> done) {
     Consumer<TransactionReply> reply = loops.replyHere(done);
-    ByteBuffer bytes = request.write(new Encoder().bits(partitionId)).end().written();
     Loop caller = loops.current();
     Consumer<Consumer<Boolean>> isWanted =
         then -> {
@@ -380,19 +351,13 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
             () ->
                 calls
                     .computeIfAbsent(partitionId, this::newCalls)
-                    .repeatWhile(isWanted, () -> bytes, CALL_TIMEOUT_NANOS, patienceNanos, reply));
+                    .repeatWhile(
+                        isWanted, () -> request, CALL_TIMEOUT_NANOS, patienceNanos, reply));
   }
 
-  private LeaderCalls<TransactionReply> newCalls(long partitionId) {
+  private LeaderCalls<TransactionRequest, TransactionReply> newCalls(long partitionId) {
     Loop shard = loops.shardOf(partitionId);
-    return new LeaderCalls<>(
-        shard,
-        rpcs.apply(shard),
-        cluster,
-        partitionId,
-        Service.TRANSACTIONS,
-        TransactionReply::read,
-        TransactionReply.NOT_HERE);
+    return new LeaderCalls<>(shard, rpcs.apply(shard), cluster, partitionId, PROTOCOL);
   }
 
   /**
@@ -400,7 +365,8 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
    * doubt. The oldest come first.
    */
   public List<Description> lasting() {
-    return coordinators.values().stream()
+    return coordinators
+        .all()
         .flatMap(each -> each.lasting().stream())
         .sorted(Comparator.comparingLong(Description::beganMillis))
         .toList();
@@ -408,15 +374,12 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   /** The heap that the IDs which are coordinated here take. */
   public long usedBytes() {
-    return coordinators.values().stream().mapToLong(TransactionCoordinator::usedBytes).sum();
+    return coordinators.usedBytes();
   }
 
   /** The share of its room that the fullest coordinator here has in use. */
   public double fullness() {
-    return coordinators.values().stream()
-        .mapToDouble(TransactionCoordinator::fullness)
-        .max()
-        .orElse(0);
+    return coordinators.fullness();
   }
 
   @Override
@@ -432,73 +395,31 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   /** Puts a question to each coordinator on its shard, and counts those that say yes. */
   private void countCoordinators(
       BiConsumer<TransactionCoordinator, Consumer<Boolean>> question, LongConsumer done) {
-    var all = new TreeMap<>(coordinators);
     var answers = new ArrayList<Boolean>();
+    var asked = new MutableInteger();
     Consumer<Boolean> reply =
         loops.replyHere(
             answer -> {
               answers.add(answer);
-              if (answers.size() > all.size()) {
+              if (answers.size() > asked.get()) {
                 done.accept(Collections.frequency(answers, true));
               }
             });
-    all.forEach(
-        (partitionId, each) ->
-            loops.shardOf(partitionId).execute(() -> question.accept(each, reply)));
+    asked.set(coordinators.visit(each -> question.accept(each, reply)));
     reply.accept(false); // There may be none.
   }
 
-  private void serve(Addressed asked, Consumer<TransactionReply> reply) {
-    TransactionCoordinator coordinator = coordinatorOf(asked.partitionId);
-    if (coordinator == null) {
-      reply.accept(TransactionReply.NOT_HERE);
-    } else {
-      coordinator.serve(asked.request, reply);
-    }
-  }
-
-  private void startCoordinator(long partitionId) {
-    if (partitions.leadership(partitionId) != null && coordinatedIds().contains(partitionId)) {
-      loops.shardOf(partitionId).execute(() -> coordinatorOf(partitionId));
-    }
-  }
-
-  /** Starts one if this node leads the partition, and otherwise returns null. */
-  private @Nullable TransactionCoordinator coordinatorOf(long partitionId) {
-    TransactionCoordinator running = coordinators.get(partitionId);
-    if (running != null && !running.isOver()) {
-      return running;
-    }
-    LeaderHandle leadership = partitions.leadership(partitionId);
-    Placement placement = cluster.metadata().placement(partitionId);
+  private TransactionCoordinator newCoordinator(CoordinatorRuntime runtime) {
+    long partitionId = runtime.leadership.partitionId();
     int partition = coordinatedIds().indexOf(partitionId) % PARTITIONS;
-    if (leadership == null || leadership.isOver() || placement == null || partition < 0) {
-      return null;
-    }
-    Loop shard = loops.shardOf(partitionId);
-    var started =
-        new TransactionCoordinator(
-            shard,
-            leadership,
-            new StateClock(clock),
-            nodeBytes / PARTITIONS,
-            markers,
-            () -> newProducerId(shard, partition),
-            placement.recovery(),
-            over -> coordinators.remove(partitionId, over));
-    coordinators.put(partitionId, started);
-    return started;
+    return new TransactionCoordinator(
+        runtime, nodeBytes / PARTITIONS, markers, () -> newProducerId(runtime.loop, partition));
   }
 
-  /** It names its coordinator's partition. */
+  /** A producer ID, modulo {@link #PARTITIONS}, is the number of its coordinator's partition. */
   private long newProducerId(Loop loop, int partition) {
-    long random = ProducerIds.issue(partitions.clock().earliestMillis(), loop.random());
+    long random = ProducerIds.issue(markers.partitions().clock().earliestMillis(), loop.random());
     return random - random % PARTITIONS + partition;
-  }
-
-  private long partitionIdOf(long hash) {
-    List<Long> all = partitionIds();
-    return all.isEmpty() ? -1 : all.get(Math.floorMod(hash, PARTITIONS));
   }
 
   /**
@@ -506,10 +427,5 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
    */
   private List<Long> coordinatedIds() {
     return ConsistentCuts.coordinatorsOf(cluster.metadata());
-  }
-
-  private List<Long> partitionIds() {
-    Topic topic = cluster.metadata().topic(Topic.TRANSACTIONS);
-    return topic == null || !topic.settings().internal() ? List.of() : topic.partitionIds();
   }
 }

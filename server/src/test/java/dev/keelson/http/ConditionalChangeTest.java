@@ -3,6 +3,7 @@ package dev.keelson.http;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.coordinator.StateTopic;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -126,7 +127,8 @@ class ConditionalChangeTest {
 
   @Test
   void internalStreamCanBeUnpinnedButNotDeleted() {
-    cluster.withTopics(List.of(StateTopic.named("__mqtt", 1)));
+    cluster.withTopics(
+        List.of(new NewTopic("__mqtt", 1, NewTopic.DEFAULT_REPLICAS, StateTopic.COMPACTED)));
 
     assertThat(send("DELETE /v1/streams/__mqtt/pins", "")).isEqualTo(204);
     assertThat(send("DELETE /v1/streams/__mqtt", "", "If-Match: *")).isBetween(400, 499);

@@ -27,7 +27,7 @@ public final class GroupStateLog {
   public GroupStateLog(Loop loop, ServiceClock clock, LeaderHandle leadership, long limitBytes) {
     this.table = new GroupRecordTable(limitBytes);
     this.maxBacklogBytes = limitBytes / 8;
-    this.log = new ChangeLog(loop, leadership);
+    this.log = new ChangeLog(loop, leadership, 1);
     this.clock = clock;
     this.loop = loop;
   }

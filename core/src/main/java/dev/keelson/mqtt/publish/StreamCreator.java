@@ -103,11 +103,6 @@ public final class StreamCreator {
         () -> submit(actor, requester, Command.NewTopic.onFirstUse(stream, partitions), done));
   }
 
-  /** The same, for one of Keelson's own topics. */
-  public void create(Command.NewTopic topic, Runnable done) {
-    control.execute(() -> submit(Actor.KEELSON, Requester.NONE, topic, _ -> done.run()));
-  }
-
   private void submit(
       Actor actor, Requester requester, Command.NewTopic topic, Consumer<Boolean> done) {
     Attempt earlier = attempts.get(topic.name());

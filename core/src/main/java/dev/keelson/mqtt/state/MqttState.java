@@ -3,12 +3,11 @@ package dev.keelson.mqtt.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.PartitionFate;
-import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.coordinator.StateClock;
+import dev.keelson.coordinator.CoordinatorHost;
+import dev.keelson.coordinator.CoordinatorRuntime;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.coordinator.StateTopic;
 import dev.keelson.loop.Loop;
@@ -23,12 +22,8 @@ import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.mqtt.will.WillPublisher;
-import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.transport.PeerRpc;
-import dev.keelson.peer.transport.Service;
-import dev.keelson.schema.Decoder;
-import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -52,17 +47,11 @@ public final class MqttState {
   /** Fixed, because a session's partition follows from its name. */
   private static final int PARTITIONS = 16;
 
-  private record Addressed(long partitionId, StateRequest request) {
-    static Addressed read(ByteBuffer bytes) {
-      var in = new Decoder(bytes);
-      return new Addressed(in.bits(), StateRequest.read(in));
-    }
-  }
-
   private final Loops loops;
   private final Function<Loop, PeerRpc> rpcs;
-  private final Partitions partitions;
   private final Cluster cluster;
+  private final StateTopic topic;
+  private final CoordinatorHost<StateLeader> leaders;
   private final PageMaker pages;
   private final ServiceClock clock;
   private final long nodeBytes;
@@ -74,8 +63,7 @@ public final class MqttState {
   private final SettledMetadata settled;
   private @Nullable WillPublisher wills;
 
-  // Each entry belongs to its partition's shard.
-  private final Map<Long, StateLeader> leaders = new ConcurrentHashMap<>();
+  /** Each entry belongs to its partition's shard. */
   private final Map<Long, StateCalls> calls = new ConcurrentHashMap<>();
 
   /**
@@ -102,22 +90,16 @@ public final class MqttState {
     this.pages = pages;
     this.loops = control.loops();
     this.rpcs = rpcs;
-    this.partitions = partitions;
     this.cluster = cluster;
     this.nodeBytes = nodeBytes;
     clock = new ServiceClock(control, 0);
     run = newId(control);
     settled = new SettledMetadata(cluster);
-    control.every(Nanos.seconds(1), this::startLeaders);
-    for (Loop shard : loops.shards()) {
-      rpcs.apply(shard)
-          .respond(
-              Service.MQTT,
-              Addressed::read,
-              (_, asked, reply) ->
-                  serve(
-                      asked, answer -> reply.accept(answer.write(new Encoder()).end().written())));
-    }
+    topic = new StateTopic(cluster, Topic.MQTT, StateTopic.COMPACTED, () -> PARTITIONS);
+    leaders =
+        new CoordinatorHost<>(
+            control, partitions, cluster, topic::partitionIds, 1, this::newLeader);
+    leaders.serve(rpcs, StateCalls.PROTOCOL, StateLeader::serve);
   }
 
   /** Call this before the node's loops start. */
@@ -134,14 +116,14 @@ public final class MqttState {
     return settled;
   }
 
-  /** The internal topic, which is created on first use. */
-  public static Command.NewTopic newTopic() {
-    return StateTopic.named(Topic.MQTT, PARTITIONS);
+  /** Creates the internal topic if need be. {@code done} runs on the control loop in any case. */
+  public void prepare(Runnable done) {
+    loops.control().execute(() -> topic.prepare(done));
   }
 
   /** Whether this node knows of the internal topic. Nothing can be asked before it does. */
   public boolean exists() {
-    return !partitionIds().isEmpty();
+    return !topic.partitionIds().isEmpty();
   }
 
   /** Whether sessions that a recovery lacks may yet return. No client is told that it has none. */
@@ -214,10 +196,8 @@ public final class MqttState {
 
   /** Changes when a recovery or a restore may have set the session back. */
   public long historyOf(SessionName name) {
-    Topic topic = cluster.metadata().topic(Topic.MQTT);
-    return topic != null
-            && cluster.metadata().fateOf(topic.partitionId(Math.floorMod(name.hash(), PARTITIONS)))
-                instanceof PartitionFate.Live live
+    return cluster.metadata().fateOf(topic.partitionOf(name.hash()))
+            instanceof PartitionFate.Live live
         ? live.history()
         : 0;
   }
@@ -256,97 +236,42 @@ public final class MqttState {
 
   /** The sessions with a narrowed subscription, in the partitions that are led here. */
   public NarrowedSessions.Tally narrowed() {
-    return leaders.values().stream()
+    return leaders
+        .all()
         .map(leader -> leader.narrowed.tally())
         .reduce(NarrowedSessions.Tally.NONE, NarrowedSessions.Tally::plus);
   }
 
   /** The heap that the partitions led here take. */
   public long usedBytes() {
-    return leaders.values().stream().mapToLong(leader -> leader.room.usedBytes()).sum();
+    return leaders.usedBytes();
   }
 
   /** The share of its room that is in use in the fullest partition that is led here. */
   public double fullness() {
-    return leaders.values().stream().mapToDouble(leader -> leader.room.fullness()).max().orElse(0);
+    return leaders.fullness();
   }
 
   /** A recovery of the controller can take the topic away. Requests then find no leader. */
   private StateCalls callsFor(long hash) {
-    Topic topic = cluster.metadata().topic(Topic.MQTT);
-    long partitionId = topic == null ? -1 : topic.partitionId(Math.floorMod(hash, PARTITIONS));
+    long partitionId = topic.partitionOf(hash);
     Loop shard = loops.shardOf(partitionId);
     return calls.computeIfAbsent(
         partitionId, _ -> new StateCalls(shard, rpcs.apply(shard), cluster, partitionId, run));
   }
 
-  private void serve(Addressed asked, Consumer<StateReply> reply) {
-    StateLeader leader = leaderOf(asked.partitionId());
-    if (leader == null) {
-      reply.accept(StateReply.Plain.NOT_HERE);
-    } else {
-      leader.serve(asked.request(), reply);
-    }
-  }
-
-  /** Sessions must expire in a partition that nobody asks anything of. */
-  private void startLeaders() {
-    for (long partitionId : partitionIds()) {
-      if (!leaders.containsKey(partitionId) && partitions.leadership(partitionId) != null) {
-        loops.shardOf(partitionId).execute(() -> leaderOf(partitionId));
-      }
-    }
-  }
-
-  /** Starts one if this node leads the partition, and otherwise returns null. */
-  private @Nullable StateLeader leaderOf(long partitionId) {
-    StateLeader leader = leaders.get(partitionId);
-    if (leader == null || leader.isOver()) {
-      LeaderHandle leadership = partitions.leadership(partitionId);
-      if (leadership == null || leadership.isOver() || !partitionIds().contains(partitionId)) {
-        return null;
-      }
-      var room = new StateRoom(() -> limitBytes(partitionId), hasNoStream);
-      leader =
-          new StateLeader(
-              loops.shardOf(partitionId),
-              leadership,
-              new StateClock(clock),
-              room,
-              requireNonNull(wills),
-              new ShareLeaver(loops.shardOf(partitionId), this, sharesIn),
-              isRevoked,
-              narrowing,
-              new StreamReads(loops.shardOf(partitionId), partitions, pages),
-              settled,
-              new DisplacedState(loops.shardOf(partitionId), cluster, partitions, leadership),
-              over -> leaders.remove(partitionId, over));
-      leaders.put(partitionId, leader);
-    }
-    return leader;
-  }
-
-  /**
-   * A partition's state must fit on each of its replicas' nodes, even if that node comes to lead
-   * all the partitions that it has. So the room grows as more nodes share the partitions.
-   */
-  private long limitBytes(long partitionId) {
-    long most = 1;
-    for (int node : nodesOf(partitionId)) {
-      most =
-          Math.max(most, partitionIds().stream().filter(id -> nodesOf(id).contains(node)).count());
-    }
-    return nodeBytes / most;
-  }
-
-  private List<Integer> nodesOf(long partitionId) {
-    Placement placement = cluster.metadata().placement(partitionId);
-    return placement == null ? List.of() : placement.replicas();
-  }
-
-  private List<Long> partitionIds() {
-    Topic topic = cluster.metadata().topic(Topic.MQTT);
-    return topic == null || !topic.settings().internal() ? List.of() : topic.partitionIds();
+  private StateLeader newLeader(CoordinatorRuntime runtime) {
+    long partitionId = runtime.leadership.partitionId();
+    return new StateLeader(
+        runtime,
+        new StateRoom(
+            () -> nodeBytes / StateTopic.sharersOf(partitionId, cluster.metadata()), hasNoStream),
+        requireNonNull(wills),
+        new ShareLeaver(runtime.loop, this, sharesIn),
+        isRevoked,
+        narrowing,
+        new StreamReads(runtime.loop, runtime.partitions, pages),
+        settled);
   }
 
   private static long newId(Loop loop) {

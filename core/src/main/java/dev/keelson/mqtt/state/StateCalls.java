@@ -4,11 +4,10 @@ import static dev.keelson.mqtt.state.StateRequest.TIMEOUT_NANOS;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.coordinator.LeaderCalls;
+import dev.keelson.coordinator.Protocol;
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
-import dev.keelson.schema.Encoder;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,10 +23,18 @@ import org.jspecify.annotations.Nullable;
  * hold sessions there, it renews this run's lease, and learns which of them have been displaced.
  */
 final class StateCalls {
+  static final Protocol<StateRequest, StateReply> PROTOCOL =
+      new Protocol<>(
+          Service.MQTT,
+          StateRequest::write,
+          StateRequest::read,
+          StateReply::write,
+          StateReply::read,
+          StateReply.Plain.NOT_HERE);
+
   final Loop loop;
   final long run;
-  private final LeaderCalls<StateReply> leader;
-  private final long partitionId;
+  private final LeaderCalls<StateRequest, StateReply> leader;
 
   /** The connections that hold sessions, and what tells each that it no longer does. */
   private final Map<Long, Runnable> holders = new HashMap<>();
@@ -51,16 +58,7 @@ final class StateCalls {
 
   StateCalls(Loop loop, PeerRpc rpc, Cluster cluster, long partitionId, long run) {
     this.loop = loop;
-    leader =
-        new LeaderCalls<>(
-            loop,
-            rpc,
-            cluster,
-            partitionId,
-            Service.MQTT,
-            StateReply::read,
-            StateReply.Plain.NOT_HERE);
-    this.partitionId = partitionId;
+    leader = new LeaderCalls<>(loop, rpc, cluster, partitionId, PROTOCOL);
     this.run = run;
   }
 
@@ -68,22 +66,13 @@ final class StateCalls {
   void call(StateRequest request, long patienceNanos, Consumer<StateReply> done) {
     long timeoutNanos =
         TIMEOUT_NANOS + (request instanceof StateRequest.Renew ? SessionKeeper.RENEWAL_NANOS : 0);
-    leader.call(encode(request), timeoutNanos, patienceNanos, done);
+    leader.call(() -> request, timeoutNanos, patienceNanos, done);
   }
 
   /** As {@link #call}, but each attempt gets the claim anew, and null ends the call. */
   void claim(
       Supplier<StateRequest.@Nullable Claim> claim, long patienceNanos, Consumer<StateReply> done) {
-    Supplier<@Nullable ByteBuffer> bytes =
-        () -> {
-          StateRequest present = claim.get();
-          return present == null ? null : encode(present);
-        };
-    leader.call(bytes, TIMEOUT_NANOS, patienceNanos, done);
-  }
-
-  private ByteBuffer encode(StateRequest request) {
-    return request.write(new Encoder().bits(partitionId)).end().written();
+    leader.call(claim::get, TIMEOUT_NANOS, patienceNanos, done);
   }
 
   void onClaiming(long connection) {

@@ -2,110 +2,93 @@ package dev.keelson.mqtt.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.coordinator.CoordinatorRuntime;
+import dev.keelson.coordinator.HostedCoordinator;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
-import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.feed.StreamReads;
 import dev.keelson.mqtt.will.WillPublisher;
-import dev.keelson.partition.LeaderHandle;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.record.decode.RecordReader;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.TooNewException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashSet;
 import java.util.NavigableMap;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** One leadership of one partition: it loads the state, and passes requests to the keepers. */
-final class StateLeader {
-  private static final long TICK_NANOS = Nanos.millis(200);
-  private static final long MAX_UNSENT_BYTES = 1 << 20;
-  private static final int MAX_UNANSWERED = 8_192;
+final class StateLeader implements HostedCoordinator {
   private static final double CROWDED = 0.6;
   private static final long EVICTION_GAP_NANOS = Nanos.seconds(10);
 
-  final StateRoom room;
   final NarrowedSessions narrowed;
-  private final Loop loop;
-  private final LeaderHandle leadership;
+  private final CoordinatorRuntime runtime;
+  private final StateRoom room;
   private final ChangeLog log;
   private final SessionFences fences;
   private final SessionKeeper sessions;
   private final RetainedKeeper retained;
   private final ShareKeeper shares;
-  private final SequencedSet<Consumer<StateReply>> unanswered = new LinkedHashSet<>();
   private final DisplacedState displaced;
   private final Predicate<String> isRevoked;
   private long nextEvictionNanos;
-  private boolean isLoaded;
   private boolean isAdopting;
 
-  /** {@code onOver} runs soon after the leadership has ended. */
   StateLeader(
-      Loop loop,
-      LeaderHandle leadership,
-      StateClock clock,
+      CoordinatorRuntime runtime,
       StateRoom room,
       WillPublisher wills,
       ShareLeaver shareLeaver,
       Predicate<String> isRevoked,
       NarrowedSessions.Reader narrowing,
       StreamReads streams,
-      SettledMetadata metadata,
-      DisplacedState displaced,
-      Consumer<StateLeader> onOver) {
-    this.displaced = displaced;
-    this.loop = loop;
-    this.leadership = leadership;
+      SettledMetadata metadata) {
+    this.runtime = runtime;
+    displaced = new DisplacedState(runtime);
     this.room = room;
-    log = new ChangeLog(loop, leadership);
+    log = runtime.log;
+    StateClock clock = runtime.clock;
     fences = new SessionFences(clock, log);
     sessions =
         new SessionKeeper(
             clock,
-            displaced.partitions().clock(),
+            runtime.partitions.clock(),
             log,
             room,
             wills,
             shareLeaver,
             fences,
-            done -> leadership.readIndex(leads -> loop.execute(() -> done.accept(leads))));
+            runtime.leadership::readIndex);
     retained = new RetainedKeeper(clock, log, room, streams, metadata);
     this.isRevoked = isRevoked;
     narrowed = new NarrowedSessions(sessions.all(), narrowing);
     shares = new ShareKeeper(clock, log, room, metadata);
-    log.load(
-        this::replay,
-        () -> {
-          isLoaded = true;
-          sessions.onLoaded();
-        });
-    leadership.watch(this::sendAskersOnIfOver);
-    loop.schedule(TICK_NANOS, () -> tick(onOver));
   }
 
-  boolean isOver() {
-    return leadership.isOver();
+  @Override
+  public void onLoaded() {
+    sessions.onLoaded();
+    runtime.everyTick(this::tick);
+  }
+
+  @Override
+  public long usedBytes() {
+    return room.usedBytes();
+  }
+
+  @Override
+  public double fullness() {
+    return room.fullness();
   }
 
   void serve(StateRequest request, Consumer<StateReply> asker) {
-    if (!isLoaded || !hasRoomFor(request)) {
+    if (!admits(request)) {
       asker.accept(StateReply.Plain.NOT_HERE);
       return;
     }
-    unanswered.add(asker);
-    Consumer<StateReply> reply =
-        answer -> {
-          if (unanswered.remove(asker)) {
-            asker.accept(answer);
-          }
-        };
+    Consumer<StateReply> reply = runtime.accept(asker, StateReply.Plain.NOT_HERE);
     Consumer<StateReply> onceSaved = answer -> log.whenSaved(() -> reply.accept(answer));
     switch (request) {
       case StateRequest.Claim claim ->
@@ -118,82 +101,62 @@ final class StateLeader {
       case StateRequest.Check check -> onceSaved.accept(sessions.check(check));
       case StateRequest.Retain retain -> onceSaved.accept(retained.retain(retain));
       case StateRequest.FindRetained search ->
-          retained.find(
-              search,
-              page ->
-                  leadership.readIndex(
-                      leads ->
-                          (leads ? onceSaved : reply)
-                              .accept(leads ? page : StateReply.Plain.NOT_HERE)));
+          retained.find(search, page -> runtime.whenConfirmed(() -> reply.accept(page)));
       case StateRequest.Report report -> onceSaved.accept(shares.report(report));
     }
     sessions.doWhatIsDue();
   }
 
-  /**
-   * A refused renewal would publish the wills of connected clients, and a run has only one.
-   * Searches can wait for as long as a stream is down, so they get half of the places.
-   */
-  private boolean hasRoomFor(StateRequest request) {
-    int places = request instanceof StateRequest.FindRetained ? MAX_UNANSWERED / 2 : MAX_UNANSWERED;
-    return request instanceof StateRequest.Renew
-        || (log.unsentBytes() <= MAX_UNSENT_BYTES && unanswered.size() < places);
+  private boolean admits(StateRequest request) {
+    return switch (request) {
+      // Never refuse a lease renewal, or that node's clients count as dead. Each process sends one
+      // at a time, so no limit is needed.
+      case StateRequest.Renew _ -> runtime.isLoaded();
+      // A search can wait for as long as a stream is down, so searches get only half of the places.
+      case StateRequest.FindRetained _ -> runtime.admits(CoordinatorRuntime.MAX_UNANSWERED / 2);
+      default -> runtime.admits(CoordinatorRuntime.MAX_UNANSWERED);
+    };
   }
 
-  /** So that a hand-off costs them no timeout. */
-  private void sendAskersOnIfOver() {
-    while (isOver() && !unanswered.isEmpty()) {
-      unanswered.removeFirst().accept(StateReply.Plain.NOT_HERE);
-    }
-  }
-
-  private void tick(Consumer<StateLeader> onOver) {
-    if (isOver()) {
-      onOver.accept(this);
-      return;
-    }
-    if (isLoaded && log.unsentBytes() <= MAX_UNSENT_BYTES) {
+  private void tick() {
+    if (!runtime.isBacklogged()) {
       sessions.tick();
       retained.tick();
       shares.tick();
-      narrowed.tick(loop.nanos());
+      narrowed.tick(runtime.loop.nanos());
       adoptDisplaced();
       evictRevoked();
     }
-    loop.schedule(TICK_NANOS, () -> tick(onOver));
   }
 
-  /** Only nodes write to the partition, so a batch that cannot be read is a bug. */
-  private void replay(ByteBuffer batch) {
-    try (RecordReader records = RecordReader.ofStored(batch)) {
-      while (records.next()) {
-        RecordReader.Fields fields = records.fields();
-        var key = new Decoder(requireNonNull(fields.key()));
-        Decoder value = fields.value() == null ? null : new Decoder(fields.value());
-        int kind = key.integer();
-        switch (kind) {
-          case SessionKeeper.RECORD_KIND -> sessions.replay(key, value);
-          case SessionFences.RECORD_KIND -> fences.replay(requireNonNull(value));
-          case RetainedKeeper.RECORD_KIND -> retained.replay(key, value);
-          case Announcements.RECORD_KIND -> retained.announced.replay(key, value);
-          case ShareKeeper.RECORD_KIND -> shares.replay(key, value);
-          default -> throw new TooNewException("MQTT record " + kind);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  @Override
+  public void replay(ByteBuffer batch) {
+    RecordReader.forEach(batch, this::replayRecord);
+  }
+
+  private void replayRecord(RecordReader.Fields fields) {
+    var key = new Decoder(requireNonNull(fields.key()));
+    Decoder value = fields.value() == null ? null : new Decoder(fields.value());
+    int kind = key.integer();
+    switch (kind) {
+      case SessionKeeper.RECORD_KIND -> sessions.replay(key, value);
+      case SessionFences.RECORD_KIND -> fences.replay(requireNonNull(value));
+      case RetainedKeeper.RECORD_KIND -> retained.replay(key, value);
+      case Announcements.RECORD_KIND -> retained.announced.replay(key, value);
+      case ShareKeeper.RECORD_KIND -> shares.replay(key, value);
+      default -> throw new TooNewException("MQTT record " + kind);
     }
   }
 
   private boolean maySessionsReturn() {
-    return DisplacedState.isAwaited(displaced.cluster().metadata())
+    return DisplacedState.isAwaited(runtime.cluster.metadata())
         || !displaced.partitionIds().stream().allMatch(sessions::hasAdopted);
   }
 
   /** A stolen device would otherwise keep what it has taken until its sessions expire. */
   private void evictRevoked() {
-    if (loop.nanos() >= nextEvictionNanos && room.fullness() > CROWDED) {
-      nextEvictionNanos = loop.nanos() + EVICTION_GAP_NANOS;
+    if (runtime.loop.nanos() >= nextEvictionNanos && room.fullness() > CROWDED) {
+      nextEvictionNanos = runtime.loop.nanos() + EVICTION_GAP_NANOS;
       for (String user : room.largeUsers()) {
         if (isRevoked.test(user)) {
           sessions.endThoseOf(user);

@@ -103,9 +103,14 @@ public final class RecordReader implements AutoCloseable {
    * batch that cannot be read is a bug.
    */
   public static void forEachValue(ByteBuffer batch, Consumer<ByteBuffer> visitor) {
+    forEach(batch, fields -> visitor.accept(Objects.requireNonNull(fields.value())));
+  }
+
+  /** As {@link #forEachValue}, for records that have keys and may be tombstones. */
+  public static void forEach(ByteBuffer batch, Consumer<Fields> visitor) {
     try (RecordReader records = ofStored(batch)) {
       while (records.next()) {
-        visitor.accept(Objects.requireNonNull(records.fields().value()));
+        visitor.accept(records.fields());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
