@@ -59,9 +59,10 @@ class ArchitectureTest {
       """
       core
       mqtt mqtt.deliver mqtt.publish mqtt.state mqtt.will mqtt.position mqtt.feed mqtt.topic
-      transaction coordinator
-      door quota access
+      transaction
       group group.pending group.assignor group.state group.packed
+      coordinator
+      door quota access
       cluster.archive cluster.member cluster.recovery cluster.controller cluster.returned cluster.audit cluster.balance
         cluster.gossip cluster.transfer cluster.placement
         cluster cluster.metadata cluster.table

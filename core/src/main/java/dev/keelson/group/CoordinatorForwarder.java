@@ -7,7 +7,6 @@ import dev.keelson.group.Envelope.Answer;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
-import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
@@ -73,7 +72,7 @@ final class CoordinatorForwarder {
   }
 
   private final Loop loop;
-  private final Peers peers;
+  private final PeerRpc rpc;
   private final Cluster cluster;
   private final long partitionId;
   private final SequencedSet<PendingRequest> pending = new LinkedHashSet<>();
@@ -96,10 +95,10 @@ final class CoordinatorForwarder {
   private long search;
 
   CoordinatorForwarder(
-      Loop loop, Peers peers, Cluster cluster, long partitionId, GroupRequestBudget budget) {
+      Loop loop, PeerRpc rpc, Cluster cluster, long partitionId, GroupRequestBudget budget) {
     this.budget = budget;
     this.loop = loop;
-    this.peers = peers;
+    this.rpc = rpc;
     this.cluster = cluster;
     this.partitionId = partitionId;
   }
@@ -137,7 +136,7 @@ final class CoordinatorForwarder {
   private void dispatchInOrder(PendingRequest request, Target to) {
     PeerRpc.Path now = pathTo(to);
     boolean isBlind =
-        now == null && to.node() != peers.self() && request.encoded.ifUnknown() != null;
+        now == null && to.node() != cluster.self() && request.encoded.ifUnknown() != null;
     if (!isBlind && (pending.size() == 1 || Objects.equals(now, path))) {
       path = now;
       dispatch(request, to);
@@ -147,7 +146,7 @@ final class CoordinatorForwarder {
   }
 
   private PeerRpc.@Nullable Path pathTo(Target to) {
-    return to.node() == peers.self() ? null : peers.rpc().pathTo(to.node());
+    return to.node() == cluster.self() ? null : rpc.pathTo(to.node());
   }
 
   private void dispatch(PendingRequest request, Target to) {
@@ -162,34 +161,32 @@ final class CoordinatorForwarder {
         loop.nanos() - request.earliestNanos);
     request.attemptsInDoubt++;
     long sentIn = search;
-    peers
-        .rpc()
-        .call(
-            to.node(),
-            Service.GROUPS,
-            Envelope.address(request.message, partitionId, to.coordinator()),
-            Math.max(1, request.deadlineNanos - loop.nanos()),
-            request.decoder,
-            answer -> {
-              if (answer != null && answer.isTurnedAway()) {
-                request.attemptsInDoubt--;
-              }
-              if (sentIn != search) {
-                return;
-              }
-              if (answer != null && answer.overtakenAt() > 0) {
-                overtaken(request, to, answer);
-              } else if (answer != null && answer.error() != Errors.NOT_COORDINATOR) {
-                // The answer may come minutes later. To withhold it leaves open what has been done.
-                boolean isAllowed = requester.isAllowed().getAsBoolean();
-                request.attemptsInDoubt -= isAllowed ? 1 : 0;
-                finish(request, isAllowed ? answer : Answer.refusal(Errors.NOT_COORDINATOR));
-              } else if (loop.nanos() >= request.deadlineNanos) {
-                finish(request, Answer.refusal(Errors.NOT_COORDINATOR));
-              } else {
-                beginSearch();
-              }
-            });
+    rpc.call(
+        to.node(),
+        Service.GROUPS,
+        Envelope.address(request.message, partitionId, to.coordinator()),
+        Math.max(1, request.deadlineNanos - loop.nanos()),
+        request.decoder,
+        answer -> {
+          if (answer != null && answer.isTurnedAway()) {
+            request.attemptsInDoubt--;
+          }
+          if (sentIn != search) {
+            return;
+          }
+          if (answer != null && answer.overtakenAt() > 0) {
+            overtaken(request, to, answer);
+          } else if (answer != null && answer.error() != Errors.NOT_COORDINATOR) {
+            // The answer may come minutes later. To withhold it leaves open what has been done.
+            boolean isAllowed = requester.isAllowed().getAsBoolean();
+            request.attemptsInDoubt -= isAllowed ? 1 : 0;
+            finish(request, isAllowed ? answer : Answer.refusal(Errors.NOT_COORDINATOR));
+          } else if (loop.nanos() >= request.deadlineNanos) {
+            finish(request, Answer.refusal(Errors.NOT_COORDINATOR));
+          } else {
+            beginSearch();
+          }
+        });
   }
 
   /** The request is sent again only if that cannot put it behind a later one of its connection. */
@@ -231,19 +228,17 @@ final class CoordinatorForwarder {
       return;
     }
     for (ReplicaSlot slot : placement.allSlots()) {
-      peers
-          .rpc()
-          .call(
-              slot.node(),
-              Service.GROUPS,
-              Envelope.probe(partitionId),
-              PROBE_TIMEOUT_NANOS,
-              in -> in.hasRemaining() ? OptionalLong.of(in.getLong()) : OptionalLong.empty(),
-              answer -> {
-                if (answer != null && answer.isPresent() && thisSearch == search && searching) {
-                  found(new Target(slot.node(), answer.getAsLong()));
-                }
-              });
+      rpc.call(
+          slot.node(),
+          Service.GROUPS,
+          Envelope.probe(partitionId),
+          PROBE_TIMEOUT_NANOS,
+          in -> in.hasRemaining() ? OptionalLong.of(in.getLong()) : OptionalLong.empty(),
+          answer -> {
+            if (answer != null && answer.isPresent() && thisSearch == search && searching) {
+              found(new Target(slot.node(), answer.getAsLong()));
+            }
+          });
     }
     long pauseNanos = Math.clamp(waitedNanos / 8, Nanos.millis(1), Nanos.millis(50));
     loop.schedule(pauseNanos, () -> probe(thisSearch, beganNanos));

@@ -3,6 +3,8 @@ package dev.keelson.group;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.coordinator.CoordinatorRuntime;
 import dev.keelson.group.pending.TransactionRequests;
 import dev.keelson.group.state.GroupExpiry;
 import dev.keelson.group.state.GroupLimits;
@@ -13,16 +15,16 @@ import dev.keelson.group.state.GroupRecord.Summary;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
+import dev.keelson.group.state.MergedOffsets;
 import dev.keelson.group.state.StatePacer;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.LeaderHandle;
-import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Transaction;
 import dev.keelson.record.ChangeLog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -66,9 +68,11 @@ final class GroupCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
   private static final long METADATA_CHECK_TIMEOUT_NANOS = Nanos.seconds(2);
 
+  private final CoordinatorRuntime runtime;
   private final Loop loop;
   private final Cluster cluster;
-  private final LeaderHandle leadership;
+  private final MergedOffsets mergedOffsets;
+  private final BooleanSupplier knowsTopics;
   private final GroupStateLog state;
   private final GroupRecordTable table;
   private final OffsetManager offsets;
@@ -85,25 +89,26 @@ final class GroupCoordinator {
   private final Map<String, Group> activeGroups = new HashMap<>();
 
   GroupCoordinator(
-      Loop loop,
-      Cluster cluster,
-      LeaderHandle leadership,
+      CoordinatorRuntime runtime,
       GroupStateLog state,
-      ConsumerSettings consumers) {
+      MergedOffsets mergedOffsets,
+      ConsumerSettings consumers,
+      BooleanSupplier knowsTopics) {
+    this.runtime = runtime;
+    this.loop = runtime.loop;
+    this.cluster = runtime.cluster;
+    this.mergedOffsets = mergedOffsets;
+    this.knowsTopics = knowsTopics;
     this.consumers = consumers;
     this.reads = new StatePacer(loop);
     this.writes = new StatePacer(loop);
-    this.loop = loop;
-    this.cluster = cluster;
-    this.leadership = leadership;
     this.state = state;
     this.table = state.table();
     this.offsets = new OffsetManager(cluster, state);
   }
 
-  void startExpiry(Partitions partitions) {
-    new GroupExpiry(loop, cluster, partitions, leadership, state, id -> withGroup(id, _ -> {}))
-        .start();
+  void startExpiry() {
+    new GroupExpiry(runtime, state, id -> withGroup(id, _ -> {})).start();
   }
 
   void removeMembers(String id) {
@@ -125,13 +130,7 @@ final class GroupCoordinator {
         || offsets.isInDoubt(envelope, loop.nanos())) {
       reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     } else if (waitNanos > 0) {
-      loop.schedule(
-          waitNanos,
-          () -> {
-            if (!leadership.isOver()) {
-              carryOutAndCharge(envelope, reply);
-            }
-          });
+      runtime.schedule(waitNanos, () -> carryOutAndCharge(envelope, reply));
     } else {
       carryOutAndCharge(envelope, reply);
     }
@@ -268,7 +267,7 @@ final class GroupCoordinator {
     return switch (type) {
       case CLASSIC -> new ClassicGroup(state, members);
       case CONSUMER -> {
-        var reconciler = new Reconciler(cluster, consumers.assignor(), state, members);
+        var reconciler = new Reconciler(cluster, knowsTopics, consumers.assignor(), state, members);
         yield new ConsumerGroup(cluster, consumers.sessionMillis(), members, reconciler);
       }
     };
@@ -312,15 +311,20 @@ final class GroupCoordinator {
    * stop the node, since the request would go on to the next coordinator and stop that too.
    */
   private static void answerQuery(GroupReply<ApiMessage> reply, Supplier<ApiMessage> query) {
-    ApiMessage response;
+    answer(reply, ask(query));
+  }
+
+  private static Optional<ApiMessage> ask(Supplier<ApiMessage> query) {
     try {
-      response = query.get();
+      return Optional.of(query.get());
     } catch (RuntimeException e) {
       LOG.warn("A question about a group cannot be answered", e);
-      reply.refuse(Errors.UNKNOWN_SERVER_ERROR);
-      return;
+      return Optional.empty();
     }
-    reply.answer(response);
+  }
+
+  private static void answer(GroupReply<ApiMessage> reply, Optional<ApiMessage> response) {
+    response.ifPresentOrElse(reply::answer, () -> reply.refuse(Errors.UNKNOWN_SERVER_ERROR));
   }
 
   private static void describeConsumers(Group group, GroupReply<ApiMessage> reply) {
@@ -458,10 +462,15 @@ final class GroupCoordinator {
       BooleanSupplier isMetadataCurrent,
       GroupReply<ApiMessage> reply,
       long deadlineNanos) {
-    if (isMetadataCurrent.getAsBoolean() && !state.isRearranging()) {
-      answerQuery(reply, fetch);
-    } else if (loop.nanos() < deadlineNanos && !leadership.isOver()) {
-      loop.schedule(
+    Metadata metadata = cluster.metadata();
+    long version = metadata.version();
+    boolean isReady = isMetadataCurrent.getAsBoolean() && mergedOffsets.followMetadata();
+    Optional<ApiMessage> response = isReady ? ask(fetch) : Optional.empty();
+    // The control loop may have been half way through giving a name to another stream.
+    if (isReady && metadata.isStillAt(version) && metadata.equals(cluster.metadata())) {
+      answer(reply, response);
+    } else if (loop.nanos() < deadlineNanos) {
+      runtime.schedule(
           ChangeLog.RETRY_NANOS,
           () -> fetchOffsets(fetch, isMetadataCurrent, reply, deadlineNanos));
     } else {

@@ -1,9 +1,6 @@
 package dev.keelson.group;
 
-import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.Command.CreateTopics;
-import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
@@ -11,6 +8,9 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.placement.Placer;
+import dev.keelson.coordinator.CoordinatorHost;
+import dev.keelson.coordinator.StateTopic;
 import dev.keelson.group.pending.TransactionRequests;
 import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.GroupLimits;
@@ -21,20 +21,18 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
-import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Transaction;
-import dev.keelson.peer.node.Peers;
+import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -53,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entry point to consumer groups on a node. It accepts requests for any group and forwards them
  * to the group's coordinator, and it runs a coordinator for each partition of the internal topic
- * that this node leads.
+ * that this node leads. It belongs to the control loop, and each coordinator to its shard.
  */
 public final class Groups {
   /** Created on first use. It has the name that Kafka's tools know, but a format of its own. */
@@ -62,7 +60,12 @@ public final class Groups {
   private static final Caller NO_CALLER = new Caller("", "");
   private static final short RESET_VERSION = 8;
   private static final int SHORT_ANSWER_BYTES = 8 << 10;
-  private static final int MAX_AWAITING_TOPIC = 10_000;
+  private static final long READINESS_CHECK_NANOS = Nanos.millis(200);
+
+  /** The topic is not compacted by key: see {@link dev.keelson.group.state.Compaction}. */
+  private static final TopicSettings SETTINGS =
+      new TopicSettings(-1, -1, Partitions.MAX_BATCH_BYTES, true);
+
   private static final long LEADERS_SETTLE_NANOS = Nanos.seconds(1);
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.seconds(10);
 
@@ -70,19 +73,18 @@ public final class Groups {
   private static final long REBALANCE_TIMEOUT_NANOS = Nanos.seconds(600);
 
   private final Loop loop;
-  private final ServiceClock clock;
-  private final Peers peers;
-  private final Partitions partitions;
+  private final Function<Loop, PeerRpc> rpcs;
   private final Cluster cluster;
-  private final ConsumerSettings consumers;
+  private final StateTopic topic;
+  private final CoordinatorHost<GroupPartition> coordinators;
   private final long nodeBytes;
   private final Pieces pieces;
   private final MemoryAccount.Share forwarded;
-  private final MemoryAccount.Share coordinated;
-  private final Map<Long, CoordinatorRuntime> runtimes = new TreeMap<>();
   private final Map<Long, CoordinatorForwarder> forwarders = new HashMap<>();
-  private final List<Runnable> awaitingTopic = new ArrayList<>();
   private long leadersSettleAtNanos;
+
+  /** What {@link Cluster#isReady} last said, for the shards. */
+  private volatile boolean isReady;
 
   /**
    * Starts with no groups.
@@ -92,102 +94,91 @@ public final class Groups {
    */
   public Groups(
       Loop loop,
-      Peers peers,
+      Function<Loop, PeerRpc> rpcs,
       Partitions partitions,
       Cluster cluster,
       MemoryAccount account,
       long stateBytes,
       ConsumerSettings consumers) {
-    this.consumers = consumers;
     this.nodeBytes = stateBytes;
     this.pieces = new Pieces(loop);
     long recordBytes = GroupRoom.basic(stateBytes).recordBytes();
     this.forwarded = GroupRequestBudget.ofNode(account, recordBytes);
-    this.coordinated = GroupRequestBudget.ofNode(account, recordBytes);
+    MemoryAccount.Share coordinated = GroupRequestBudget.ofNode(account, recordBytes);
     this.loop = loop;
-    this.clock = new ServiceClock(loop, 0);
-    this.peers = peers;
-    this.partitions = partitions;
+    this.rpcs = rpcs;
     this.cluster = cluster;
+    topic = new StateTopic(cluster, TOPIC, SETTINGS, this::partitionsIfNew);
+    coordinators =
+        new CoordinatorHost<>(
+            loop,
+            partitions,
+            cluster,
+            topic::partitionIds,
+            1,
+            runtime ->
+                new GroupPartition(
+                    runtime,
+                    stateBytes,
+                    this::mayLoadMore,
+                    new GroupRequestBudget(coordinated),
+                    consumers,
+                    () -> cluster.isSyncedWithController() || isReady));
+    loop.every(READINESS_CHECK_NANOS, () -> isReady = cluster.isReady());
     cluster.onLeaderChange(this::onLeaderChange);
-    peers
-        .rpc()
-        .respond(
-            Service.GROUPS,
-            bytes -> Envelope.Addressed.decode(bytes, loop.nanos()),
-            (from, message, reply) ->
-                onRequest(from, message, answer -> reply.accept(unlessBacklogged(from, answer))));
-    partitions.onLeadership(this::coordinate);
-    cluster.onChange(
-        () -> List.copyOf(runtimes.values()).forEach(CoordinatorRuntime::onMetadataChange));
+    cluster.onChange(() -> coordinators.visit(GroupPartition::startRequests));
+    loop.loops().shards().forEach(shard -> respondOn(shard, this::serve));
+    respondOn(loop.loops().control(), this::passToShard);
   }
 
-  /** The clock by which offsets age. */
-  ServiceClock clock() {
-    return clock;
+  private void respondOn(Loop handler, PeerRpc.Responder<Envelope.Addressed> responder) {
+    rpcs.apply(handler)
+        .respond(
+            Service.GROUPS, bytes -> Envelope.Addressed.decode(bytes, handler.nanos()), responder);
+  }
+
+  private int partitionsIfNew() {
+    return Math.max(GroupRoom.FEWEST_PARTITIONS, Placer.active(cluster.metadata()).size());
+  }
+
+  /** The clocks by which offsets age. */
+  Collection<ServiceClock> clocks() {
+    return coordinators.clocks();
   }
 
   /** The heap that the members and offsets of the groups coordinated here take. */
   public long stateBytes() {
-    return runtimes.values().stream().mapToLong(CoordinatorRuntime::stateBytes).sum();
+    return coordinators.usedBytes();
   }
 
   /** The share of its room that is in use in the fullest partition that is coordinated here. */
   public double fullness() {
-    return runtimes.values().stream().mapToDouble(CoordinatorRuntime::fullness).max().orElse(0);
+    return coordinators.fullness();
   }
 
   /** Whether some groups are not served, because this node has no memory to load them. */
   public boolean waitsForMemory() {
-    return !mayLoadMore()
-        && runtimes.values().stream().anyMatch(runtime -> runtime.loadedTable() == null);
+    return !mayLoadMore() && !coordinators.all().allMatch(GroupPartition::isLoaded);
   }
 
-  /** Creates the topic if need be, and calls back whether or not that worked. */
+  /** See {@link StateTopic#prepare}. */
   public void prepare(Runnable done) {
-    if (topic() != null || awaitingTopic.size() >= MAX_AWAITING_TOPIC) {
-      done.run();
-      return;
-    }
-    awaitingTopic.add(done);
-    if (awaitingTopic.size() == 1) {
-      var settings = new TopicSettings(-1, -1, Partitions.MAX_BATCH_BYTES, true);
-      long nodes =
-          cluster.metadata().nodes().stream()
-              .filter(node -> node.state() == Node.State.ACTIVE)
-              .count();
-      int count = (int) Math.max(GroupRoom.FEWEST_PARTITIONS, nodes);
-      var topic = new NewTopic(TOPIC, count, NewTopic.DEFAULT_REPLICAS, settings);
-      cluster.submit(
-          Actor.KEELSON,
-          new CreateTopics(List.of(topic)),
-          _ -> {
-            List<Runnable> waiting = List.copyOf(awaitingTopic);
-            awaitingTopic.clear();
-            waiting.forEach(Runnable::run);
-          });
-    }
+    topic.prepare(done);
   }
 
   /** The group's partition, or -1 before {@link #prepare} has worked. */
   public long partitionOf(String group) {
-    Topic topic = topic();
-    return topic == null ? -1 : GroupRoom.partitionOf(group, topic);
+    return topic.partitionOf(group.hashCode());
   }
 
   /** Where a group's requests are best sent: to its coordinator, or else here, to be forwarded. */
   public @Nullable Node nodeFor(String group) {
-    LeaderAndEpoch leader = cluster.leaderOf(partitionOf(group));
-    if (leader == null) {
-      return null;
-    }
-    return cluster.metadata().node(cluster.isUp(leader.node()) ? leader.node() : cluster.self());
+    return topic.nodeFor(partitionOf(group));
   }
 
   /** The partitions that hold groups. There are none before {@link #prepare} has worked. */
   public List<Long> partitionIds() {
-    Topic topic = topic();
-    return topic == null ? List.of() : topic.partitionIds();
+    return topic.partitionIds();
   }
 
   /**
@@ -290,12 +281,14 @@ public final class Groups {
                 reply));
   }
 
-  /** Visits each transaction that has offsets in a group that is coordinated here. */
+  /**
+   * Visits, a moment later, each transaction that has offsets in a group that is coordinated here.
+   */
   public void forEachOpenTransaction(BiConsumer<String, Transaction> visitor) {
-    runtimes.values().stream()
-        .map(CoordinatorRuntime::loadedTable)
-        .filter(Objects::nonNull)
-        .forEach(table -> table.forEachOpenTransaction(visitor));
+    coordinators.visit(
+        each ->
+            each.forEachOpenTransaction(
+                (group, open) -> loop.execute(() -> visitor.accept(group, open))));
   }
 
   /** Commits offsets for an operator, if the group has no members. */
@@ -310,13 +303,15 @@ public final class Groups {
 
   /** Copies the sizes and offsets of the groups that are coordinated here, for the metrics. */
   public void survey(int maxSeries, Consumer<GroupSurvey.Result> done) {
-    var tables = runtimes.values().stream().map(CoordinatorRuntime::loadedTable);
     new GroupSurvey(
-            loop,
-            tables.filter(Objects::nonNull).toList(),
+            coordinators
+                .all()
+                .filter(GroupPartition::isLoaded)
+                .map(GroupPartition::asSource)
+                .toList(),
             id -> cluster.metadata().topicOf(id) != null,
             maxSeries,
-            done)
+            loop.loops().replyHere(done))
         .run();
   }
 
@@ -385,7 +380,11 @@ public final class Groups {
             partitionId,
             _ ->
                 new CoordinatorForwarder(
-                    loop, peers, cluster, partitionId, new GroupRequestBudget(forwarded)));
+                    loop,
+                    rpcs.apply(loop.loops().control()),
+                    cluster,
+                    partitionId,
+                    new GroupRequestBudget(forwarded)));
     // A client's request may not encode. That fails only the request, since nothing has changed.
     Envelope.Encoded message;
     try {
@@ -424,60 +423,36 @@ public final class Groups {
    */
   private ByteBuffer unlessBacklogged(int node, ByteBuffer answer) {
     return answer.remaining() > SHORT_ANSWER_BYTES
-            && peers.rpc().queuedBytes(node) > GroupRoom.basic(nodeBytes).partitionBytes()
+            && rpcs.apply(loop.loops().current()).queuedBytes(node)
+                > GroupRoom.basic(nodeBytes).partitionBytes()
         ? Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS)
         : answer;
   }
 
-  private void onRequest(int from, Envelope.Addressed message, Consumer<ByteBuffer> reply) {
-    long partitionId = message.partitionId();
+  /** This node's own requests arrive on the loop that made them. */
+  private void passToShard(int from, Envelope.Addressed message, Consumer<ByteBuffer> reply) {
+    Consumer<ByteBuffer> back = loop.loops().replyHere(reply);
+    loop.loops().shardOf(message.partitionId()).execute(() -> serve(from, message, back));
+  }
+
+  /** Runs on the partition's shard. */
+  private void serve(int from, Envelope.Addressed message, Consumer<ByteBuffer> reply) {
     Envelope envelope = message.envelope();
-    coordinate(partitions.leadership(partitionId));
-    CoordinatorRuntime runtime = runtimes.get(partitionId);
+    GroupPartition here = coordinators.coordinatorOf(message.partitionId());
     if (envelope == null) {
       reply.accept(
-          runtime == null
+          here == null
               ? ByteBuffer.allocate(0)
-              : ByteBuffer.allocate(Long.BYTES).putLong(0, runtime.id));
-    } else if (runtime != null && runtime.id == message.coordinator()) {
-      runtime.take(from, envelope, message.sizeBytes(), reply);
+              : ByteBuffer.allocate(Long.BYTES).putLong(0, here.id));
+    } else if (here != null && here.id == message.coordinator()) {
+      here.take(
+          from,
+          envelope,
+          message.sizeBytes(),
+          answer -> reply.accept(unlessBacklogged(from, answer)));
     } else {
       reply.accept(Envelope.turnedAway());
     }
-  }
-
-  /**
-   * Starts a coordinator if the partition belongs to the internal topic and has none here. This is
-   * also tried on each request, since this node may become the leader before its metadata names the
-   * topic.
-   */
-  private void coordinate(@Nullable LeaderHandle leadership) {
-    Topic topic = topic();
-    if (leadership == null
-        || leadership.isOver()
-        || runtimes.containsKey(leadership.partitionId())
-        || topic == null
-        || !topic.partitionIds().contains(leadership.partitionId())) {
-      return;
-    }
-    var runtime =
-        new CoordinatorRuntime(
-            loop,
-            clock,
-            cluster,
-            leadership,
-            nodeBytes,
-            new GroupRequestBudget(coordinated),
-            consumers);
-    runtimes.put(leadership.partitionId(), runtime);
-    leadership.watch(
-        () -> {
-          if (leadership.isOver() && runtimes.remove(leadership.partitionId(), runtime)) {
-            runtime.close();
-          }
-        });
-
-    runtime.open(partitions, this::mayLoadMore);
   }
 
   /**
@@ -490,10 +465,5 @@ public final class Groups {
   private boolean isLedHere(long partitionId) {
     LeaderAndEpoch leader = cluster.leaderOf(partitionId);
     return leader != null && leader.node() == cluster.self();
-  }
-
-  private @Nullable Topic topic() {
-    Topic topic = cluster.metadata().topic(TOPIC);
-    return topic != null && topic.settings().internal() ? topic : null;
   }
 }

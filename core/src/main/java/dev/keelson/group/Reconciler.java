@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +63,7 @@ final class Reconciler {
   }
 
   private final Cluster cluster;
+  private final BooleanSupplier knowsTopics;
   private final TargetAssignor assignor;
   private final GroupStateLog state;
   private final GroupMembers members;
@@ -80,8 +82,14 @@ final class Reconciler {
   private boolean assignmentFailed;
   private boolean closed;
 
-  Reconciler(Cluster cluster, TargetAssignor assignor, GroupStateLog state, GroupMembers members) {
+  Reconciler(
+      Cluster cluster,
+      BooleanSupplier knowsTopics,
+      TargetAssignor assignor,
+      GroupStateLog state,
+      GroupMembers members) {
     this.cluster = cluster;
+    this.knowsTopics = knowsTopics;
     this.assignor = assignor;
     this.state = state;
     this.members = members;
@@ -406,10 +414,9 @@ final class Reconciler {
   private boolean assignIfDue() {
     long version = cluster.metadata().contentVersion();
     // Stale metadata would take partitions from their readers, only to give them back.
-    boolean knowsTopics = cluster.isSyncedWithController() || cluster.isReady();
     if (assigning
         || members.isEmpty()
-        || !knowsTopics
+        || !knowsTopics.getAsBoolean()
         || !(membersChanged || version != targetMetadataVersion)) {
       return false;
     }
@@ -430,7 +437,7 @@ final class Reconciler {
     boolean complete = progressBySlot.values().stream().allMatch(progress -> progress.hasTarget);
     assignor.assign(
         members.group(),
-        cluster.metadata(),
+        cluster,
         inputs,
         complete ? targetInputs : 0,
         target -> assigned(inputs, target));

@@ -1,5 +1,5 @@
 /**
- * Consumer groups and their committed offsets. Runs on the control loop.
+ * Consumer groups and their committed offsets.
  *
  * <p>Each group belongs to one partition of an internal topic, and the leader of that partition is
  * the group's coordinator. Everything that a coordinator knows, except which members are waiting
@@ -9,10 +9,11 @@
  * <p>A request takes this path:
  *
  * <ol>
- *   <li>{@code Groups} accepts it on any node, and puts it in an {@code Envelope}.
+ *   <li>{@code Groups} accepts it on any node's control loop, and puts it in an {@code Envelope}.
  *   <li>{@code CoordinatorForwarder} sends it to the coordinator, and follows the coordinator if it
  *       moves.
- *   <li>{@code CoordinatorRuntime} starts it, and holds the answer until the changes are committed.
+ *   <li>{@code GroupPartition} starts it on the partition's shard, and holds the answer until the
+ *       changes are committed.
  *   <li>{@code GroupCoordinator} carries it out, on a {@code ClassicGroup}, a {@code ConsumerGroup}
  *       or the {@code OffsetManager}.
  * </ol>

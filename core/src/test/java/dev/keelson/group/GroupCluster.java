@@ -34,7 +34,6 @@ final class GroupCluster {
   final Simulation cluster;
   final long partitionId;
   private final Map<Integer, Groups> groupsByNode = new HashMap<>();
-  private long skippedNanos;
 
   /** What nodes that start from now on have. */
   long stateBytes = STATE_BYTES;
@@ -54,11 +53,8 @@ final class GroupCluster {
   private GroupCluster(Simulation cluster, boolean hasItsTopics) {
     this.cluster = cluster;
     cluster.onEachProcess(
-        node -> {
-          var loop = new TimeSkippingLoop(node.loop(), () -> skippedNanos);
-          groupsByNode.put(
-              node.id(), SimGroups.on(node, loop, MemoryAccount.unlimited(), stateBytes));
-        });
+        node ->
+            groupsByNode.put(node.id(), SimGroups.on(node, MemoryAccount.unlimited(), stateBytes)));
     if (!hasItsTopics) {
       createTopic();
       findCoordinator();
@@ -82,13 +78,14 @@ final class GroupCluster {
 
   /** Time that passes for the groups alone. */
   void skip(Duration duration) {
-    jumpMonotonicClocks(duration);
-    groupsByNode.values().forEach(groups -> groups.clock().advance(duration.toNanos()));
+    groupsByNode.values().stream()
+        .flatMap(groups -> groups.clocks().stream())
+        .forEach(clock -> clock.advance(duration.toNanos()));
   }
 
-  /** The groups see their machines' clocks jump, though no time has passed. */
+  /** The machines' clocks jump, though no time has passed. */
   void jumpMonotonicClocks(Duration duration) {
-    skippedNanos += duration.toNanos();
+    cluster.nodes().forEach(node -> node.loop().jumpMonotonicClock(duration.toNanos()));
   }
 
   void createTopic() {

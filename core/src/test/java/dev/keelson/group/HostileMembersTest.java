@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.coordinator.StateClock;
 import dev.keelson.group.packed.PartitionSet;
 import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.ConsumerState;
@@ -17,6 +18,7 @@ import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.group.state.Subscription;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
+import dev.keelson.record.ChangeLog;
 import dev.keelson.sim.SimNode;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -231,8 +233,9 @@ class HostileMembersTest {
               var log =
                   new GroupStateLog(
                       node.loop(),
-                      new ServiceClock(node.loop(), 0),
-                      requireNonNull(node.leadership(rig.partitionId)),
+                      new StateClock(new ServiceClock(node.loop(), 0)),
+                      new ChangeLog(
+                          node.loop(), requireNonNull(node.leadership(rig.partitionId)), 1),
                       1 << 20);
               log.put(GroupRecordKey.membership(GroupCluster.GROUP, member.slot()), member);
               log.put(

@@ -17,13 +17,14 @@ public final class SimGroups {
   private SimGroups() {}
 
   public static Groups on(SimNode node, MemoryAccount heap) {
-    return on(node, node.loop(), heap, 64 << 20);
+    return on(node, heap, 64 << 20);
   }
 
-  public static Groups on(SimNode node, Loop loop, MemoryAccount heap, long stateBytes) {
+  public static Groups on(SimNode node, MemoryAccount heap, long stateBytes) {
     var core = node.core();
+    Loop loop = node.loop();
     return new Groups(
-        loop, core.peers(), core.partitions(), core.cluster(), heap, stateBytes, settings(loop));
+        loop, core::rpcOf, core.partitions(), core.cluster(), heap, stateBytes, settings(loop));
   }
 
   /** An assignment takes up to 20 ms, so that members come and go while it is computed. */
@@ -32,7 +33,7 @@ public final class SimGroups {
     var assignor =
         new TargetAssignor(
             background,
-            loop::atCycleEnd,
+            loop.loops(),
             user -> topic -> !(user.equals(GUEST) && topic.endsWith(SECRET)));
     return new ConsumerSettings(ConsumerSettings.DEFAULT_SESSION_MILLIS, assignor);
   }

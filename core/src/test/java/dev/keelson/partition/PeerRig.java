@@ -117,7 +117,7 @@ final class PeerRig {
       groups =
           new Groups(
               loop,
-              core.peers(),
+              core::rpcOf,
               core.partitions(),
               core.cluster(),
               MemoryAccount.unlimited(),

@@ -128,12 +128,12 @@ final class Listeners {
     var assignor =
         new TargetAssignor(
             threads("keelson-assign-", 1),
-            loop,
+            loop.loops(),
             accounts == null ? _ -> _ -> true : accounts::topicsVisibleTo);
     var groups =
         new Groups(
             loop,
-            core.peers(),
+            core::rpcOf,
             core.partitions(),
             core.cluster(),
             division.heap(),

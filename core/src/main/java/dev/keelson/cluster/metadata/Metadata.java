@@ -59,7 +59,7 @@ public final class Metadata implements ValueFamily.Values {
   private static final int SAMPLED_PARTITIONS = 4_096;
 
   private final long clusterId;
-  private long version;
+  private volatile long version;
 
   /** Rises only after the changes, so that a shard finds all that the version it reads has. */
   private volatile long appliedVersion;
@@ -122,6 +122,14 @@ public final class Metadata implements ValueFamily.Values {
   /** Grows with every change, though not always by one. */
   public long version() {
     return appliedVersion;
+  }
+
+  /**
+   * Whether no change has begun since {@link #version} gave this number. If so, all that a shard
+   * has looked up in between belongs to that one version.
+   */
+  public boolean isStillAt(long seenVersion) {
+    return version == seenVersion;
   }
 
   /**

@@ -1,9 +1,12 @@
 package dev.keelson.group.assignor;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.loop.Loops;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -16,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the assignments of all groups on a node in the background. A large group's takes tens of
- * milliseconds, for which the loop cannot stop. Each group has at most one under way.
+ * milliseconds, for which a shard cannot stop. Each group has at most one under way.
  */
 public final class TargetAssignor {
   /** The assignors that a member may ask for. The first is the default. */
@@ -25,36 +28,51 @@ public final class TargetAssignor {
   private static final Logger LOG = LoggerFactory.getLogger(TargetAssignor.class);
 
   private final Executor background;
-  private final Executor onLoop;
+  private final Loops loops;
   private final Function<String, Predicate<String>> topicsVisibleTo;
+
+  /** It belongs to the control loop, where the list of topics is never half changed. */
   private @Nullable TopicCatalog catalog;
 
   /**
    * Makes an assignor whose work is done by {@code background}.
    *
-   * @param topicsVisibleTo is called on the loop with a user's name. The test that it returns is
-   *     used on the background thread, to keep a regular expression from matching a topic that the
-   *     user may not describe.
+   * @param topicsVisibleTo is called on the control loop with a user's name. The test that it
+   *     returns is used on the background thread, to keep a regular expression from matching a
+   *     topic that the user may not describe.
    */
   public TargetAssignor(
-      Executor background, Executor onLoop, Function<String, Predicate<String>> topicsVisibleTo) {
+      Executor background, Loops loops, Function<String, Predicate<String>> topicsVisibleTo) {
     this.background = background;
-    this.onLoop = onLoop;
+    this.loops = loops;
     this.topicsVisibleTo = topicsVisibleTo;
   }
 
   /**
-   * Calls back later, on the loop, with null if the group cannot be given an assignment.
+   * Calls back later, on the caller's loop, with null if the group cannot be given an assignment.
    *
    * @param previousInputs the {@link TargetAssignment#inputs} of the members' previous shares. If
    *     nothing has changed since, they keep those shares.
    */
   public void assign(
       String group,
-      Metadata metadata,
+      Cluster cluster,
       List<TargetAssignment.Member> members,
       long previousInputs,
       Consumer<@Nullable TargetAssignment> done) {
+    Consumer<Optional<TargetAssignment>> reply =
+        loops.replyHere(found -> done.accept(found.orElse(null)));
+    loops
+        .control()
+        .execute(
+            () -> {
+              AssignmentJob job = newJob(cluster.metadata(), members);
+              background.execute(
+                  () -> reply.accept(Optional.ofNullable(attempt(group, job, previousInputs))));
+            });
+  }
+
+  private AssignmentJob newJob(Metadata metadata, List<TargetAssignment.Member> members) {
     if (catalog == null || catalog.version() != metadata.contentVersion()) {
       catalog = new TopicCatalog(metadata.contentVersion(), List.copyOf(metadata.topics()));
     }
@@ -64,12 +82,7 @@ public final class TargetAssignor {
         visibleByUser.computeIfAbsent(member.user(), topicsVisibleTo);
       }
     }
-    var job = new AssignmentJob(catalog, members, visibleByUser);
-    background.execute(
-        () -> {
-          TargetAssignment target = attempt(group, job, previousInputs);
-          onLoop.execute(() -> done.accept(target));
-        });
+    return new AssignmentJob(catalog, members, visibleByUser);
   }
 
   /** A failure must not stop the node, since the next coordinator would have the same inputs. */

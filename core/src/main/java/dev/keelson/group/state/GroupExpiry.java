@@ -1,14 +1,12 @@
 package dev.keelson.group.state;
 
-import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.coordinator.CoordinatorRuntime;
 import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Summary;
-import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.LeaderHandle;
-import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,12 +25,7 @@ import org.jspecify.annotations.Nullable;
  * message.
  */
 public record GroupExpiry(
-    Loop loop,
-    Cluster cluster,
-    Partitions partitions,
-    LeaderHandle leadership,
-    GroupStateLog state,
-    Consumer<String> activate) {
+    CoordinatorRuntime runtime, GroupStateLog state, Consumer<String> activate) {
   private static final int OFFSETS_PER_STEP = 2048;
 
   /** Any other record counts for this many, since it may activate a group. */
@@ -62,14 +55,11 @@ public record GroupExpiry(
   }
 
   private void stepAfter(@Nullable GroupRecordKey visited, Walk walk) {
-    if (leadership.isOver()) {
-      return;
-    }
     GroupRecordKey last = visited;
     for (int work = 0; work < OFFSETS_PER_STEP && !state.isBacklogged(); ) {
       var next = state.table().after(last);
       if (next == null) {
-        loop.schedule(REST_NANOS, () -> findStarts(walk, new HashMap<>()));
+        runtime.schedule(REST_NANOS, () -> findStarts(walk, new HashMap<>()));
         return;
       }
       last = next.getKey();
@@ -81,17 +71,17 @@ public record GroupExpiry(
       }
     }
     GroupRecordKey reached = last;
-    loop.schedule(STEP_NANOS, () -> stepAfter(reached, walk));
+    runtime.schedule(STEP_NANOS, () -> stepAfter(reached, walk));
   }
 
   /** Asks the partitions' leaders in turn, and then begins the next walk. */
   private void findStarts(Walk last, Map<Long, Long> starts) {
     Long partitionId = last.idleIn().pollFirst();
-    if (partitionId == null || leadership.isOver()) {
+    if (partitionId == null) {
       stepAfter(null, new Walk(starts, new TreeSet<>(), last.areGone(), new HashMap<>()));
       return;
     }
-    partitions.read(
+    runtime.partitions.read(
         partitionId,
         Long.MAX_VALUE,
         1,
@@ -100,7 +90,7 @@ public record GroupExpiry(
           if (result instanceof ReadResult.OutOfRange range) {
             starts.put(partitionId, range.startOffset());
           }
-          loop.schedule(STEP_NANOS, () -> findStarts(last, starts));
+          runtime.schedule(STEP_NANOS, () -> findStarts(last, starts));
         });
   }
 
@@ -113,20 +103,27 @@ public record GroupExpiry(
         boolean alone = next == null || !next.getKey().group().equals(key.group());
         yield alone && emptyMillis(key.group()) > GroupLimits.EMPTY_GROUP_MILLIS;
       }
-      case Offset offset when cluster.metadata().isHidden(offset.partitionId()) ->
+      case Offset offset when runtime.cluster.metadata().isHidden(offset.partitionId()) ->
           state.table().fullness() >= FULLNESS_FOR_DELETED;
       case Offset offset ->
-          cluster.metadata().isGone(offset.partitionId())
+          isGone(offset.partitionId())
               ? !mayBeRestored(offset.partitionId(), walk)
               : hasExpired(key.group(), offset, walk);
     };
+  }
+
+  /** In the middle of a change, a partition that is being created can look deleted. */
+  private boolean isGone(long partitionId) {
+    Metadata metadata = runtime.cluster.metadata();
+    long version = metadata.version();
+    return metadata.isGone(partitionId) && metadata.isStillAt(version);
   }
 
   /** A deleted stream's offsets stay while it can be restored, unless live ones need the room. */
   private boolean mayBeRestored(long partitionId, Walk walk) {
     long sinceMillis = walk.wereGone().getOrDefault(partitionId, state.nowMillis());
     walk.areGone().put(partitionId, sinceMillis);
-    return state.nowMillis() - sinceMillis < cluster.backup().restorableMillis()
+    return state.nowMillis() - sinceMillis < runtime.cluster.backup().restorableMillis()
         && state.table().fullness() < FULLNESS_FOR_DELETED;
   }
 

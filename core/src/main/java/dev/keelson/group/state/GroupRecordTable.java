@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,11 +69,14 @@ public final class GroupRecordTable {
   private final Map<String, Usage> usageByGroup = new HashMap<>();
   private final Map<String, Holding> holdingsByUser = new HashMap<>();
   private final Map<String, Holding> holdingsByGroup = new HashMap<>();
-  private GroupRoom room;
   private String actingUser = "";
   private long refusals;
-  private long weightBytes;
   private long latestMillis;
+
+  // Any loop may read these three, for the table's weight and fullness.
+  private volatile GroupRoom room;
+  private final AtomicLong weightBytes = new AtomicLong();
+  private volatile int groupCount;
 
   public GroupRecordTable(long limitBytes) {
     this.room = GroupRoom.of(limitBytes);
@@ -109,6 +113,7 @@ public final class GroupRecordTable {
     } else if (key.kind() == Kind.SUMMARY) {
       summaries.remove(key.group());
     }
+    groupCount = summaries.size();
   }
 
   private void applyOffset(GroupRecordKey key, @Nullable Offset offset) {
@@ -182,7 +187,7 @@ public final class GroupRecordTable {
     usage.recordBytes += ofRecords;
     usage.metadataBytes += ofMetadata;
 
-    weightBytes += bytes;
+    weightBytes.addAndGet(bytes);
     Holding holding = holdingsByGroup.get(group);
     if (holding != null) {
       holding.bytes += bytes;
@@ -283,11 +288,11 @@ public final class GroupRecordTable {
   /** The share of the room for bytes or for groups that is in use, whichever is larger. */
   public double fullness() {
     return Math.max(
-        (double) usedBytes() / room.partitionBytes(), (double) summaries.size() / room.groups());
+        (double) usedBytes() / room.partitionBytes(), (double) groupCount / room.groups());
   }
 
   long usedBytes() {
-    return weightBytes;
+    return weightBytes.get();
   }
 
   private Usage usageOf(String group) {
@@ -300,7 +305,7 @@ public final class GroupRecordTable {
   }
 
   public long weightBytes() {
-    return weightBytes;
+    return weightBytes.get();
   }
 
   /** The weight of a group's summary and members. */

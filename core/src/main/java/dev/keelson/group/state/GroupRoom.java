@@ -1,13 +1,8 @@
 package dev.keelson.group.state;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.partition.Assignment.ReplicaSlot;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.stream.Stream;
+import dev.keelson.coordinator.StateTopic;
 
 /**
  * What the groups in one partition of the internal topic may hold.
@@ -35,30 +30,14 @@ public record GroupRoom(long partitionBytes, long recordBytes) {
   }
 
   /**
-   * A node may come to lead every partition of which it has a replica, so those divide its memory.
-   * A partition goes by the most crowded of its nodes, and its room does not change with its
-   * leader. None gets more than half, since replicas move.
+   * The partition's {@linkplain StateTopic#sharersOf share} of a node's memory. None gets more than
+   * half, since replicas move.
    *
    * @param nodeBytes the heap that a node has for groups
    */
   public static GroupRoom of(long partitionId, Metadata metadata, long nodeBytes) {
-    GroupRoom basic = basic(nodeBytes);
-    Topic topic = metadata.topicOf(partitionId);
-    if (topic == null) {
-      return basic;
-    }
-    Map<Integer, Integer> replicasByNode = new HashMap<>();
-    nodesOf(partitionId, metadata).forEach(node -> replicasByNode.put(node, 0));
-    for (long other : topic.partitionIds()) {
-      nodesOf(other, metadata)
-          .forEach(node -> replicasByNode.computeIfPresent(node, (_, n) -> n + 1));
-    }
-    int sharers = replicasByNode.values().stream().reduce(2, Math::max);
-    return new GroupRoom(nodeBytes / sharers, basic.recordBytes());
-  }
-
-  private static Stream<Integer> nodesOf(long partitionId, Metadata metadata) {
-    return requireNonNull(metadata.placement(partitionId)).slots().stream().map(ReplicaSlot::node);
+    int sharers = Math.max(2, StateTopic.sharersOf(partitionId, metadata));
+    return new GroupRoom(nodeBytes / sharers, basic(nodeBytes).recordBytes());
   }
 
   long groupBytes() {

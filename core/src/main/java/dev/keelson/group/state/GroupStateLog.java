@@ -1,12 +1,11 @@
 package dev.keelson.group.state;
 
+import dev.keelson.coordinator.StateClock;
 import dev.keelson.group.state.GroupRecord.Kind;
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.ServiceClock;
-import dev.keelson.partition.LeaderHandle;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.record.decode.RecordReader;
-import java.util.function.BooleanSupplier;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link GroupRecordTable} and the partition that makes it durable, for one leadership. */
@@ -16,42 +15,31 @@ public final class GroupStateLog {
   private final GroupRecordTable table;
   private final long maxBacklogBytes;
 
-  private final ServiceClock clock;
-  private long clockOffsetMillis;
+  private final StateClock clock;
   private long changedBytes;
-  private boolean isRearranging;
 
   /** The latest changes, if they are offsets. They go to the log before anything else does. */
   private @Nullable OffsetRun run;
 
-  public GroupStateLog(Loop loop, ServiceClock clock, LeaderHandle leadership, long limitBytes) {
+  public GroupStateLog(Loop loop, StateClock clock, ChangeLog log, long limitBytes) {
     this.table = new GroupRecordTable(limitBytes);
     this.maxBacklogBytes = limitBytes / 8;
-    this.log = new ChangeLog(loop, leadership, 1);
+    this.log = log;
     this.clock = clock;
     this.loop = loop;
   }
 
-  /** Fills the table from the partition. Calls back unless the leadership ends first. */
-  public void load(BooleanSupplier hasMemory, Runnable done) {
-    log.load(
-        hasMemory,
-        batch -> RecordReader.forEachValue(batch, value -> GroupRecordFormat.decode(value, table)),
-        () -> {
-          clockOffsetMillis = table.latestMillis() - clock.millis();
-          done.run();
-        });
+  public void replay(ByteBuffer batch) {
+    RecordReader.forEachValue(batch, value -> GroupRecordFormat.decode(value, table));
+    clock.onLoaded(table.latestMillis());
   }
 
-  /**
-   * The clock for the times in records. It is not the wall clock: each coordinator goes on from the
-   * latest time that it finds in the partition.
-   */
+  /** The time in records, which is not the wall clock's: see {@link StateClock}. */
   public long nowMillis() {
-    return clock.millis() + clockOffsetMillis;
+    return clock.millis();
   }
 
-  /** See {@link ServiceClock#awakeNanos}. */
+  /** For timeouts. */
   public long awakeNanos() {
     return clock.awakeNanos();
   }
@@ -73,7 +61,7 @@ public final class GroupStateLog {
       (run != null && run.takes(key) ? run : beginRun(key.group(), key.kind(), false))
           .add(key, (GroupRecord.Offset) record);
     } else {
-      endRun();
+      flush();
       add(GroupRecordFormat.encode(key, record, table.ownerOf(key.group())));
     }
   }
@@ -84,13 +72,14 @@ public final class GroupStateLog {
   }
 
   private OffsetRun beginRun(String group, Kind kind, boolean replacesAll) {
-    endRun();
-    loop.atCycleEnd(this::endRun);
+    flush();
+    loop.atCycleEnd(this::flush);
     run = new OffsetRun(group, kind, replacesAll);
     return run;
   }
 
-  private void endRun() {
+  /** Gives the log the offsets that are still being gathered. */
+  public void flush() {
     if (run != null) {
       add(run.finish());
       run = null;
@@ -104,26 +93,13 @@ public final class GroupStateLog {
 
   /** Runs {@code task} once every change so far is saved; never, if the leadership ends first. */
   public void whenSaved(Runnable task) {
-    endRun();
+    flush();
     log.whenSaved(task);
   }
 
   /** The bytes of all changes so far, saved or not. */
   public long changedBytes() {
     return changedBytes;
-  }
-
-  /** Whether {@link MergedOffsets} is moving offsets, so that requests must wait. */
-  public boolean isRearranging() {
-    return isRearranging;
-  }
-
-  void setRearranging(boolean now) {
-    isRearranging = now;
-  }
-
-  public boolean hasUnsentChanges() {
-    return run != null || log.unsentBytes() > 0;
   }
 
   public boolean isBacklogged() {

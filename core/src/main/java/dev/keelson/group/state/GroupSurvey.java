@@ -14,7 +14,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies what the metrics show of each group, a few groups in each cycle of the loop. A group is
+ * Copies what the metrics show of each group, a few groups in each cycle of their shard. A group is
  * copied whole or not at all, because a sum over some of its offsets would understate its lag.
  */
 public final class GroupSurvey {
@@ -27,8 +27,10 @@ public final class GroupSurvey {
     public static final Result EMPTY = new Result(List.of(), List.of(), 0);
   }
 
-  private final Loop loop;
-  private final Deque<GroupRecordTable> tables;
+  /** A table, and the loop that owns it. */
+  public record Source(Loop loop, GroupRecordTable table) {}
+
+  private final Deque<Source> sources;
   private final LongPredicate isLive;
   private final Consumer<Result> done;
   private final List<GroupSize> groups = new ArrayList<>();
@@ -42,36 +44,37 @@ public final class GroupSurvey {
    * partitions are copied, since one in a deleted stream would count as lag in its namesake.
    */
   public GroupSurvey(
-      Loop loop,
-      List<GroupRecordTable> tables,
-      LongPredicate isLive,
-      int maxSeries,
-      Consumer<Result> done) {
+      List<Source> sources, LongPredicate isLive, int maxSeries, Consumer<Result> done) {
     this.isLive = isLive;
-    this.loop = loop;
-    this.tables = new ArrayDeque<>(tables);
+    this.sources = new ArrayDeque<>(sources);
     this.roomForSeries = maxSeries;
     this.done = done;
   }
 
+  /** {@code done} is called on any loop. */
   public void run() {
+    Source next = sources.poll();
+    if (next == null) {
+      done.accept(new Result(groups, offsets, omittedGroups));
+    } else {
+      lastGroup = null;
+      next.loop.execute(() -> copySome(next));
+    }
+  }
+
+  private void copySome(Source source) {
+    GroupRecordTable table = source.table;
     for (int visited = 0; visited < RECORDS_PER_STEP; ) {
-      GroupRecordTable table = tables.peek();
-      if (table == null) {
-        done.accept(new Result(groups, offsets, omittedGroups));
-        return;
-      }
       var summaries = table.summaries();
       var next = lastGroup == null ? summaries.firstEntry() : summaries.higherEntry(lastGroup);
       if (next == null) {
-        tables.remove();
-        lastGroup = null;
-      } else {
-        lastGroup = next.getKey();
-        visited += copy(table, lastGroup, next.getValue());
+        run();
+        return;
       }
+      lastGroup = next.getKey();
+      visited += copy(table, lastGroup, next.getValue());
     }
-    loop.schedule(STEP_NANOS, this::run);
+    source.loop.schedule(STEP_NANOS, () -> copySome(source));
   }
 
   /** Returns the number of records that it visited. */

@@ -7,17 +7,10 @@ import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.ValueFamily;
+import dev.keelson.coordinator.CoordinatorRuntime;
 import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Summary;
-import dev.keelson.loop.Loop;
-import dev.keelson.loop.Nanos;
-import dev.keelson.partition.LeaderHandle;
-import dev.keelson.partition.Partitions;
-import dev.keelson.partition.ReadResult;
-import dev.keelson.record.ChangeLog;
-import dev.keelson.record.RecordBatches;
 import dev.keelson.record.decode.RecordReader;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashSet;
@@ -39,14 +32,11 @@ import org.jspecify.annotations.Nullable;
  * coordinator then reads its part of that topic, once, for the offsets that it lacks.
  */
 public final class MergedOffsets {
-  private static final long RETRY_NANOS = Nanos.seconds(1);
-
   private static final int OFFSETS_PER_STEP = 4096;
 
-  private final Loop loop;
+  private final CoordinatorRuntime runtime;
   private final Cluster cluster;
-  private final Partitions partitions;
-  private final LeaderHandle leadership;
+  private final long ownPartitionId;
   private final GroupStateLog state;
   private final Consumer<String> removeMembers;
   private final Runnable onMoved;
@@ -57,6 +47,8 @@ public final class MergedOffsets {
 
   private @Nullable List<String> knownMerges;
   private @Nullable Long knownRenaming;
+  private long followedVersion = -1;
+  private boolean isMoving;
 
   /** The groups up to this key have their offsets under the right names. */
   private @Nullable GroupRecordKey moved;
@@ -64,22 +56,17 @@ public final class MergedOffsets {
   /**
    * {@code removeMembers} is called for each group whose offsets have moved. Its members' positions
    * may be of another stream, so they must join again and ask, and not commit those. {@code
-   * onMoved} is called when the state is no longer {@linkplain GroupStateLog#isRearranging
-   * rearranging}.
+   * onMoved} is called when all offsets are under the right names again.
    */
   public MergedOffsets(
-      Loop loop,
-      Cluster cluster,
-      Partitions partitions,
-      LeaderHandle leadership,
+      CoordinatorRuntime runtime,
       GroupStateLog state,
       Consumer<String> removeMembers,
       Runnable onMoved) {
+    this.runtime = runtime;
     this.onMoved = onMoved;
-    this.loop = loop;
-    this.cluster = cluster;
-    this.partitions = partitions;
-    this.leadership = leadership;
+    cluster = runtime.cluster;
+    ownPartitionId = runtime.leadership.partitionId();
     this.state = state;
     this.removeMembers = removeMembers;
   }
@@ -95,12 +82,27 @@ public final class MergedOffsets {
     }
   }
 
-  /** Call this once the coordinator's state is loaded, and after each change of the metadata. */
-  public void followMerges() {
+  /**
+   * Begins the moves that the metadata calls for, and returns whether none is under way. Requests
+   * must wait while one is. A change that the control loop is still applying is left for the next
+   * call.
+   */
+  public boolean followMetadata() {
     Metadata metadata = cluster.metadata();
-    List<String> merges = ValueFamily.MERGE_REPORTS.names(metadata);
-    Topic own = metadata.topicOf(leadership.partitionId());
-    Long renaming = ValueFamily.LAST_RENAMING.get(metadata, ValueFamily.ONLY);
+    long version = metadata.version();
+    if (version != followedVersion) {
+      List<String> merges = ValueFamily.MERGE_REPORTS.names(metadata);
+      Long renaming = ValueFamily.LAST_RENAMING.get(metadata, ValueFamily.ONLY);
+      if (metadata.isStillAt(version)) {
+        followedVersion = version;
+        follow(metadata, merges, renaming);
+      }
+    }
+    return !isMoving;
+  }
+
+  private void follow(Metadata metadata, List<String> merges, @Nullable Long renaming) {
+    Topic own = metadata.topicOf(ownPartitionId);
     boolean hasNewMerge = History.idOf(metadata) != 0 && !merges.equals(knownMerges);
     if ((!hasNewMerge && Objects.equals(renaming, knownRenaming)) || own == null) {
       return;
@@ -109,7 +111,7 @@ public final class MergedOffsets {
     knownRenaming = renaming;
     moveToTheirNames();
     for (Topic displaced : metadata.displacedFrom(own.name())) {
-      int index = own.partitionIds().indexOf(leadership.partitionId());
+      int index = own.partitionIds().indexOf(ownPartitionId);
       for (long source :
           displaced.partitions() == own.partitions()
               ? List.of(displaced.partitionId(index))
@@ -126,79 +128,48 @@ public final class MergedOffsets {
 
   private void readNext() {
     if (!unread.isEmpty()) {
-      read(unread.element(), 0, new GroupRecordTable(GroupLimits.MAX_PARTITION_BYTES));
+      long source = unread.element();
+      var found = new GroupRecordTable(GroupLimits.MAX_PARTITION_BYTES);
+      runtime.readAll(
+          source,
+          batch ->
+              RecordReader.forEachValue(batch, value -> GroupRecordFormat.decode(value, found)),
+          () -> take(source, found, null));
     }
   }
 
-  private void read(long source, long from, GroupRecordTable found) {
-    partitions.read(
-        source,
-        from,
-        ChangeLog.PIECE_BYTES,
-        0,
-        result -> {
-          if (leadership.isOver()) {
-            return;
-          }
-          switch (result) {
-            case ReadResult.Batches read when !read.batches().isEmpty() -> {
-              for (ByteBuffer batch : read.batches()) {
-                RecordReader.forEachValue(batch, value -> GroupRecordFormat.decode(value, found));
-              }
-              long next = RecordBatches.offsetAfter(read.batches().getLast());
-              loop.schedule(0, () -> read(source, next, found));
-            }
-            case ReadResult.Batches read when from >= read.endOffset() ->
-                take(source, from, found, null);
-            case ReadResult.OutOfRange range ->
-                loop.schedule(0, () -> read(source, range.startOffset(), found));
-            case ReadResult.Batches _, ReadResult.Unavailable _ ->
-                loop.schedule(RETRY_NANOS, () -> read(source, from, found));
-          }
-        });
-  }
-
   /** The other topic's times are by another clock, so the offsets count as committed now. */
-  private void take(
-      long source, long endOffset, GroupRecordTable found, @Nullable GroupRecordKey taken) {
+  private void take(long source, GroupRecordTable found, @Nullable GroupRecordKey taken) {
     long nowMillis = state.nowMillis();
-    Topic own = requireNonNull(cluster.metadata().topicOf(leadership.partitionId()));
+    Topic own = requireNonNull(cluster.metadata().topicOf(ownPartitionId));
     int left = OFFSETS_PER_STEP;
     for (var next = found.after(taken); next != null; next = found.after(next.getKey())) {
       String group = next.getKey().group();
       if (next.getValue() instanceof Offset offset
           && !next.getKey().equals(doneKey(offset.partitionId()))
-          && GroupRoom.partitionOf(group, own) == leadership.partitionId()) {
+          && GroupRoom.partitionOf(group, own) == ownPartitionId) {
         state.put(spareKey(group, offset.partitionId()), offset.committedAt(nowMillis));
       }
       if (--left == 0) {
         GroupRecordKey reached = next.getKey();
-        later(() -> take(source, endOffset, found, reached));
+        later(() -> take(source, found, reached));
         return;
       }
     }
-    state.put(doneKey(source), new Offset(source, endOffset, -1, "", nowMillis, 0, Long.MAX_VALUE));
+    state.put(doneKey(source), new Offset(source, 0, -1, "", nowMillis, 0, Long.MAX_VALUE));
     moveToTheirNames();
     unread.remove();
     readNext();
   }
 
   private void later(Runnable step) {
-    state.whenSaved(
-        () ->
-            loop.schedule(
-                0,
-                () -> {
-                  if (!leadership.isOver()) {
-                    step.run();
-                  }
-                }));
+    state.whenSaved(() -> runtime.schedule(0, step));
   }
 
   private void moveToTheirNames() {
     moved = null;
-    if (!state.isRearranging()) {
-      state.setRearranging(true);
+    if (!isMoving) {
+      isMoving = true;
       moveSomeGroups();
     }
   }
@@ -207,8 +178,8 @@ public final class MergedOffsets {
     for (int left = OFFSETS_PER_STEP; left > 0; ) {
       var next = state.table().after(moved);
       if (next == null) {
-        state.setRearranging(false);
-        onMoved.run();
+        isMoving = false;
+        runtime.schedule(0, onMoved);
         return;
       }
       String group = next.getKey().group();

@@ -12,7 +12,7 @@ public enum Service {
   REPAIR(0),
   GOSSIP,
   CONTROLLER,
-  GROUPS,
+  GROUPS(0),
   STATUS,
   FAULT,
   /** Not used. It keeps the numbers of the services that follow. */

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Summary;
 import dev.keelson.sim.Simulation;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class GroupSurveyTest {
@@ -14,10 +14,13 @@ class GroupSurveyTest {
   void groupThatDoesNotFitIsLeftOutWholeAndCounted() {
     var cluster = Simulation.ofNodes(1);
     var loop = cluster.node(1).loop();
-    var tables = List.of(tableWith("a", 3000), tableWith("b", 3000), tableWith("c", 10));
+    var tables =
+        Stream.of(tableWith("a", 3000), tableWith("b", 3000), tableWith("c", 10))
+            .map(table -> new GroupSurvey.Source(loop, table))
+            .toList();
     var surveyed = new CompletableFuture<GroupSurvey.Result>();
 
-    loop.execute(() -> new GroupSurvey(loop, tables, _ -> true, 5000, surveyed::complete).run());
+    loop.execute(() -> new GroupSurvey(tables, _ -> true, 5000, surveyed::complete).run());
     cluster.await("the survey", surveyed::isDone);
 
     assertThat(surveyed.join().groups()).map(size -> size.group()).containsExactly("a", "c");

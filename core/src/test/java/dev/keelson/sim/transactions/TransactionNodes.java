@@ -58,7 +58,7 @@ public final class TransactionNodes {
     simulation.onEachProcess(
         node -> {
           Core core = node.core();
-          Groups groups = SimGroups.on(node, node.loop(), MemoryAccount.unlimited(), groupBytes);
+          Groups groups = SimGroups.on(node, MemoryAccount.unlimited(), groupBytes);
           processes.remove(node.previousProcessId());
           processes.put(
               node.processId(),
