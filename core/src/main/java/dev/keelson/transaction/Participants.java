@@ -1,5 +1,10 @@
 package dev.keelson.transaction;
 
+import dev.keelson.group.state.GroupRoom;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.Cluster;
+import java.util.ArrayList;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -48,6 +53,27 @@ public record Participants(List<Long> partitions, List<String> groups) {
                             .boxed()
                             .toList()));
     return numbers;
+  }
+
+  /**
+   * Whether a recovery after this metadata version may have dropped what one of them had been given.
+   * A recovery of the controller may have lacked the groups' topic altogether.
+   */
+  boolean wereRecoveredAfter(long version, Metadata metadata) {
+    if (metadata.lastRecoveryVersion() <= version) {
+      return false;
+    }
+    var ids = new ArrayList<>(partitions);
+    Topic ofGroups = metadata.topic(Topic.GROUPS);
+    for (String group : groups) {
+      ids.add(ofGroups == null ? -1 : GroupRoom.partitionOf(group, ofGroups));
+      ids.add(Cluster.CONTROLLER_PARTITION);
+    }
+    return ids.stream()
+        .map(metadata::placement)
+        .filter(Objects::nonNull)
+        .map(Placement::recovery)
+        .anyMatch(point -> point.isOfRecovery() && point.version() > version);
   }
 
   /** One for each partition and each group. */

@@ -77,21 +77,8 @@ final class TransactionCoordinator implements HostedCoordinator {
     ids = new TransactionalIds(runtime.log, clock, idBytes);
     rules =
         new TransactionRules(
-            loop,
-            ids,
-            clock,
-            producerIds,
-            () -> markers.cluster().metadata().isOn(Feature.LATE_WRITES),
-            runtime.recovery,
-            isNewerThanRecoveryOfController(),
+runtime, ids, producerIds,
             (id, decision) -> runtime.log.whenSaved(() -> writeMarkers(id, decision)));
-  }
-
-  private boolean isNewerThanRecoveryOfController() {
-    Placement controller = markers.cluster().metadata().placement(Cluster.CONTROLLER_PARTITION);
-    return controller != null
-        && controller.recovery().isOfRecovery()
-        && leadership.partitionId() >= controller.recovery().version();
   }
 
   /** See {@link Transactions#lasting}. Any loop may ask. */

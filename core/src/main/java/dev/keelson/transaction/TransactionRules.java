@@ -1,5 +1,9 @@
 package dev.keelson.transaction;
 
+import dev.keelson.schema.Feature;
+import dev.keelson.coordinator.CoordinatorRuntime;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -46,15 +50,16 @@ final class TransactionRules {
   private static final int MAX_GROUPS = 64;
   private static final int MAX_PARTING_COMMITS = 8;
 
+  /** This error makes a client abort, and ask for a new epoch. */
+  private static final TransactionReply MUST_ABORT = TransactionReply.of(Errors.UNKNOWN_PRODUCER_ID);
+
   private final Loop loop;
   private final TransactionalIds ids;
   private final StateClock clock;
 
   private final LongSupplier producerIds;
 
-  /** Whether every node reports the producers that leave writes behind, and steers them. */
-  private final BooleanSupplier knowsHabits;
-
+  private final Cluster cluster;
   private final int recoveryEpoch;
   private final boolean isRecovered;
 
@@ -68,24 +73,23 @@ final class TransactionRules {
   private final Map<Transaction, Set<Participants>> marked = new HashMap<>();
 
   TransactionRules(
-      Loop loop,
+      CoordinatorRuntime runtime,
       TransactionalIds ids,
-      StateClock clock,
       LongSupplier producerIds,
-      BooleanSupplier knowsHabits,
-      RecoveryPoint recovery,
-      boolean isStandIn,
       BiConsumer<TransactionalId, Decision> onDecided) {
-    this.loop = loop;
+    loop = runtime.loop;
+    clock = runtime.clock;
+    cluster = runtime.cluster;
     this.ids = ids;
-    this.clock = clock;
-
     this.producerIds = producerIds;
-    this.knowsHabits = knowsHabits;
-    recoveryEpoch = recovery.epoch();
+    recoveryEpoch = runtime.recovery.epoch();
+    isRecovered = runtime.recovery.isOfRecovery();
     startedNanos = loop.nanos();
-    isRecovered = recovery.isOfRecovery();
-    this.isStandIn = isStandIn;
+    Placement controller = cluster.metadata().placement(Cluster.CONTROLLER_PARTITION);
+    isStandIn =
+        controller != null
+            && controller.recovery().isOfRecovery()
+            && runtime.leadership.partitionId() >= controller.recovery().version();
     this.onDecided = onDecided;
   }
 
@@ -155,7 +159,8 @@ final class TransactionRules {
       return false;
     } else if (id.writers == null) {
       return true;
-    } else if (!knowsHabits.getAsBoolean()) {
+    } else if (!cluster.metadata().isOn(Feature.LATE_WRITES)) {
+      // Nodes of 0.5.0 do not report the producers that leave writes behind.
       return id.writers.mayIncludeLate(false);
     }
     // kafkajs adds by any connection.
@@ -251,6 +256,8 @@ final class TransactionRules {
     if (!id.isOpen()) {
       id.beganMillis = clock.millis();
       id.beganWallMillis = loop.wallMillis();
+      id.beganAfterRecovery = cluster.metadata().lastRecoveryVersion();
+      id.storesBeganAfterRecovery = cluster.metadata().isOn(Feature.RECOVERED_PARTICIPANTS);
       id.writers = id.abortedBelow == 0 ? null : new Writers(origin.connection());
     }
     id.participants = all;
@@ -322,8 +329,21 @@ final class TransactionRules {
   }
 
   private TransactionReply endWithEpoch(TransactionalId id, Ending wanted) {
+    if (wanted == Ending.COMMITTED && mayLackAPart(id)) {
+      return MUST_ABORT;
+    }
     conclude(id, wanted, inNextEpoch(id));
     return id.granted();
+  }
+
+  private boolean mayLackAPart(TransactionalId id) {
+    boolean mayLack = id.participants.wereRecoveredAfter(id.beganAfterRecovery, cluster.metadata());
+    if (mayLack) {
+      LOG.info(
+          "A commit of producer {} is refused, since a recovery may have dropped some of its messages or offsets.",
+          id.current.producerId());
+    }
+    return mayLack;
   }
 
   /**
@@ -351,8 +371,9 @@ final class TransactionRules {
           "A commit of producer {} is refused, since {} a late write of the transaction that it aborted.",
           id.current.producerId(),
           id.writers == null ? "its new coordinator cannot rule out" : "its connections allow for");
-      // This error makes a client abort, and ask for a new epoch.
-      return TransactionReply.of(Errors.UNKNOWN_PRODUCER_ID);
+      return MUST_ABORT;
+    } else if (wanted == Ending.COMMITTED && mayLackAPart(id)) {
+      return MUST_ABORT;
     }
     id.origin = origin;
     if (wanted == Ending.ABORTED) {

@@ -112,6 +112,14 @@ final class TransactionalId {
   /** The lowest leader epoch since the last recovery of the coordinator's partition. */
   int recoveryEpoch;
 
+  /**
+   * The metadata version of the cluster's last recovery when the open transaction began. It is
+   * stored only if {@link #storesBeganAfterRecovery}, and 0 is otherwise assumed.
+   */
+  long beganAfterRecovery;
+
+  boolean storesBeganAfterRecovery;
+
   // By the coordinator's clock.
   long savedMillis;
   long beganMillis;
@@ -219,6 +227,7 @@ final class TransactionalId {
         .ignorable(4, hasSuspect, false, out::flag)
         .ignorable(5, storesWriters() ? writers : null, null, known -> known.write(out))
         .ignorable(6, storesWriters() && leavesWritesBehind, false, out::flag)
+        .ignorable(7, storesBeganAfterRecovery && isOpen() ? beganAfterRecovery : 0L, 0L, out::number)
         .end()
         .toArray();
   }
@@ -246,6 +255,8 @@ final class TransactionalId {
     id.hasSuspect = in.tagged(4, in::flag, false);
     id.writers = in.tagged(5, () -> Writers.read(in));
     id.leavesWritesBehind = in.tagged(6, in::flag, false);
+    id.beganAfterRecovery = in.tagged(7, in::number, 0L);
+    id.storesBeganAfterRecovery = id.beganAfterRecovery > 0;
     return in.end(id);
   }
 }

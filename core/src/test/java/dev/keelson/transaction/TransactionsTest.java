@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
@@ -623,6 +624,53 @@ class TransactionsTest {
         .contains(7L);
     orders = credits;
     assertThat(read()).containsExactly("credit");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void aTransactionCannotCommitOnceARecoveryHasDroppedAPartOfIt(
+      boolean isOfGroup, boolean raisesEpoch) {
+    use(Simulation.ofNodes(6));
+    Holder holder = init("a", 10 * TIMEOUT_MILLIS);
+    stableOffset();
+    long coordinator = nodes.on(cluster.node(1)).partitionOf("a");
+    long group = nodes.groupsOn(cluster.node(1)).partitionOf("a");
+    long frail = isOfGroup ? group : orders;
+    for (long partitionId : List.of(coordinator, group, orders)) {
+      reassign(partitionId, partitionId == frail ? List.of(4, 5, 6) : List.of(1, 2, 3));
+    }
+    cluster.node(4).crash();
+    cluster.runFor(seconds(3));
+    write(holder, 0, "debit");
+    after(await(done -> via.commitOffset(holder, true, "orders", 7, done)));
+    cluster.node(5).crash();
+    cluster.node(6).crash();
+    cluster.node(4).start();
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(cluster.node(1));
+    cluster.runFor(seconds(10));
+    reassign(coordinator, List.of(cluster.leaderOf(coordinator).id() % 3 + 1));
+
+    assertThat(ask(new TransactionRequest.End(holder, true, raisesEpoch, Origin.NONE)).error())
+        .as("the answer to the commit")
+        .isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+
+    Holder again = after(end(holder, false));
+    write(again, 0, "debit again");
+    after(await(done -> via.commitOffset(again, true, "orders", 7, done)));
+    reassign(coordinator, List.of(cluster.leaderOf(coordinator).id() % 3 + 1));
+    after(end(again, true));
+    assertThat(read()).containsExactly("debit again");
+    assertThat(stableOffset()).contains(7L);
+  }
+
+  private Optional<Long> stableOffset() {
+    return await(done -> via.fetchOffset("a", "orders", done));
+  }
+
+  private void reassign(long partitionId, List<Integer> replicas) {
+    cluster.submit(new Command.Reassign(List.of(new Command.Reassignment(partitionId, replicas))));
+    cluster.runFor(seconds(5));
   }
 
   private Errors resolve(Holder holder, boolean commits) {

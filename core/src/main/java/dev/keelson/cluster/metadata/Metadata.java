@@ -77,7 +77,7 @@ public final class Metadata implements ValueFamily.Values {
   private volatile long nextPartitionId;
   private volatile long deletedPartitions;
   private long sizeBytes;
-  private long lastRecoveryVersion;
+  private volatile long lastRecoveryVersion;
 
   private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
   private final LinkedHashMap<Integer, Node> removedNodes = new LinkedHashMap<>();
