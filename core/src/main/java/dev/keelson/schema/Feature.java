@@ -11,7 +11,8 @@ public enum Feature {
   HIDDEN_STREAMS(7, "with an archive, a deleted stream keeps its replicas until its grace ends"),
   REQUIRED_IF_MATCH(7, "an HTTP change that deletes or replaces something needs If-Match"),
   SPARES(7, "a bad replica has a spare within seconds"),
-  RECOVERED_PARTICIPANTS(7, "after a recovery, a transaction can outlive a change of its coordinator"),
+  RECOVERED_PARTICIPANTS(
+      7, "after a recovery, a transaction can outlive a change of its coordinator"),
   ;
 
   /** The level of the oldest data folders. */

@@ -1,13 +1,13 @@
 package dev.keelson.transaction;
 
-import dev.keelson.group.state.GroupRoom;
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.cluster.Cluster;
-import java.util.ArrayList;
-import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.group.state.GroupRoom;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -56,8 +56,8 @@ public record Participants(List<Long> partitions, List<String> groups) {
   }
 
   /**
-   * Whether a recovery after this metadata version may have dropped what one of them had been given.
-   * A recovery of the controller may have lacked the groups' topic altogether.
+   * Whether a recovery after this metadata version may have dropped what one of them had been
+   * given. A recovery of the controller may have lacked the groups' topic altogether.
    */
   boolean wereRecoveredAfter(long version, Metadata metadata) {
     if (metadata.lastRecoveryVersion() <= version) {

@@ -1,8 +1,6 @@
 package dev.keelson.transaction;
 
-import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.coordinator.CoordinatorRuntime;
 import dev.keelson.coordinator.HostedCoordinator;
@@ -12,7 +10,6 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Transaction;
 import dev.keelson.record.decode.RecordReader;
-import dev.keelson.schema.Feature;
 import dev.keelson.transaction.TransactionReply.Description;
 import dev.keelson.transaction.TransactionalId.Decision;
 import java.nio.ByteBuffer;
@@ -77,7 +74,9 @@ final class TransactionCoordinator implements HostedCoordinator {
     ids = new TransactionalIds(runtime.log, clock, idBytes);
     rules =
         new TransactionRules(
-runtime, ids, producerIds,
+            runtime,
+            ids,
+            producerIds,
             (id, decision) -> runtime.log.whenSaved(() -> writeMarkers(id, decision)));
   }
 

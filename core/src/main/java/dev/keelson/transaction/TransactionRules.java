@@ -1,14 +1,13 @@
 package dev.keelson.transaction;
 
-import dev.keelson.schema.Feature;
-import dev.keelson.coordinator.CoordinatorRuntime;
-import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.coordinator.CoordinatorRuntime;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.Transaction;
+import dev.keelson.schema.Feature;
 import dev.keelson.transaction.TransactionRequest.Holder;
 import dev.keelson.transaction.TransactionRequest.Origin;
 import dev.keelson.transaction.TransactionalId.Commit;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -51,7 +49,8 @@ final class TransactionRules {
   private static final int MAX_PARTING_COMMITS = 8;
 
   /** This error makes a client abort, and ask for a new epoch. */
-  private static final TransactionReply MUST_ABORT = TransactionReply.of(Errors.UNKNOWN_PRODUCER_ID);
+  private static final TransactionReply MUST_ABORT =
+      TransactionReply.of(Errors.UNKNOWN_PRODUCER_ID);
 
   private final Loop loop;
   private final TransactionalIds ids;

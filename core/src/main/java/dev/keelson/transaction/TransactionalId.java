@@ -227,7 +227,8 @@ final class TransactionalId {
         .ignorable(4, hasSuspect, false, out::flag)
         .ignorable(5, storesWriters() ? writers : null, null, known -> known.write(out))
         .ignorable(6, storesWriters() && leavesWritesBehind, false, out::flag)
-        .ignorable(7, storesBeganAfterRecovery && isOpen() ? beganAfterRecovery : 0L, 0L, out::number)
+        .ignorable(
+            7, storesBeganAfterRecovery && isOpen() ? beganAfterRecovery : 0L, 0L, out::number)
         .end()
         .toArray();
   }
