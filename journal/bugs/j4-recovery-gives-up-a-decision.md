@@ -15,9 +15,18 @@ A tester, a model, then showed three new bugs on real processes:
 
 Another try must fill the ledger's gaps, and pass over a decision if the kept log has a later epoch below the recovery's cut.
 
-**Test.** `TransactionsTest.aCommitStaysWholeThoughARecoveryGaveUpItsDecision`, which is expected to fail.
+**Test.** `TransactionsTest.aCommitStaysWholeThoughARecoveryGaveUpItsDecision`.
 
 **In 0.6.0.** Fixed by not deciding. A recovered coordinator writes no marker for what it finds open, and says "may be lost" of a producer ID from before the recovery. A participant that then still has the transaction open, or whose own recovery may have lost the marker, has the coordinator store it as in doubt. That record is an ID with a reserved name and no timeout, so joining, markers and the status needed no new mechanism. `keelson transaction commit` or `abort` ends it, and later participants get the same marker.
 To make the record at the recovery itself was rejected: it would name transactions whose markers had all arrived.
-A coordinator that was made after a recovery of the controller answers in the same way, since the recovery may have lacked the whole topic. One case still aborts: a group whose own partition was recovered, but not the coordinator's, drops pending offsets, as a recovery drops committed ones.
+A coordinator that was made after a recovery of the controller answers in the same way, since the recovery may have lacked the whole topic.
 A script from 0.4.0 then showed a needless wait: a returning disk had the partition's own commit marker, and its files waited for the operator. A marker is written only after its decision is saved, so such a file now commits the transaction.
+
+**A recovery of only a participant.** The coordinator knew nothing of it, and committed a transaction whose pending offsets or batches were gone. An ID now notes the cluster's last recovery when its transaction begins.
+A commit is refused if a participant's partition has been recovered since, or the controller, which may have lacked the groups' topic. The error is the one that makes every client abort. In a cluster that has had no recovery this is one comparison, and nothing more is stored.
+
+- Asking each group whether it still has the offsets was rejected: it adds a round to every commit, and the coordinator does not know which offsets were sent.
+- Keeping the number only in memory was rejected: a new coordinator would have to refuse every open transaction in a partition that was ever recovered. That is what happens below level 7, where it is not stored.
+- A commit that is decided before the coordinator has heard of the recovery counts as made before it. Its offsets go back, like any others that the recovery gave up.
+
+`TransactionsTest.aTransactionCannotCommitOnceARecoveryHasDroppedAPartOfIt` has the cases.

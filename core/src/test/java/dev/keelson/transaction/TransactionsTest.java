@@ -856,8 +856,9 @@ class TransactionsTest {
         == 1;
   }
 
-  @Test
-  void lostMessagesOfATransactionThatCommitsAfterTheirDisksAreBackAreReturned() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lostMessagesAreReturnedOnlyIfTheirTransactionCommittedBeforeTheRecovery(boolean isBefore) {
     Holder holder = initAwayFromTheStreamsMajority();
     List<SimNode> majority = cluster.nodes().subList(4, 6);
     cluster.node(4).crash();
@@ -865,16 +866,20 @@ class TransactionsTest {
     write(holder, 0, "invoice");
     majority.forEach(SimNode::crash);
     cluster.node(4).start();
+    if (isBefore) {
+      via.ask(new TransactionRequest.End(holder, true, true, Origin.NONE), _ -> {});
+    }
     cluster.runFor(seconds(5));
     var operator = new Operator(cluster);
     operator.recover(cluster.node(1));
     majority.forEach(SimNode::start);
     cluster.runFor(seconds(20));
 
-    assertThat(end(holder, true).error()).isEqualTo(Errors.NONE);
+    assertThat(end(holder, true).error()).isEqualTo(isBefore ? Errors.NONE : Errors.UNKNOWN_PRODUCER_ID);
+    after(end(holder, isBefore));
     operator.awaitReturns();
 
-    assertThat(operator.returnedOf("placed")).containsExactly("invoice");
+    assertThat(operator.returnedOf("placed")).isEqualTo(isBefore ? List.of("invoice") : List.of());
   }
 
   @Test
