@@ -875,7 +875,8 @@ class TransactionsTest {
     majority.forEach(SimNode::start);
     cluster.runFor(seconds(20));
 
-    assertThat(end(holder, true).error()).isEqualTo(isBefore ? Errors.NONE : Errors.UNKNOWN_PRODUCER_ID);
+    assertThat(end(holder, true).error())
+        .isEqualTo(isBefore ? Errors.NONE : Errors.UNKNOWN_PRODUCER_ID);
     after(end(holder, isBefore));
     operator.awaitReturns();
 
