@@ -14,6 +14,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelsonDiskIsSlow", severity="ticket"}', value: 1}
 
+  - name: replicas that stay behind and spares that stay are tickets, but a short catch-up is not
+    interval: 1m
+    input_series:
+      - {series: 'keelson_replicas_behind{job="keelson", instance="n1", follower="2"}', values: 0 8x2 0x5 8x40}
+      - {series: 'keelson_partitions_with_spare{job="keelson", instance="n1"}', values: 0 8x2 0x5 8x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="KeelsonReplicasAreBehind", severity="ticket"}', value: 1}
+          - {labels: '{alertname="KeelsonSparesStay", severity="ticket"}', value: 1}
+
   - name: a sick node is one ticket, and is not said to be down
     interval: 1m
     input_series:

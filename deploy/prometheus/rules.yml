@@ -152,6 +152,19 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} partitions have been a replica short for half an hour."
+      - alert: KeelsonReplicasAreBehind
+        expr: sum by (job, follower) (keelson_replicas_behind) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} replicas on node {{ $labels.follower }} are behind. Stop no other node before `keelson node check` allows it."
+      # Spares hide a bad node from the clients, and from the alert for too few replicas.
+      - alert: KeelsonSparesStay
+        expr: sum by (job) (keelson_partitions_with_spare) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "In {{ $value }} partitions a spare votes, and older messages have one copy fewer. `keelson status` names the node to repair."
       # Moving every partition to a new rack may take hours, so this waits until the number stops falling.
       - alert: KeelsonPartitionsShareARack
         expr: |

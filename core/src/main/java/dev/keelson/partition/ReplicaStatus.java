@@ -34,9 +34,36 @@ public record ReplicaStatus(
    * @param voter whether it has a vote
    * @param backlogEntries the committed entries that are not yet durable there
    */
-  public record Follower(int node, boolean voter, boolean up, long backlogEntries) {}
+  public record Follower(int node, boolean voter, boolean up, long backlogEntries, Pace pace) {}
+
+  /** How well a follower's disk keeps up with the commits. The ordinal is sent. */
+  public enum Pace {
+    /** Its leader's release does not say. */
+    UNREPORTED,
+    CAUGHT_UP,
+    /** Not known to be caught up, but for no longer than a burst of load would explain. */
+    TRAILING,
+    BEHIND
+  }
+
+  /** For a report that is too old to vouch for any follower. */
+  public ReplicaStatus withNoneCaughtUp() {
+    List<Follower> doubted =
+        followers.stream()
+            .map(
+                f ->
+                    f.pace == Pace.CAUGHT_UP
+                        ? new Follower(f.node, f.voter, f.up, f.backlogEntries, Pace.TRAILING)
+                        : f)
+            .toList();
+    return with(startOffset, endOffset, doubted);
+  }
 
   public ReplicaStatus withOffsets(long start, long end) {
+    return with(start, end, followers);
+  }
+
+  private ReplicaStatus with(long start, long end, List<Follower> newFollowers) {
     return new ReplicaStatus(
         partitionId,
         leader,
@@ -47,7 +74,7 @@ public record ReplicaStatus(
         sizeBytes,
         stuck,
         betweenLeaders,
-        followers,
+        newFollowers,
         jumps);
   }
 

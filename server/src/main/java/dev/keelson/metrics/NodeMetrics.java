@@ -8,11 +8,13 @@ import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.PublishStats;
 import dev.keelson.status.StageStats;
 import dev.keelson.status.Timeline;
+import dev.keelson.status.streams.ReplicaTally;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /** The metrics that come from a node's {@link NodeMonitor}. */
 public final class NodeMetrics {
@@ -120,7 +122,7 @@ public final class NodeMetrics {
         () -> (double) monitor.offlinePartitions());
     metrics.gauge(
         "partitions_under_replicated",
-        "Partitions led here that have a voter down or missing, or damaged here.",
+        "Partitions led here that have a voter down, behind or missing, or damaged here.",
         () -> monitor.status().underReplicated());
     metrics.gauge(
         "partitions_slowed",
@@ -139,6 +141,36 @@ public final class NodeMetrics {
         "Saved entries of partitions led here that are not yet durable on a follower.",
         "follower",
         () -> monitor.status().backlogByFollower());
+    metrics.gauge(
+        "partitions_with_spare",
+        "Partitions led here in which a spare votes. Their older messages have one copy fewer.",
+        () -> monitor.status().withSpare());
+    metrics.gauge(
+        "replicas_behind",
+        "Replicas of partitions led here that are up, and have not been caught up for two seconds.",
+        "follower",
+        () -> byNode(monitor, ReplicaTally::behind));
+    metrics.gauge(
+        "replicas_replaced",
+        "Replicas of partitions led here whose vote a spare has.",
+        "follower",
+        () -> byNode(monitor, ReplicaTally::replaced));
+    metrics.gauge(
+        "spares",
+        "The spares of partitions led here, by the node that holds them.",
+        "holder",
+        () -> byNode(monitor, ReplicaTally::spares));
+  }
+
+  private static Map<Integer, Integer> byNode(
+      NodeMonitor monitor, ToIntFunction<ReplicaTally> figure) {
+    var figures = new HashMap<Integer, Integer>();
+    monitor.status().backlogByFollower().keySet().forEach(node -> figures.put(node, 0));
+    monitor
+        .status()
+        .replicasByNode()
+        .forEach((node, tally) -> figures.put(node, figure.applyAsInt(tally)));
+    return figures;
   }
 
   private static void certificate(Metrics metrics, NodeMonitor monitor) {

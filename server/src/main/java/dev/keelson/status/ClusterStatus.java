@@ -12,6 +12,7 @@ import dev.keelson.peer.health.Sickness;
 import dev.keelson.schema.Release;
 import dev.keelson.status.NodeStatus.Notice;
 import dev.keelson.status.streams.ExposedStreams;
+import dev.keelson.status.streams.ReplicaTally;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,8 +52,8 @@ public record ClusterStatus(
   /** What clients can expect. */
   public enum Health {
     /**
-     * Every partition has all its replicas. A slow disk that no partition waits for is still
-     * healthy.
+     * Every partition has all its voters, and none is behind. A slow disk that keeps up, or that
+     * spares have replaced, is still healthy.
      */
     HEALTHY,
     /** Every partition works, but some are slow, or would not outlive another failure. */
@@ -75,7 +76,8 @@ public record ClusterStatus(
       int slowed,
       int stuck,
       int misplaced,
-      int exposedToRackLoss) {}
+      int exposedToRackLoss,
+      int withSpare) {}
 
   /**
    * One node's row in the status.
@@ -84,6 +86,7 @@ public record ClusterStatus(
    * @param disk null if the node did not answer, in which case {@code traffic} is null too
    * @param backlogEntries the committed entries that the node still lacks, as its partitions'
    *     leaders report
+   * @param behind this and the next two are a {@link ReplicaTally}
    */
   public record NodeView(
       int id,
@@ -96,6 +99,9 @@ public record ClusterStatus(
       int leads,
       int follows,
       long backlogEntries,
+      int behind,
+      int replaced,
+      int spares,
       NodeStatus.@Nullable Disk disk,
       @Nullable Traffic traffic,
       NodeStatus.@Nullable Certificate certificate,
@@ -120,6 +126,7 @@ public record ClusterStatus(
     var latencies = new DurationHistogram();
     var waitMillisByNode = new TreeMap<Integer, Long>();
     var backlog = new HashMap<Integer, Long>();
+    var tallies = new HashMap<Integer, ReplicaTally>();
     for (NodeReport report : reports) {
       if (heard.putIfAbsent(report.status().node(), report.status()) == null) {
         waitMillisByNode.put(report.status().node(), report.waitMillis());
@@ -128,13 +135,21 @@ public record ClusterStatus(
             .status()
             .backlogByFollower()
             .forEach((node, more) -> backlog.merge(node, more, Long::sum));
+        report
+            .status()
+            .replicasByNode()
+            .forEach((node, more) -> tallies.merge(node, more, ReplicaTally::plus));
       }
     }
     List<NodeView> nodes =
         members.stream()
             .map(
                 member ->
-                    view(member, heard.get(member.id()), backlog.getOrDefault(member.id(), 0L)))
+                    view(
+                        member,
+                        heard.get(member.id()),
+                        backlog.getOrDefault(member.id(), 0L),
+                        tallies.getOrDefault(member.id(), ReplicaTally.NONE)))
             .toList();
     Integer controller =
         heard.values().stream()
@@ -152,7 +167,8 @@ public record ClusterStatus(
             (int) sum(heard, status -> status.waiting().slowed()),
             (int) sum(heard, status -> status.waiting().stuck()),
             racks.misplaced().partitions(),
-            racks.exposed().partitions());
+            racks.exposed().partitions(),
+            (int) sum(heard, NodeStatus::withSpare));
     List<Integer> awaitedDisks =
         heard.values().stream()
             .flatMap(status -> status.waiting().slowNodes().stream())
@@ -256,7 +272,7 @@ public record ClusterStatus(
   }
 
   private static NodeView view(
-      NodeSummary member, @Nullable NodeStatus status, long backlogEntries) {
+      NodeSummary member, @Nullable NodeStatus status, long backlogEntries, ReplicaTally tally) {
     return new NodeView(
         member.id(),
         member.rack(),
@@ -268,6 +284,9 @@ public record ClusterStatus(
         status == null ? 0 : status.leads(),
         status == null ? 0 : status.follows(),
         backlogEntries,
+        tally.behind(),
+        tally.replaced(),
+        tally.spares(),
         status == null ? null : status.disk(),
         status == null ? null : status.traffic(),
         status == null ? null : status.certificate(),

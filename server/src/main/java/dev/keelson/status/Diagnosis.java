@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 /** Works out the cluster's health, and a sentence that gives the reasons, the gravest first. */
 final class Diagnosis {
   /** Publishes and fsyncs that take this long are reported at once. */
-  private static final double SLOW_MILLIS = 250;
+  static final double SLOW_MILLIS = 250;
 
   private static final int MAX_DIVERGENCES = 3;
   private static final int MAX_NOTICES = 8;
@@ -90,6 +90,7 @@ final class Diagnosis {
     if (!hasController) {
       find(Health.DEGRADED, "the controller has no leader, so streams cannot be created");
     }
+    findReplicasBehind();
     if (partitions.underReplicated() > 0) {
       find(Health.DEGRADED, have(partitions.underReplicated(), "partition") + " too few replicas");
     }
@@ -99,6 +100,7 @@ final class Diagnosis {
     findRacks(racks);
     findSlowDisks();
     findSickNodes();
+    findSpares(partitions.withSpare());
     findCertificates();
     findExposedStreams(exposed);
     notices.stream()
@@ -192,6 +194,31 @@ final class Diagnosis {
                   : "zones %s are down: no node of those racks is up")
               .formatted(Words.list(down, "and")));
       findings.addFirst(findings.removeLast());
+    }
+  }
+
+  /** A voter that is behind also leaves its partition too few replicas, which sets the verdict. */
+  private void findReplicasBehind() {
+    List<Integer> ids = idsOf(node -> node.behind() > 0);
+    if (!ids.isEmpty()) {
+      int replicas = nodes.stream().mapToInt(NodeView::behind).sum();
+      find(
+          Health.HEALTHY,
+          "%s on %s %s behind"
+              .formatted(
+                  count(replicas, "replica"), Words.nodes(ids), replicas == 1 ? "is" : "are"));
+    }
+  }
+
+  private void findSpares(int partitions) {
+    List<Integer> replaced = idsOf(node -> node.replaced() > 0);
+    if (partitions > 0) {
+      find(
+          Health.HEALTHY,
+          "a spare votes in %s%s, so older messages there have one copy fewer"
+              .formatted(
+                  count(partitions, "partition"),
+                  replaced.isEmpty() ? "" : " in place of " + Words.nodes(replaced)));
     }
   }
 
@@ -352,10 +379,14 @@ final class Diagnosis {
   }
 
   private void findNodes(Health effect, Predicate<NodeView> test, String one, String several) {
-    List<Integer> ids = nodes.stream().filter(test).map(NodeView::id).toList();
+    List<Integer> ids = idsOf(test);
     if (!ids.isEmpty()) {
       find(effect, Words.nodes(ids) + " " + (ids.size() == 1 ? one : several));
     }
+  }
+
+  private List<Integer> idsOf(Predicate<NodeView> test) {
+    return nodes.stream().filter(test).map(NodeView::id).toList();
   }
 
   private void find(Health effect, String finding) {

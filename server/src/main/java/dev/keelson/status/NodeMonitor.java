@@ -208,6 +208,11 @@ public final class NodeMonitor {
     }
   }
 
+  /** Whether {@link #replicas} is old, because a shard has not answered in time. */
+  boolean isOverdue() {
+    return isAsking;
+  }
+
   /** Has the next reader wait for a new report. */
   void outdate() {
     staleAtNanos = loop.nanos();
@@ -474,6 +479,8 @@ public final class NodeMonitor {
         description.waiting(),
         counts.leadsController(),
         counts.backlogByFollower(),
+        counts.withSpare(),
+        counts.tallyByNode(),
         publishes.traffic(),
         timeline.events(loop.nanos()),
         certificate(),

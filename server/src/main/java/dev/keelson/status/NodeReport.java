@@ -6,6 +6,7 @@ import dev.keelson.peer.health.Sickness;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import dev.keelson.status.NodeStatus.Notice;
+import dev.keelson.status.streams.ReplicaTally;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -97,6 +98,12 @@ record NodeReport(
     out.ignorable(21, disk.copiedBytes(), 0L, out::number);
     out.ignorable(30, doubtedStart, "", out::text);
     out.ignorable(50, mqttRules, null, out::bits);
+    out.ignorable(60, status.withSpare(), 0, count -> out.number(count));
+    out.ignorable(
+        61,
+        status.replicasByNode(),
+        Map.<Integer, ReplicaTally>of(),
+        all -> out.list(all.entrySet(), each -> each.getValue().write(out.number(each.getKey()))));
     return out.end().written();
   }
 
@@ -136,6 +143,12 @@ record NodeReport(
     disk = disk.holding(in.tagged(20, in::number, 0L), in.tagged(21, in::number, 0L));
     String doubtedStart = in.tagged(30, in::text, "");
     Long mqttRules = in.tagged(50, in::bits);
+    int withSpare = in.tagged(60, in::integer, 0);
+    List<Map.Entry<Integer, ReplicaTally>> tallies =
+        in.tagged(
+            61, () -> in.list(() -> Map.entry(in.integer(), ReplicaTally.read(in))), List.of());
+    var replicasByNode = new TreeMap<Integer, ReplicaTally>();
+    tallies.forEach(each -> replicasByNode.put(each.getKey(), each.getValue()));
     in.end();
     return new NodeReport(
         new NodeStatus(
@@ -148,6 +161,8 @@ record NodeReport(
             waiting,
             leadsController,
             backlog,
+            withSpare,
+            replicasByNode,
             traffic,
             events,
             certificate,

@@ -11,6 +11,7 @@ import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.status.streams.ReplicaTally;
 import dev.keelson.transaction.TransactionReply;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,10 +25,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderless of the partitions that the node {@code follows}, those whose leader it does not
  *     know
- * @param underReplicated of the partitions that the node {@code leads}, those with a voter down or
- *     missing; plus the replicas here that await repair
+ * @param underReplicated of the partitions that the node {@code leads}, those with a voter down,
+ *     behind or missing; plus the replicas here that await repair
  * @param backlogByFollower for each follower, the committed entries of partitions led here that it
  *     still lacks
+ * @param withSpare of the partitions that the node leads, those in which a spare votes
+ * @param replicasByNode of the partitions led here; a node that has none to count is left out
  */
 public record NodeStatus(
     int node,
@@ -39,6 +42,8 @@ public record NodeStatus(
     WaitingPartitions waiting,
     boolean leadsController,
     SortedMap<Integer, Long> backlogByFollower,
+    int withSpare,
+    SortedMap<Integer, ReplicaTally> replicasByNode,
     Traffic traffic,
     List<Event> events,
     @Nullable Certificate certificate,

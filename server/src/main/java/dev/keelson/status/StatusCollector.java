@@ -45,6 +45,7 @@ public final class StatusCollector {
   private static final byte HISTORY = 2;
   private static final byte SUSPECTS = 3;
 
+  private static final int PARTITIONS_PER_QUESTION = 10_000;
   private static final int ROUNDS_FOR_HAND_OFFS = 3;
   private static final long SLOW_ROUND_NANOS = Nanos.seconds(1);
 
@@ -136,7 +137,7 @@ public final class StatusCollector {
                       RackAudit.of(racks, all),
                       exposed.get(),
                       room,
-                      ClusterQuery.split(answers).stream().map(NodeReport::decode).toList()));
+                      reportsIn(answers)));
         });
   }
 
@@ -183,6 +184,59 @@ public final class StatusCollector {
         (placed, down, led) ->
             wanted.stream().map(each -> StreamView.of(each, placed, down, led)).toList(),
         done);
+  }
+
+  /** The caller has had the metadata confirmed, so that no partition of the node is overlooked. */
+  public void checkStop(
+      int node,
+      boolean allowsFewReplicas,
+      BooleanSupplier abandoned,
+      OffLoop offLoop,
+      Consumer<Supplier<StopCheck>> done) {
+    List<Placement> all = cluster.metadata().placements();
+    offLoop.run(
+        () -> all.stream().filter(placement -> placement.slotOf(node) != null).toList(),
+        held -> {
+          var led = new HashMap<Long, ReplicaStatus>();
+          // The nodes are asked last, so that one which has just died or begun to stop is noticed.
+          Runnable askNodes =
+              () ->
+                  query.ask(
+                      ByteBuffer.wrap(new byte[] {STATUS}),
+                      abandoned,
+                      answers ->
+                          done.accept(
+                              () -> {
+                                var judge =
+                                    new StopJudge(node, allowsFewReplicas, reportsIn(answers));
+                                for (Placement each : held) {
+                                  long id = each.partitionId();
+                                  judge.add(each, led.get(id), cluster.replicasBehind(id));
+                                }
+                                return judge.verdict();
+                              }));
+          gatherClaimsInPages(
+              held.stream().map(Placement::partitionId).toList(), led, abandoned, askNodes);
+        });
+  }
+
+  private static List<NodeReport> reportsIn(ByteBuffer answers) {
+    return ClusterQuery.split(answers).stream().map(NodeReport::decode).toList();
+  }
+
+  private void gatherClaimsInPages(
+      List<Long> ids, Map<Long, ReplicaStatus> led, BooleanSupplier abandoned, Runnable done) {
+    if (ids.isEmpty()) {
+      done.run();
+      return;
+    }
+    int end = Math.min(ids.size(), PARTITIONS_PER_QUESTION);
+    gatherClaims(
+        ids.subList(0, end),
+        led,
+        ROUNDS_FOR_HAND_OFFS,
+        abandoned,
+        () -> gatherClaimsInPages(ids.subList(end, ids.size()), led, abandoned, done));
   }
 
   private <T> void askLeaders(
@@ -294,6 +348,7 @@ public final class StatusCollector {
     return monitor.replicas().stream()
         .filter(
             replica -> replica.leader() == cluster.self() && wanted.contains(replica.partitionId()))
+        .map(replica -> monitor.isOverdue() ? replica.withNoneCaughtUp() : replica)
         .toList();
   }
 }

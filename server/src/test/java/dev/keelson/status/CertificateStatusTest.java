@@ -41,6 +41,8 @@ class CertificateStatusTest {
             WaitingPartitions.NONE,
             true,
             new TreeMap<>(),
+            0,
+            new TreeMap<>(),
             Traffic.of(0, 0, 0, latencies),
             List.of(),
             certificate,

@@ -38,7 +38,7 @@ class StatusTest {
   }
 
   @Test
-  void aSlowDiskIsNamedAndTheClusterIsStillHealthy() {
+  void aSlowDiskIsNamedAndItsReplicasCountAsMissingWhileTheyAreBehind() {
     cluster.runFor(seconds(5));
     assertThat(verdict()).isEqualTo("healthy: 3 nodes, 6 partitions, all is well");
 
@@ -50,7 +50,7 @@ class StatusTest {
 
     assertThat(verdict())
         .matches(
-            "healthy: node 2's disk is slow, 2.0 s a sync; its 2 partitions moved \\d seconds ago");
+            "degraded: 6 replicas on node 2 are behind; 6 partitions have too few replicas; node 2's disk is slow, 2.0 s a sync; its 2 partitions moved \\d seconds ago");
     assertThat(http.metric(cluster.node(2), "leader_changes_total{cause=\"hand_off\"}"))
         .isEqualTo(2);
     assertThat(http.metric(cluster.node(1), "replica_backlog_entries{follower=\"2\"}"))

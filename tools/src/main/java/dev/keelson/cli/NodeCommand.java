@@ -1,5 +1,8 @@
 package dev.keelson.cli;
 
+import dev.keelson.status.StopCheck;
+import dev.keelson.http.client.ApiException;
+import dev.keelson.http.network.Problem;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.cli.common.ApiOptions;
@@ -25,7 +28,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "node", description = "List, drain and remove nodes.")
+@Command(name = "node", description = "List, check, drain and remove nodes.")
 final class NodeCommand {
   private static final Duration POLL_PAUSE = Duration.ofSeconds(1);
 
@@ -35,7 +38,7 @@ final class NodeCommand {
     var table =
         new TextTable(
             "NODE", "STATE", "DISK", "SYNC", "FREE", "LEADS", "FOLLOWS", "BACKLOG", "VERSION",
-            "LEVELS", "RACK", "HTTP");
+            "LEVELS", "RACK", "HTTP", "BEHIND", "REPLACED", "SPARES");
     ClusterStatus status = ApiClient.as(ClusterStatus.class, answer);
     for (NodeView node : status.nodes()) {
       NodeStatus.Disk disk = node.disk();
@@ -51,12 +54,59 @@ final class NodeCommand {
           node.release().version(),
           node.release().featureLevels(),
           node.rack().isEmpty() ? "-" : node.rack(),
-          node.http());
+          node.http(), node.behind(), node.replaced(), node.spares());
     }
     api.print(
         JsonNodeFactory.instance.objectNode().set("nodes", answer.path("nodes")), table.toString());
     if (status.health() == ClusterStatus.Health.UNKNOWN) {
       throw new CommandFailure(status.reason() + ", so this may be wrong. Ask another node.");
+    }
+  }
+
+  @Command(
+      name = "check",
+      description = "Say whether a node is safe to stop: whether its partitions would go on at full speed.",
+      exitCodeListHeading = "%nExit codes:%n",
+      exitCodeList = {"0:safe to stop", "1:no node answered, or the request was refused", "3:not safe to stop, or not known to be"})
+  int check(
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "NODE", description = "Its id.") int node,
+      @Option(names = "--wait", paramLabel = "SECONDS", description = "Ask again until it is safe, for up to this long.")
+          int waitSeconds,
+      // This lets a rolling restart go on. It is off since those streams then refuse publishes. Turn
+      // it on if they are meant to have so few replicas. See journal/true-health.md.
+      @Option(names = "--allow-few-replicas", description = "Accept that streams with fewer than three replicas stop with the node.")
+          boolean allowsFewReplicas)
+      throws Exception {
+    if (waitSeconds < 0) {
+      throw api.misuse("--wait is a number of seconds, from 0 up");
+    }
+    ApiClient client = api.client();
+    String path = "/v1/nodes/" + node + "/check?allowFewReplicas=" + allowsFewReplicas;
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
+    for (String reported = ""; ; Thread.sleep(POLL_PAUSE)) {
+      String obstacle;
+      try {
+        JsonNode answer = client.get(path);
+        StopCheck check = ApiClient.as(StopCheck.class, answer);
+        obstacle = check.reason();
+        if (check.safe() || System.nanoTime() - deadlineNanos >= 0) {
+          api.print(answer, "Node %d is %s to stop: %s.".formatted(node, check.safe() ? "safe" : "not safe", obstacle));
+          return check.safe() ? 0 : 3;
+        }
+      } catch (IOException e) {
+        if (e instanceof ApiException refusal && refusal.isNotFound() && !refusal.is(Problem.Kind.NO_SUCH_NODE)) {
+          throw new CommandFailure(
+              "the node that was asked runs a release without this check. Ask an upgraded node with --server. If there is none, wait until 'keelson status' is healthy and 'keelson node list' shows little backlog.");
+        } else if (ApiException.isFinal(e) || System.nanoTime() - deadlineNanos >= 0) {
+          throw e;
+        }
+        obstacle = String.valueOf(e.getMessage());
+      }
+      if (!obstacle.equals(reported)) {
+        api.err().println("Waiting to stop node " + node + ": " + obstacle);
+        reported = obstacle;
+      }
     }
   }
 

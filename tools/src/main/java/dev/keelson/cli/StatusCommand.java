@@ -22,7 +22,7 @@ import picocli.CommandLine.Mixin;
     description = "Say whether the cluster is well, and why.",
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
-      "0:healthy: every partition has all its replicas",
+      "0:healthy: every partition has all its replicas, and none is behind",
       "1:no node answered, or the one that did cannot tell",
       "3:degraded: every partition works, but something needs attention",
       "4:unavailable: some partitions cannot take messages"

@@ -541,7 +541,10 @@ final class StreamCommand {
 
   private static String text(Replica replica) {
     var notes = new StringJoiner(", ", " (", ")").setEmptyValue("");
-    if (replica.role() == Role.JOINING || replica.role() == Role.DOWN) {
+    if (replica.spare()) {
+      notes.add("spare");
+    }
+    if (replica.role() == Role.JOINING || replica.role() == Role.REPLACED || replica.role() == Role.DOWN) {
       notes.add(replica.role().name().toLowerCase(Locale.ROOT));
     }
     if (replica.backlogEntries() > 0) {

@@ -11,6 +11,7 @@ import dev.keelson.partition.RecoveryPoint.Cut;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.Roster;
+import dev.keelson.partition.ReplicaStatus.Pace;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.replica.Replica;
@@ -109,7 +110,10 @@ final class ReplicaReports {
         ReplicaSlot.nodeOf(follower.member()),
         follower.isVoter(),
         replica.raft().isInTouch(follower) && !replica.hasLostItsDisk(follower.member()),
-        Math.max(0, replica.log().commitIndex() - follower.durableIndex()));
+        Math.max(0, replica.log().commitIndex() - follower.durableIndex()),
+        follower.isLagging()
+            ? Pace.BEHIND
+            : follower.isCaughtUp() ? Pace.CAUGHT_UP : Pace.TRAILING);
   }
 
   /** A replica that was out of sync {@code before} stays so until it has caught up. */

@@ -15,10 +15,11 @@ import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.status.NodeSummary;
 import dev.keelson.status.StatusCollector;
+import dev.keelson.status.StopCheck;
 import java.util.List;
 import java.util.function.IntFunction;
 
-/** The cluster's members: listing, draining and removing them. */
+/** The cluster's members: listing, checking, draining and removing them. */
 public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusCollector collector) {
   /** Unless it is {@code complete}, nodes may have been added or removed since. */
   record NodeList(List<NodeSummary> nodes, boolean complete) {}
@@ -26,6 +27,8 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
   public List<Route> routes() {
     return List.of(
         Route.of("GET /v1/nodes", Route.onCluster(DESCRIBE), this::list),
+        Route.of("GET /v1/nodes/*/check", Route.onCluster(DESCRIBE), this::check)
+            .taking("allowFewReplicas"),
         changing("PUT /v1/nodes/*/drain", Command.DrainNode::new),
         changing("DELETE /v1/nodes/*/drain", Command.ResumeNode::new),
         Route.of("PUT /v1/nodes/*/dead", Route.onCluster(ALTER), this::declareDead),
@@ -48,6 +51,30 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
     var answer = new NodeList(collector.members(), isConfirmed);
     String tag = VersionTag.of(cluster.metadata());
     exchange.replyFromWorker(() -> EntityTag.json(answer, tag));
+  }
+
+  private void check(Exchange exchange) {
+    int node = nodeIn(exchange.request());
+    boolean allowsFewReplicas = exchange.request().flag("allowFewReplicas");
+    if (!cluster.isReady()) {
+      throw TopicLookup.notCaughtUp();
+    }
+    String why =
+        "node %d cannot reach the controller, and so cannot tell which partitions would be affected"
+            .formatted(cluster.self());
+    exchange.awaitConfirmation(
+        () -> {
+          if (cluster.metadata().node(node) == null) {
+            throw noSuchNode(node);
+          }
+          collector.checkStop(
+              node,
+              allowsFewReplicas,
+              exchange::isAbandoned,
+              exchange::offLoop,
+              check -> exchange.replyFromWorker(() -> Response.json(check.get())));
+        },
+        () -> exchange.reply(Response.json(StopCheck.cannotTell(node, why))));
   }
 
   private Route changing(String line, IntFunction<Command> command) {

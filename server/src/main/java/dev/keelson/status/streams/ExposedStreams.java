@@ -26,7 +26,7 @@ public record ExposedStreams(int total, List<String> names) {
   }
 
   /** Old replicas vote until a move ends. */
-  private static boolean isExposed(Placement placement) {
+  public static boolean isExposed(Placement placement) {
     return placement.slots().size() < 3
         || (placement.isMoving() && placement.replicasBeforeMove().size() < 3);
   }

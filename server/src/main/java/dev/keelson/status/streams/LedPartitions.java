@@ -3,6 +3,7 @@ package dev.keelson.status.streams;
 import dev.keelson.partition.OffsetJump;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.ReplicaStatus.Follower;
+import dev.keelson.partition.ReplicaStatus.Pace;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -13,6 +14,8 @@ import java.util.Map;
  * The wire format of a node's answer to a query about partitions: the state of those that it leads.
  */
 public final class LedPartitions {
+  private static final Pace[] PACES = Pace.values();
+
   private LedPartitions() {}
 
   public static ByteBuffer encode(List<ReplicaStatus> led) {
@@ -33,6 +36,7 @@ public final class LedPartitions {
                 .flag(each.voter())
                 .flag(each.up())
                 .number(each.backlogEntries())
+                .ignorable(1, each.pace(), Pace.UNREPORTED, out::constant)
                 .end());
     out.ignorable(
         1,
@@ -53,6 +57,16 @@ public final class LedPartitions {
     }
   }
 
+  private static Follower readFollower(Decoder in) {
+    return in.end(
+        new Follower(
+            in.integer(),
+            in.flag(),
+            in.flag(),
+            in.number(),
+            in.tagged(1, () -> in.constant(PACES), Pace.UNREPORTED)));
+  }
+
   private static ReplicaStatus read(Decoder in) {
     return in.end(
         new ReplicaStatus(
@@ -65,7 +79,7 @@ public final class LedPartitions {
             in.number(),
             in.flag(),
             false,
-            in.list(() -> in.end(new Follower(in.integer(), in.flag(), in.flag(), in.number()))),
+            in.list(() -> readFollower(in)),
             in.tagged(
                 1, () -> in.list(() -> new OffsetJump(in.number(), in.number())), List.of())));
   }

@@ -11,6 +11,8 @@ import java.util.TreeMap;
 public final class ReplicaCounts {
   private final Cluster cluster;
   private final SortedMap<Integer, Long> backlogByFollower = new TreeMap<>();
+  private final SortedMap<Integer, ReplicaTally> tallyByNode = new TreeMap<>();
+  private int withSpare;
   private int leads;
   private int follows;
   private int leaderless;
@@ -32,6 +34,7 @@ public final class ReplicaCounts {
       underReplicated += leading && isBeingRebuilt(replica) ? 1 : 0;
     } else if (leading) {
       leads++;
+      tally(replica);
       underReplicated += isUnderReplicated(replica) ? 1 : 0;
       replica
           .followers()
@@ -40,6 +43,29 @@ public final class ReplicaCounts {
       follows++;
       leaderless += lacksLeader(replica) ? 1 : 0;
     }
+  }
+
+  private void tally(ReplicaStatus led) {
+    Placement placement = cluster.metadata().placement(led.partitionId());
+    if (placement == null) {
+      return;
+    }
+    withSpare += StreamView.hasVotingSpare(led, placement) ? 1 : 0;
+    placement.spares().forEach(spare -> tally(spare.slot().node(), new ReplicaTally(0, 0, 1)));
+    for (ReplicaStatus.Follower follower : led.followers()) {
+      boolean isReplaced = StreamView.isReplaced(follower, led, placement);
+      // A move's new replica is meant to be behind, until it votes.
+      boolean isBehind =
+          StreamView.isBehind(follower)
+              && (follower.voter() || isReplaced || !placement.isMoving());
+      if (isBehind || isReplaced) {
+        tally(follower.node(), new ReplicaTally(isBehind ? 1 : 0, isReplaced ? 1 : 0, 0));
+      }
+    }
+  }
+
+  private void tally(int node, ReplicaTally more) {
+    tallyByNode.merge(node, more, ReplicaTally::plus);
   }
 
   private boolean lacksLeader(ReplicaStatus follower) {
@@ -91,6 +117,14 @@ public final class ReplicaCounts {
 
   public boolean leadsController() {
     return leadsController;
+  }
+
+  public int withSpare() {
+    return withSpare;
+  }
+
+  public SortedMap<Integer, ReplicaTally> tallyByNode() {
+    return tallyByNode;
   }
 
   public SortedMap<Integer, Long> backlogByFollower() {

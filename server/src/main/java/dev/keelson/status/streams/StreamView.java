@@ -5,6 +5,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.OffsetJump;
 import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.partition.ReplicaStatus.Pace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +61,7 @@ public record StreamView(
     NO_LEADER,
     /** It has a leader, which has for some seconds been unable to save anything. */
     STUCK,
-    /** A voter is down or missing. */
+    /** A voter is down, behind or missing. */
     UNDER_REPLICATED,
     OK;
 
@@ -89,13 +91,21 @@ public record StreamView(
     }
   }
 
-  public record Replica(int node, Role role, long backlogEntries) {}
+  /**
+   * One replica.
+   *
+   * @param behind whether it is up, and has not been caught up for two seconds
+   * @param spare whether it may lack the partition's older messages
+   */
+  public record Replica(int node, Role role, long backlogEntries, boolean behind, boolean spare) {}
 
   public enum Role {
     LEADER,
     FOLLOWER,
     /** It has yet to catch up, and does not count towards a majority. */
     JOINING,
+    /** A spare has its vote. It keeps its messages, and gets the vote back when it is well. */
+    REPLACED,
     DOWN,
     UNKNOWN
   }
@@ -127,18 +137,42 @@ public record StreamView(
   public static boolean isUnderReplicated(ReplicaStatus led, @Nullable Placement placement) {
     int voters = 1;
     for (ReplicaStatus.Follower follower : led.followers()) {
-      voters += follower.up() && follower.voter() ? 1 : 0;
+      voters += follower.up() && follower.voter() && follower.pace() != Pace.BEHIND ? 1 : 0;
     }
     return placement != null && voters < placement.slots().size();
+  }
+
+  public static boolean isBehind(ReplicaStatus.Follower follower) {
+    return follower.up() && follower.pace() == Pace.BEHIND;
+  }
+
+  public static boolean hasVotingSpare(ReplicaStatus led, Placement placement) {
+    return !placement.spares().isEmpty()
+        && (placement.hasSpareOn(led.leader())
+            || led.followers().stream().anyMatch(f -> f.voter() && placement.hasSpareOn(f.node())));
+  }
+
+  /** Whether a spare votes in place of this follower. */
+  public static boolean isReplaced(
+      ReplicaStatus.Follower follower, ReplicaStatus led, @Nullable Placement placement) {
+    return !follower.voter()
+        && placement != null
+        && hasVotingSpare(led, placement)
+        && !placement.hasSpareOn(follower.node())
+        && (!placement.isMoving() || placement.replicasBeforeMove().contains(follower.node()));
   }
 
   public static Partition partition(
       int number, @Nullable Placement placement, Set<Integer> down, @Nullable ReplicaStatus led) {
     var replicas = new TreeMap<Integer, Replica>();
+    IntPredicate isSpare = node -> placement != null && placement.hasSpareOn(node);
     if (placement != null) {
       Role unheard = led == null ? Role.UNKNOWN : Role.JOINING;
-      for (int node : placement.replicas()) {
-        replicas.put(node, new Replica(node, down.contains(node) ? Role.DOWN : unheard, 0));
+      var nodes = new ArrayList<>(placement.replicas());
+      placement.spares().forEach(spare -> nodes.add(spare.slot().node()));
+      for (int node : nodes) {
+        Role role = down.contains(node) ? Role.DOWN : unheard;
+        replicas.put(node, new Replica(node, role, 0, false, isSpare.test(node)));
       }
     }
     boolean pinned = placement != null && placement.pinned();
@@ -147,10 +181,19 @@ public record StreamView(
           number, pinned, Condition.NO_LEADER, null, List.copyOf(replicas.values()));
     }
     for (ReplicaStatus.Follower follower : led.followers()) {
-      Role role = !follower.up() ? Role.DOWN : follower.voter() ? Role.FOLLOWER : Role.JOINING;
-      replicas.put(follower.node(), new Replica(follower.node(), role, follower.backlogEntries()));
+      Role withoutVote = isReplaced(follower, led, placement) ? Role.REPLACED : Role.JOINING;
+      Role role = !follower.up() ? Role.DOWN : follower.voter() ? Role.FOLLOWER : withoutVote;
+      replicas.put(
+          follower.node(),
+          new Replica(
+              follower.node(),
+              role,
+              follower.backlogEntries(),
+              isBehind(follower),
+              isSpare.test(follower.node())));
     }
-    replicas.put(led.leader(), new Replica(led.leader(), Role.LEADER, 0));
+    replicas.put(
+        led.leader(), new Replica(led.leader(), Role.LEADER, 0, false, isSpare.test(led.leader())));
     var log =
         new Log(
             led.leader(),

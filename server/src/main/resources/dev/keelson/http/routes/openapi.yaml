@@ -723,6 +723,33 @@ paths:
       x-needs: ALTER on the cluster
       responses: *done
 
+  /v1/nodes/{id}/check:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    get:
+      operationId: checkNode
+      summary: Say whether a node is safe to stop
+      description: >-
+        It is safe if each of its partitions has, without it, a majority of voters that are up and caught up,
+        and neither slow, full, sick nor stopping. This is no lock, so check and stop one node at a time.
+      x-needs: DESCRIBE on the cluster
+      parameters:
+        - {name: allowFewReplicas, in: query, description: Accept that partitions with fewer than three replicas stop with the node., schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The verdict, whether safe or not. What cannot be found out counts as not safe.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  node: {type: integer}
+                  safe: {type: boolean}
+                  reason: {type: string}
+                  partitions: {type: integer, description: "Those that the node holds, the controller's included. 0 if that is not known."}
+                  atRisk: {type: integer, description: Those of them that stand in the way.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/nodes/{id}/drain:
     parameters:
       - $ref: "#/components/parameters/id"
@@ -1468,8 +1495,10 @@ components:
             type: object
             properties:
               node: {type: integer}
-              role: {enum: [leader, follower, joining, down, unknown]}
+              role: {enum: [leader, follower, joining, replaced, down, unknown]}
               backlogEntries: {type: integer}
+              behind: {type: boolean, description: "Whether it is up, and has not been caught up for two seconds."}
+              spare: {type: boolean, description: "Whether it is a spare, which may lack the older messages."}
     Member:
       type: object
       properties:
@@ -1607,6 +1636,16 @@ components:
             awaitedNodes: {type: array, items: {type: integer}}
         leadsController: {type: boolean}
         backlogByFollower: {type: object, additionalProperties: {type: integer}}
+        withSpare: &withSpare {type: integer, description: Partitions in which a spare votes.}
+        replicasByNode:
+          type: object
+          description: Of the partitions that it leads. A node that has none to count is left out.
+          additionalProperties:
+            type: object
+            properties:
+              behind: &behind {type: integer, description: "Replicas that are up, and have not been caught up for two seconds."}
+              replaced: &replaced {type: integer, description: Replicas whose vote a spare has.}
+              spares: &spares {type: integer, description: Spares that the node holds.}
         traffic: {$ref: "#/components/schemas/Traffic"}
         sickness: &sickness
           description: Why the node is far later than its peers. Null unless it is sick.
@@ -1639,6 +1678,7 @@ components:
             stuck: *stuck
             misplaced: {type: integer, description: Partitions that could be spread over the racks better than they are.}
             exposedToRackLoss: {type: integer, description: Partitions that would lose their majority with one rack.}
+            withSpare: *withSpare
         exposedToNodeLoss:
           type: object
           description: The streams that have a partition with fewer than three replicas.
@@ -1667,6 +1707,9 @@ components:
               leads: {type: integer}
               follows: {type: integer}
               backlogEntries: {type: integer}
+              behind: *behind
+              replaced: *replaced
+              spares: *spares
               disk: {oneOf: [{$ref: "#/components/schemas/Disk"}, {type: "null"}]}
               traffic: {oneOf: [{$ref: "#/components/schemas/Traffic"}, {type: "null"}]}
               certificate: *certificate

@@ -26,6 +26,7 @@ export function conditionOf(node) {
   const disk = FITNESS[node.disk.fitness] ?? [words(node.disk.fitness), 'warn'];
   if (node.sickness && disk[1] !== 'bad') return [words(node.sickness), 'warn'];
   const isWell = disk === FITNESS.fit || disk === FITNESS.recovering;
+  if (isWell && node.behind > 0) return ['behind', 'warn'];
   return isWell && node.state === 'draining' ? [node.replicas ? 'draining' : 'drained', 'info'] : disk;
 }
 

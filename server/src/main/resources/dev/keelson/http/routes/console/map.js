@@ -63,6 +63,8 @@ export class NodeMap {
       Leads: disk ? count(node.leads, 'partition') : '–',
       Follows: disk ? count(node.follows, 'partition') : '–',
       Backlog: node.backlogEntries === 1 ? '1 entry' : `${number(node.backlogEntries)} entries`,
+      ...(node.replaced > 0 && { Replaced: count(node.replaced, 'replica') }),
+      ...(node.spares > 0 && { Spares: number(node.spares) }),
       Free: disk ? size(disk.freeBytes) : '–',
     };
     const button = (label, method, fault) => h('button', { disabled: !disk, onclick: () => this.#setFault(id, method, fault) }, label);

@@ -65,6 +65,9 @@ function columns({ nodes, controller }) {
     { title: 'Leads', kind: 'number wide', cell: heard(node => number(node.leads)) },
     { title: 'Follows', kind: 'number wide', cell: heard(node => number(node.follows)) },
     { title: 'Backlog', kind: 'number wide', hint: 'Saved entries that this node’s replicas still lack', cell: node => number(node.backlogEntries) },
+    nodes.some(node => node.behind) && { title: 'Behind', kind: 'number wide', hint: 'Replicas that have not been caught up for two seconds', cell: node => number(node.behind) },
+    nodes.some(node => node.replaced) && { title: 'Replaced', kind: 'number wide', hint: 'Replicas whose vote a spare has', cell: node => number(node.replaced) },
+    nodes.some(node => node.spares) && { title: 'Spares', kind: 'number wide', hint: 'Spares that this node holds', cell: node => number(node.spares) },
     { title: 'Free', kind: 'number wide', cell: heard(node => size(node.disk.freeBytes)) },
     nodes.some(node => node.certificate) && {
       title: 'Certificate',

@@ -47,11 +47,11 @@ export function streamBadge({ partitions }) {
   return badge(condition === 'ok' || partitions.length === 1 ? text : `${text}: ${number(some.length)} of ${number(partitions.length)}`, tone);
 }
 
-function chip({ node: id, role, backlogEntries }) {
+function chip({ node: id, role, backlogEntries, behind, spare }) {
   const node = nodeById(id);
-  const tone = { leader: 'good', joining: 'info', down: 'bad' }[role] ?? (isUnwell(id) ? 'warn' : 'plain');
-  const facts = [role === 'unknown' ? 'knows no leader' : role, role !== 'down' && isUnwell(id) && conditionOf(node)[0], backlogEntries && `${number(backlogEntries)} behind`];
-  return h('span', { class: `replica ${role} ${tone}`, title: `Node ${id}${node?.rack ? ` in ${node.rack}` : ''}: ${facts.filter(Boolean).join(', ')}` }, id);
+  const tone = { leader: 'good', joining: 'info', replaced: 'warn', down: 'bad' }[role] ?? (behind || isUnwell(id) ? 'warn' : 'plain');
+  const facts = [role === 'unknown' ? 'knows no leader' : role, spare && 'a spare, without the older messages', role !== 'down' && isUnwell(id) && conditionOf(node)[0], backlogEntries && `${number(backlogEntries)} behind`];
+  return h('span', { class: `replica ${role} ${tone}`, title: `Node ${id}${node?.rack ? ` in ${node.rack}` : ''}: ${facts.filter(Boolean).join(', ')}` }, spare ? `${id} spare` : id);
 }
 
 const leaderFirst = replicas => replicas.toSorted((a, b) => (b.role === 'leader') - (a.role === 'leader'));

@@ -1,0 +1,192 @@
+package dev.keelson.status;
+
+import static dev.keelson.status.Words.count;
+
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.partition.ReplicaStatus.Follower;
+import dev.keelson.partition.ReplicaStatus.Pace;
+import dev.keelson.status.streams.ExposedStreams;
+import dev.keelson.status.streams.StreamView;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a {@link StopCheck} from what a node's partitions' leaders and the other nodes have just
+ * said. A voter is sound if it could carry a commit now. What nobody has said counts against it.
+ */
+final class StopJudge {
+  /** A leader of 0.5.0 gives only the backlog, and a follower that keeps up has some too. */
+  private static final long USUAL_BACKLOG_ENTRIES = 100;
+
+  /** Why a replica could not carry a commit. */
+  private enum Flaw {
+    DOWN("is down or out of reach", "are down or out of reach"),
+    SILENT("does not answer", "do not answer"),
+    STOPPING("is stopping", "are stopping"),
+    FULL("has a full disk", "have full disks"),
+    SLOW("has a slow disk", "have slow disks"),
+    SICK("is sick", "are sick"),
+    BEHIND("has yet to catch up", "have yet to catch up");
+
+    private final String one;
+    private final String several;
+
+    Flaw(String one, String several) {
+      this.one = one;
+      this.several = several;
+    }
+  }
+
+  private final int stopped;
+  private final boolean allowsFewReplicas;
+  private final Map<Integer, NodeStatus.Disk> disks = new HashMap<>();
+  private final Map<Flaw, Set<Integer>> flawedNodes = new EnumMap<>(Flaw.class);
+  private final Set<Integer> earlierLeaders = new TreeSet<>();
+  private int partitions;
+  private int withFewReplicas;
+  private int unanswered;
+  private int withoutMajority;
+  private int withSpare;
+
+  /** {@code allowsFewReplicas} accepts that partitions with fewer than three replicas stop too. */
+  StopJudge(int stopped, boolean allowsFewReplicas, List<NodeReport> reports) {
+    this.stopped = stopped;
+    this.allowsFewReplicas = allowsFewReplicas;
+    reports.forEach(report -> disks.put(report.status().node(), report.status().disk()));
+  }
+
+  /**
+   * Takes one of the node's partitions.
+   *
+   * @param led null if no leader answered
+   * @param gossipedBehind the replicas that its leader has announced as behind
+   */
+  void add(Placement placement, @Nullable ReplicaStatus led, List<Integer> gossipedBehind) {
+    partitions++;
+    if (led != null && isSoundWithout(placement, led, gossipedBehind)) {
+      withSpare += StreamView.hasVotingSpare(led, placement) ? 1 : 0;
+    } else if (ExposedStreams.isExposed(placement)) {
+      withFewReplicas++;
+    } else if (led == null) {
+      unanswered++;
+    } else {
+      withoutMajority++;
+      flawsOf(placement, led, gossipedBehind)
+          .forEach(
+              (node, flaw) -> flawedNodes.computeIfAbsent(flaw, _ -> new TreeSet<>()).add(node));
+    }
+    if (led != null && led.followers().stream().anyMatch(f -> f.pace() == Pace.UNREPORTED)) {
+      earlierLeaders.add(led.leader());
+    }
+  }
+
+  /** While a move shares one vote between two replicas both count, which only asks for more. */
+  private boolean isSoundWithout(
+      Placement placement, ReplicaStatus led, List<Integer> gossipedBehind) {
+    var voters = new ArrayList<>(List.of(led.leader()));
+    led.followers().stream().filter(Follower::voter).forEach(f -> voters.add(f.node()));
+    Set<Integer> flawed = flawsOf(placement, led, gossipedBehind).keySet();
+    long sound =
+        voters.stream()
+            .distinct()
+            .filter(node -> node != stopped && !flawed.contains(node))
+            .count();
+    return 2 * sound > voters.size() && !led.stuck();
+  }
+
+  private Map<Integer, Flaw> flawsOf(
+      Placement placement, ReplicaStatus led, List<Integer> gossipedBehind) {
+    var flaws = new HashMap<Integer, Flaw>();
+    placement
+        .replicas()
+        .forEach(node -> flaws.put(node, disks.containsKey(node) ? Flaw.BEHIND : Flaw.DOWN));
+    flaws.compute(led.leader(), (node, _) -> flawOfNode(node));
+    for (Follower follower : led.followers()) {
+      flaws.compute(follower.node(), (_, _) -> flawOf(follower, gossipedBehind));
+    }
+    flaws.remove(stopped);
+    return flaws;
+  }
+
+  private @Nullable Flaw flawOf(Follower follower, List<Integer> gossipedBehind) {
+    Flaw ofNode = follower.up() ? flawOfNode(follower.node()) : Flaw.DOWN;
+    boolean isCaughtUp =
+        switch (follower.pace()) {
+          case CAUGHT_UP -> true;
+          case TRAILING, BEHIND -> false;
+          case UNREPORTED ->
+              follower.backlogEntries() <= USUAL_BACKLOG_ENTRIES
+                  && !gossipedBehind.contains(follower.node());
+        };
+    return ofNode != null || (isCaughtUp && follower.voter()) ? ofNode : Flaw.BEHIND;
+  }
+
+  private @Nullable Flaw flawOfNode(int node) {
+    NodeStatus.Disk disk = disks.get(node);
+    if (disk == null) {
+      return Flaw.SILENT;
+    }
+    return switch (disk.fitness()) {
+      case LEAVING -> Flaw.STOPPING;
+      case FULL -> Flaw.FULL;
+      case SLOW -> Flaw.SLOW;
+      case SICK -> Flaw.SICK;
+      case FIT, RECOVERING -> disk.latencyMillis() >= Diagnosis.SLOW_MILLIS ? Flaw.SLOW : null;
+    };
+  }
+
+  StopCheck verdict() {
+    int atRisk = withoutMajority + unanswered + (allowsFewReplicas ? 0 : withFewReplicas);
+    var findings = new ArrayList<String>();
+    if (withoutMajority > 0) {
+      findings.add(share(withoutMajority) + " would have no sound majority without it");
+      flawedNodes.forEach(
+          (flaw, nodes) ->
+              findings.add(
+                  Words.nodes(List.copyOf(nodes))
+                      + " "
+                      + (nodes.size() == 1 ? flaw.one : flaw.several)));
+    }
+    if (unanswered > 0) {
+      findings.add("no leader answered for " + share(unanswered));
+    }
+    if (withFewReplicas > 0) {
+      findings.add(
+          share(withFewReplicas)
+              + " would stop with it, for having fewer than three replicas"
+              + (allowsFewReplicas
+                  ? ""
+                  : " (add replicas, or accept that with --allow-few-replicas)"));
+    }
+    if (findings.isEmpty()) {
+      findings.add(
+          partitions == 0
+              ? "it holds no replica"
+              : "a sound majority is left in " + share(partitions));
+    }
+    if (withSpare > 0) {
+      findings.add(
+          "a spare votes in %s, so older messages there have one copy fewer"
+              .formatted(count(withSpare, "partition")));
+    }
+    if (!earlierLeaders.isEmpty()) {
+      findings.add(
+          "the earlier release on %s may take two seconds to notice a replica that is behind"
+              .formatted(Words.nodes(List.copyOf(earlierLeaders))));
+    }
+    return new StopCheck(stopped, atRisk == 0, String.join("; ", findings), partitions, atRisk);
+  }
+
+  private String share(int some) {
+    return (some == partitions ? "its " : String.format(Locale.ROOT, "%,d of its ", some))
+        + count(partitions, "partition");
+  }
+}
