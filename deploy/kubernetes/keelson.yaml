@@ -56,8 +56,8 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: keelson}
     spec:
-      # On SIGTERM a node hands off its partitions. That takes 23 s at most.
-      terminationGracePeriodSeconds: 30
+      # Time for the check below, and then for SIGTERM's hand-off, which takes 23 s at most.
+      terminationGracePeriodSeconds: 360
       # They would be named KEELSON_*, as settings are.
       enableServiceLinks: false
       automountServiceAccountToken: false
@@ -130,11 +130,22 @@ spec:
             failureThreshold: 6
           readinessProbe:
             httpGet: {path: /readyz, port: http, scheme: HTTPS}
-            # Time for the replicas to catch up before the next pod may stop. minReadySeconds would
-            # not give it: evictions ignore that, and so do parallel rollouts before Kubernetes 1.34.
+            # Time for the replicas to catch up, even if the next pod's check cannot run. minReadySeconds
+            # would not give it: evictions ignore that, and so do parallel rollouts before Kubernetes 1.34.
             initialDelaySeconds: 60
             periodSeconds: 2
             timeoutSeconds: 2
+          # A hook can delay a stop, but not refuse it. Without the secret keelson-check, it fails at once.
+          lifecycle:
+            preStop:
+              exec:
+                command:
+                  - bash
+                  - -c
+                  - >-
+                    timeout 330 /opt/keelson/bin/keelson node check "$KEELSON_ID" --wait 300 --allow-few-replicas
+                    --server "$KEELSON_ADVERTISE" --ca /etc/keelson/security/ca.pem
+                    --user check --password-file /etc/keelson/check/password
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
@@ -143,10 +154,13 @@ spec:
             - {name: data, mountPath: /var/lib/keelson}
             # With no subPath, so that a renewed certificate reaches the running node.
             - {name: security, mountPath: /etc/keelson/security, readOnly: true}
+            - {name: check, mountPath: /etc/keelson/check, readOnly: true}
             - {name: tmp, mountPath: /tmp}
       volumes:
         - name: security
           secret: {secretName: keelson-security, defaultMode: 288} # 0440
+        - name: check
+          secret: {secretName: keelson-check, defaultMode: 288, optional: true}
         # Native libraries are unpacked here.
         - name: tmp
           emptyDir: {medium: Memory, sizeLimit: 64Mi}

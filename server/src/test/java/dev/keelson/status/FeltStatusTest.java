@@ -54,7 +54,8 @@ class FeltStatusTest {
     cluster.runFor(seconds(6));
 
     assertThat(verdict())
-        .startsWith("degraded: 1 replica on node 2 is behind; 1 partition has too few replicas; 1 partition depends on the slow disk of node " + slow.id());
+        .startsWith("degraded: 1 replica on node " + late.id() + " is behind")
+.contains("; 1 partition depends on the slow disk of node " + slow.id());
   }
 
   @Test

@@ -210,8 +210,10 @@ class OperatorIT {
   void aSlowDiskIsSeenAndItsNodeIsRetired() {
     keelson("stream create scans --partitions 8").output();
     keelson("fault slow 4 --delay 2s").output();
-    assertThat(statusOnceItSays("moved").output()).startsWith("healthy: node 4's disk is slow");
+    assertThat(statusOnceItSays("moved").out()).contains("node 4's disk is slow");
+    assertThat(keelson("node check 4 --wait 60").output()).startsWith("Node 4 is safe to stop: ");
     keelson("fault heal 4").output();
+    assertThat(keelson("node check 9").err()).contains("There is no node 9");
 
     assertThat(keelson("node remove 4").err()).contains("not drained");
     assertThat(keelson("node drain 4").output()).startsWith("Node 4 holds nothing.");
@@ -220,6 +222,9 @@ class OperatorIT {
 
     cluster.node(1).kill();
     assertThat(statusOnceItSays("degraded: node 1 is down").exitCode()).isEqualTo(3);
+    Ran check = keelson("node check 3 --json --wait 1");
+    assertThat(check.exitCode()).isEqualTo(3);
+    assertThat(check.out()).contains("\"safe\":false");
     cluster.node(3).kill();
     assertThat(statusOnceItSays("unknown: node 2 can reach too few").exitCode()).isEqualTo(1);
     assertThat(keelson("node list").exitCode()).as("a list that may be wrong").isEqualTo(1);

@@ -74,10 +74,11 @@ class RollingUpgradeIT {
       // Only a controller of the previous release carries this out before the raise.
       boolean isDoomedDeleted = keelson(3, "stream delete doomed --yes").exitCode() == 0;
 
-      upgrade(cluster.node(2), load);
+      upgradeOnceSafe(cluster.node(2), cluster.node(1), load);
       assertThat(keelson(1, "feature raise --yes --to " + NEW_LEVEL).err())
           .contains("Not every node supports");
-      upgrade(cluster.node(3), load);
+      assertThat(keelson(3, "node check 3").err()).contains("a release without this check");
+      upgradeOnceSafe(cluster.node(3), cluster.node(2), load);
 
       LocalNode second = cluster.node(2);
       installPrevious(second);
@@ -150,6 +151,12 @@ class RollingUpgradeIT {
       load.awaitProgress();
     }
     load.awaitProgress();
+  }
+
+  private void upgradeOnceSafe(LocalNode node, LocalNode asked, Load load) throws Exception {
+    assertThat(keelson(asked.id(), "node check " + node.id() + " --wait 60").output())
+        .contains("is safe to stop");
+    upgrade(node, load);
   }
 
   /** Commands, gossip and status queries pass both ways between the two releases. */
