@@ -55,7 +55,7 @@ class FeltStatusTest {
 
     assertThat(verdict())
         .startsWith("degraded: 1 replica on node " + late.id() + " is behind")
-.contains("; 1 partition depends on the slow disk of node " + slow.id());
+        .contains("; 1 partition depends on the slow disk of node " + slow.id());
   }
 
   @Test

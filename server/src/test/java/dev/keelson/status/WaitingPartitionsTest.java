@@ -38,7 +38,10 @@ class WaitingPartitionsTest {
     followers.getFirst().disk().thaw();
     cluster.runFor(seconds(10));
 
-    assertThat(verdict()).startsWith("degraded: 1 replica on node %1$d is behind; 1 partition has too few replicas; node %1$d's disk".formatted(followers.getLast().id()));
+    assertThat(verdict())
+        .startsWith(
+            "degraded: 1 replica on node %1$d is behind; 1 partition has too few replicas; node %1$d's disk"
+                .formatted(followers.getLast().id()));
     assertThat(http.metric(leader, "partitions_stuck")).isZero();
   }
 
