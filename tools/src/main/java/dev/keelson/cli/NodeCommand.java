@@ -1,8 +1,5 @@
 package dev.keelson.cli;
 
-import dev.keelson.status.StopCheck;
-import dev.keelson.http.client.ApiException;
-import dev.keelson.http.network.Problem;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.cli.common.ApiOptions;
@@ -12,9 +9,12 @@ import dev.keelson.cli.common.TextTable;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.client.ApiException;
+import dev.keelson.http.network.Problem;
 import dev.keelson.status.ClusterStatus;
 import dev.keelson.status.ClusterStatus.NodeView;
 import dev.keelson.status.NodeStatus;
+import dev.keelson.status.StopCheck;
 import dev.keelson.status.Words;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,8 +37,21 @@ final class NodeCommand {
     JsonNode answer = api.client().get("/v1/status");
     var table =
         new TextTable(
-            "NODE", "STATE", "DISK", "SYNC", "FREE", "LEADS", "FOLLOWS", "BACKLOG", "VERSION",
-            "LEVELS", "RACK", "HTTP", "BEHIND", "REPLACED", "SPARES");
+            "NODE",
+            "STATE",
+            "DISK",
+            "SYNC",
+            "FREE",
+            "LEADS",
+            "FOLLOWS",
+            "BACKLOG",
+            "VERSION",
+            "LEVELS",
+            "RACK",
+            "HTTP",
+            "BEHIND",
+            "REPLACED",
+            "SPARES");
     ClusterStatus status = ApiClient.as(ClusterStatus.class, answer);
     for (NodeView node : status.nodes()) {
       NodeStatus.Disk disk = node.disk();
@@ -54,7 +67,10 @@ final class NodeCommand {
           node.release().version(),
           node.release().featureLevels(),
           node.rack().isEmpty() ? "-" : node.rack(),
-          node.http(), node.behind(), node.replaced(), node.spares());
+          node.http(),
+          node.behind(),
+          node.replaced(),
+          node.spares());
     }
     api.print(
         JsonNodeFactory.instance.objectNode().set("nodes", answer.path("nodes")), table.toString());
@@ -65,17 +81,29 @@ final class NodeCommand {
 
   @Command(
       name = "check",
-      description = "Say whether a node is safe to stop: whether its partitions would go on at full speed.",
+      description =
+          "Say whether a node is safe to stop: whether its partitions would go on at full speed.",
       exitCodeListHeading = "%nExit codes:%n",
-      exitCodeList = {"0:safe to stop", "1:no node answered, or the request was refused", "3:not safe to stop, or not known to be"})
+      exitCodeList = {
+        "0:safe to stop",
+        "1:no node answered, or the request was refused",
+        "3:not safe to stop, or not known to be"
+      })
   int check(
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NODE", description = "Its id.") int node,
-      @Option(names = "--wait", paramLabel = "SECONDS", description = "Ask again until it is safe, for up to this long.")
+      @Option(
+              names = "--wait",
+              paramLabel = "SECONDS",
+              description = "Ask again until it is safe, for up to this long.")
           int waitSeconds,
-      // This lets a rolling restart go on. It is off since those streams then refuse publishes. Turn
+      // This lets a rolling restart go on. It is off since those streams then refuse publishes.
+      // Turn
       // it on if they are meant to have so few replicas. See journal/true-health.md.
-      @Option(names = "--allow-few-replicas", description = "Accept that streams with fewer than three replicas stop with the node.")
+      @Option(
+              names = "--allow-few-replicas",
+              description =
+                  "Accept that streams with fewer than three replicas stop with the node.")
           boolean allowsFewReplicas)
       throws Exception {
     if (waitSeconds < 0) {
@@ -91,11 +119,16 @@ final class NodeCommand {
         StopCheck check = ApiClient.as(StopCheck.class, answer);
         obstacle = check.reason();
         if (check.safe() || System.nanoTime() - deadlineNanos >= 0) {
-          api.print(answer, "Node %d is %s to stop: %s.".formatted(node, check.safe() ? "safe" : "not safe", obstacle));
+          api.print(
+              answer,
+              "Node %d is %s to stop: %s."
+                  .formatted(node, check.safe() ? "safe" : "not safe", obstacle));
           return check.safe() ? 0 : 3;
         }
       } catch (IOException e) {
-        if (e instanceof ApiException refusal && refusal.isNotFound() && !refusal.is(Problem.Kind.NO_SUCH_NODE)) {
+        if (e instanceof ApiException refusal
+            && refusal.isNotFound()
+            && !refusal.is(Problem.Kind.NO_SUCH_NODE)) {
           throw new CommandFailure(
               "the node that was asked runs a release without this check. Ask an upgraded node with --server. If there is none, wait until 'keelson status' is healthy and 'keelson node list' shows little backlog.");
         } else if (ApiException.isFinal(e) || System.nanoTime() - deadlineNanos >= 0) {

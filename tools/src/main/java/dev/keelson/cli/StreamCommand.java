@@ -544,7 +544,9 @@ final class StreamCommand {
     if (replica.spare()) {
       notes.add("spare");
     }
-    if (replica.role() == Role.JOINING || replica.role() == Role.REPLACED || replica.role() == Role.DOWN) {
+    if (replica.role() == Role.JOINING
+        || replica.role() == Role.REPLACED
+        || replica.role() == Role.DOWN) {
       notes.add(replica.role().name().toLowerCase(Locale.ROOT));
     }
     if (replica.backlogEntries() > 0) {
