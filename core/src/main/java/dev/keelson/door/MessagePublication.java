@@ -7,6 +7,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.WaitingLine;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.partition.state.Fence;
 import dev.keelson.record.Home;
 import dev.keelson.record.Refusal;
@@ -15,9 +16,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
@@ -35,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A {@link Survey} finds which numbers are used, and that none is left out.
  *   <li>Messages with used numbers are compared with their originals.
  *   <li>After a recovery or a restore, a {@link LossAudit} finds whether earlier ones were lost.
+ *   <li>A number that a partition may have stored and then forgotten is refused.
  *   <li>The rest are stored, in each partition one piece at a time. The piece with the highest
  *       number goes last, so whoever finds that number knows that all before it are saved.
  * </ol>
@@ -62,6 +66,7 @@ public abstract class MessagePublication extends Publication {
   private boolean isOver;
   private boolean isAudited;
   private boolean hasLookedForReuse;
+  private boolean hasAskedIfIdle;
 
   /** Some of the messages could not be compared, so they cannot be called saved. */
   private boolean hasUncompared;
@@ -246,6 +251,8 @@ public abstract class MessagePublication extends Publication {
       lookForGap();
     } else if (mayReuse(unsent.getFirst()) && unsent.stream().noneMatch(Piece::isQuestion)) {
       lookForReuse(unsent.getFirst());
+    } else if (mayRetryWhatIsForgotten()) {
+      refuseIfIdle();
     } else if (isAuditDue && unsent.stream().noneMatch(Piece::isQuestion)) {
       lookForHole();
     } else {
@@ -274,8 +281,9 @@ public abstract class MessagePublication extends Publication {
   }
 
   /**
-   * Whether there is a sign that the piece's first number is not new. After a loss, a number that
-   * its home lacks is a lost one and must be stored, unless that home may have forgotten it.
+   * Whether the piece's first number may not be new. A device that has lost its counter begins at
+   * 0. After a loss, a number that its home lacks is a lost one and must be stored, unless that
+   * home may have forgotten it.
    */
   private boolean mayReuse(Piece piece) {
     if (!survey().isSpread() || hasLookedForReuse || stored > 0 || mayRenumber()) {
@@ -283,6 +291,10 @@ public abstract class MessagePublication extends Publication {
     } else if (mayHaveHoles()) {
       return survey().mayHaveForgotten(piece.home()) && survey().mayBeResending();
     }
+    return isDoubted(piece) || (numbering.sequence() == 0 && survey().mayBeResending());
+  }
+
+  private boolean isDoubted(Piece piece) {
     return survey().highestKnown() > numbering.sequence() + piece.firstIndex()
         || (survey().mayHaveForgottenAny() && survey().mayBeResending());
   }
@@ -301,7 +313,16 @@ public abstract class MessagePublication extends Publication {
           if (!survey().wasSaved(number) || survey().isUsed(piece.home(), number)) {
             plan();
           } else if (mayHaveHoles()) {
-            end(new Outcome.Used(firstNumberThatMayBeLost()));
+            survey()
+                .askIfAnyHomeHas(
+                    number,
+                    isFound ->
+                        resume(
+                            () ->
+                                end(
+                                    isFound
+                                        ? new Outcome.Reused(number, survey().highestNext())
+                                        : new Outcome.Used(firstNumberThatMayBeLost()))));
           } else {
             int next = survey().highestNext();
             endWithNextOfStream(
@@ -319,20 +340,77 @@ public abstract class MessagePublication extends Publication {
               !survey().hasForgottenAny()
                   && !survey().mayHaveForgotten(piece.home())
                   && survey().highestNext() <= number;
-          (isNew ? orPlan(makeSure) : ifAnswered(makeSure)).accept(failure);
+          (isNew ? orPlan(this::plan) : ifAnswered(makeSure)).accept(failure);
         };
     // Only the home with the highest number is sure to vouch for a forgotten one.
     BooleanSupplier isEnough =
         () -> survey().highestNext() > number && !survey().mayHaveForgottenAny();
-    survey().ask(survey().allHomes(), isEnough, then);
+    // With no sign of an earlier number, a new device does not wait for a partition that is down.
+    survey()
+        .ask(isDoubted(piece) ? survey().allHomes() : survey().homesThatAreUp(), isEnough, then);
+  }
+
+  /**
+   * Whether the producer's last request may have been stored in a partition that has forgotten it,
+   * while another remembers its earlier numbers. After a loss it may be a lost one, and is stored.
+   */
+  private boolean mayRetryWhatIsForgotten() {
+    return hasLookedForReuse
+        && !hasAskedIfIdle
+        && stored == 0
+        && survey().highestNext() > 0
+        && !mayHaveHoles()
+        && survey().mayAskAnything()
+        && unsent.stream().noneMatch(Piece::isQuestion)
+        && forgetfulHome().isPresent();
+  }
+
+  private Optional<Home> forgetfulHome() {
+    return unsent.stream().map(Piece::home).filter(survey()::mayHaveForgotten).findFirst();
+  }
+
+  /**
+   * Only an idle producer is forgotten, so one that has written lately goes on. An idle one is told
+   * to skip every number that its last request can have had. The partition saves that, so that all
+   * nodes refuse those numbers and take the next.
+   */
+  private void refuseIfIdle() {
+    awaitSurvey();
+    hasAskedIfIdle = true;
+    int next = Math.clamp((long) survey().highestKnown() + MAX_MESSAGES, 0, Integer.MAX_VALUE - 1);
+    var skip = new ProducerQuestion(ProducerQuestion.Kind.SKIP_TO, next);
+    IntConsumer onSkipped =
+        actual -> {
+          if (actual == next) {
+            end(new Outcome.Used(next));
+          } else {
+            plan();
+          }
+        };
+    askOne(
+        survey().highest(),
+        ProducerQuestion.IS_IDLE,
+        idle -> {
+          if (idle == 1) {
+            askOne(forgetfulHome().orElseThrow(), skip, onSkipped);
+          } else {
+            plan();
+          }
+        });
+  }
+
+  private void askOne(Home home, ProducerQuestion question, IntConsumer then) {
+    survey()
+        .askOne(home, question, value -> resume(() -> then.accept(value)), ifAnswered(() -> {}));
   }
 
   /** The producer must not be sent past a message that can still be stored. */
   private int firstNumberThatMayBeLost() {
+    int beyond = Math.max(numbering.sequence() + messages, survey().lowestNumberThatCanBeStored());
     return unsent.stream()
         .filter(piece -> !survey().mayHaveForgotten(piece.home()))
         .flatMapToInt(Piece::numbers)
-        .reduce(Math.min(numbering.sequence() + messages, survey().highestNext()), Math::min);
+        .reduce(Math.min(beyond, survey().highestNext()), Math::min);
   }
 
   private Consumer<@Nullable Refusal> orPlan(Runnable ifAnswered) {

@@ -2,6 +2,7 @@ package dev.keelson.door;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.PartitionFate;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
@@ -11,6 +12,7 @@ import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.quota.QuotaMeter;
 import dev.keelson.record.Home;
 import dev.keelson.record.Refusal;
+import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,6 +26,8 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -201,6 +205,17 @@ final class Survey {
     return all;
   }
 
+  /** Those of {@link #allHomes} whose last known leaders are believed to be running. */
+  List<Home> homesThatAreUp() {
+    return allHomes().stream()
+        .filter(
+            home -> {
+              LeaderAndEpoch leader = door.cluster.leaderOf(topic.partitionId(home.partition()));
+              return leader != null && door.cluster.isUp(leader.node());
+            })
+        .toList();
+  }
+
   /** The highest next number that a home has given. */
   int highestNext() {
     return highestNext;
@@ -311,6 +326,39 @@ final class Survey {
     List<Home> homes = allHomes().stream().filter(home -> isUsed(home, number)).toList();
     var question = new ProducerQuestion(ProducerQuestion.Kind.MESSAGES_FROM, number);
     new Round(homes, question, numbersTo(counts), () -> false, done).askMore();
+  }
+
+  /** Whether every leader knows the questions that need feature level 7. */
+  boolean mayAskAnything() {
+    return door.cluster.metadata().isOn(Feature.PRODUCER_RESTARTS);
+  }
+
+  /** Says whether a message with this number is found in any home. No answer counts as no. */
+  void askIfAnyHomeHas(int number, Consumer<Boolean> done) {
+    List<Home> homes =
+        allHomes().stream().filter(home -> mayAskAnything() && isUsed(home, number)).toList();
+    var question = new ProducerQuestion(ProducerQuestion.Kind.HAS_NUMBER, number);
+    var found = new HashSet<Integer>();
+    BooleanSupplier isFound = () -> found.contains(1);
+    new Round(
+            homes,
+            question,
+            numbersTo((_, has) -> found.add(has)),
+            isFound,
+            _ -> done.accept(isFound.getAsBoolean()))
+        .askMore();
+  }
+
+  /** {@code done} gets the refusal if the home has given {@code taker} no answer. */
+  void askOne(
+      Home home, ProducerQuestion question, IntConsumer taker, Consumer<@Nullable Refusal> done) {
+    new Round(
+            List.of(home),
+            question,
+            numbersTo((_, value) -> taker.accept(value)),
+            () -> false,
+            done)
+        .askMore();
   }
 
   /**
@@ -425,8 +473,21 @@ final class Survey {
    * counts too, since it may replace one that was lost whole.
    */
   int lowestPossibleHole() {
+    return lowestNextOf(_ -> true);
+  }
+
+  /**
+   * As {@link #lowestPossibleHole}, without the partitions that may have forgotten the producer.
+   * They refuse a message that is sent again, so every lower number is either saved or refused.
+   */
+  int lowestNumberThatCanBeStored() {
+    return lowestNextOf(partition -> !mayHaveForgotten(new Home(spread(), partition)));
+  }
+
+  private int lowestNextOf(Predicate<Integer> partitions) {
     var nextByPartition = new HashMap<Integer, Integer>();
     nextByHome.forEach((home, next) -> nextByPartition.merge(home.partition(), next, Math::max));
+    nextByPartition.keySet().removeIf(partitions.negate());
     return nextByPartition.values().stream().reduce(highestNext, Math::min);
   }
 

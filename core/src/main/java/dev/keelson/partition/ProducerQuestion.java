@@ -16,8 +16,12 @@ public record ProducerQuestion(Kind kind, int number) {
       new ProducerQuestion(Kind.MOST_MESSAGES, NO_NUMBER);
   public static final ProducerQuestion LEAST_MESSAGES =
       new ProducerQuestion(Kind.LEAST_MESSAGES, NO_NUMBER);
+  public static final ProducerQuestion IS_IDLE = new ProducerQuestion(Kind.IS_IDLE, NO_NUMBER);
 
-  /** The answer is a {@link ProducerAnswer.Value}, unless a kind says otherwise. */
+  /**
+   * The answer is a {@link ProducerAnswer.Value}, unless a kind says otherwise. The last three need
+   * feature level 7.
+   */
   public enum Kind {
     /** Its next number here, or {@link ProducerAnswer.AtLeast} if later ones may be forgotten. */
     NEXT,
@@ -39,11 +43,26 @@ public record ProducerQuestion(Kind kind, int number) {
      * How many of its messages the log has from the number on, at least. The producer must have
      * passed that number here.
      */
-    MESSAGES_FROM
+    MESSAGES_FROM,
+
+    /** 1 if a message with the number is found, and else 0. The producer must have passed it. */
+    HAS_NUMBER,
+
+    /**
+     * 1 if the producer has not written here for half the time for which producers are kept, and
+     * else 0. Partitions measure that time apart, so the other half is a margin.
+     */
+    IS_IDLE,
+
+    /**
+     * Gives the producer this next number, unless it is in the partition's memory. The answer is
+     * its next number afterwards.
+     */
+    SKIP_TO
   }
 
   /** Whether the answer needs a search of the log, and not just what is in memory. */
   public boolean searchesLog() {
-    return kind == Kind.MESSAGES_FROM;
+    return kind == Kind.MESSAGES_FROM || kind == Kind.HAS_NUMBER;
   }
 }

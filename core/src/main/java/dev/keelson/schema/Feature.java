@@ -5,7 +5,7 @@ package dev.keelson.schema;
  * cluster's feature level has reached the feature's own. Ask {@code Metadata.isOn}.
  */
 public enum Feature {
-  PRODUCER_RESTARTS(7, "a device is told if an old compacted stream cannot judge its number"),
+  PRODUCER_RESTARTS(7, "a device is told if a partition cannot judge its number"),
   FORWARDED_TRIMS(7, "kafkajs deletes records through any node"),
   LATE_WRITES(7, "a late write of kafkajs cannot be committed, and an abort hangs no older client"),
   HIDDEN_STREAMS(7, "with an archive, a deleted stream keeps its replicas until its grace ends"),

@@ -165,13 +165,35 @@ class KeyedPublishTest {
   }
 
   @Test
-  @KnownBug(id = "J14", failsWith = "the answer to another message")
   void aNumberThatIsReusedWithAKeyOfAnotherPartitionIsRefused() {
     stream.connect(1).publish(0, "parcel-7=monday");
 
     assertThat(stream.connect(2).publish(0, "parcel-8=tuesday"))
         .as("the answer to another message")
         .isInstanceOf(Reused.class);
+  }
+
+  @Test
+  @KnownBug(id = "J14", failsWith = "the answer to another message")
+  void aReusedNumberIsRefusedThoughItFollowsOnInItsOwnPartition() {
+    stream.connect(1).publish(0, "parcel-8=monday");
+    stream.connect(1).publish(1, "parcel-7=monday");
+
+    assertThat(stream.connect(2).publish(1, "parcel-8=tuesday"))
+        .as("the answer to another message")
+        .isInstanceOf(Reused.class);
+  }
+
+  @Test
+  void aBatchThatIsSavedInPartKeepsItsOrderIfThePartitionsAreMultiplied() {
+    savePartOfTheScans();
+    stream.growTo(12);
+    stream.connect(2).publish(0, SCANS);
+
+    assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
+    for (int partition = 0; partition < 12; partition++) {
+      assertThat(stream.read(partition).stream().map(List.of(SCANS)::indexOf)).isSorted();
+    }
   }
 
   @Test
@@ -506,7 +528,6 @@ class KeyedPublishTest {
   }
 
   @Test
-  @KnownBug(id = "VR2", failsWith = "the requests")
   void aForgottenDeviceThatIsSentBackAfterALossFindsItsNextNumberInAFewRequests() {
     String[] texts =
         IntStream.range(0, 40).mapToObj(i -> keyIn(2, 0) + "=" + i).toArray(String[]::new);
@@ -518,20 +539,94 @@ class KeyedPublishTest {
     dropAllFromMemoryIn(0);
     recoverFromNodeThree();
 
+    assertThat(requestsForANewMessageFrom(41)).as("the requests").isLessThan(10);
+  }
+
+  @Test
+  void aForgottenDeviceThatIsSentBackAfterALossSkipsTheNumbersThatHaveExpiredEverywhere() {
+    var scans = new Command.NewTopic("scans", 3, 3, TopicSettings.DEFAULT);
+    stream = new KeyedStream(Simulation.ofNodes(3).withTopics(List.of(scans)));
+    IntStream.range(0, 60).forEach(i -> stream.connect(1).publish(i, keyIn(i % 3, 0) + "=" + i));
+    stream.cluster.trimBefore(stream.topic().partitionId(0), 20);
+    stream.cluster.trimBefore(stream.topic().partitionId(1), 19);
+    stream.cluster.trimBefore(stream.topic().partitionId(2), 19);
+    dropAllFromMemoryIn(0);
+    recoverFromNodeThree();
+
+    assertThat(requestsForANewMessageFrom(60)).as("the requests").isLessThan(10);
+  }
+
+  /** The device has kept none of its saved messages, and follows each answer. */
+  private int requestsForANewMessageFrom(int number) {
     int requests = 1;
-    for (int next = 41; requests < 200; requests++) {
+    for (int next = number; requests < 200; requests++) {
       Object answer = stream.connect(2).publish(next, keyIn(0, 0) + "=new");
       if (answer instanceof OutOfSequence(int expected)) {
         next = expected;
       } else if (answer instanceof Outcome.Used(int unused)) {
         next = unused;
+      } else if (answer instanceof Reused reused) {
+        next = reused.next();
       } else {
         assertThat(answer).isInstanceOf(Saved.class);
         break;
       }
     }
+    return requests;
+  }
 
-    assertThat(requests).as("the requests").isLessThan(10);
+  @ParameterizedTest(name = "the last request has {0} messages")
+  @ValueSource(ints = {1, 2})
+  void aLastMessageIsNotStoredAgainThoughOnlyItsPartitionHasForgottenItsDevice(int messages) {
+    String[] texts = {keyIn(1, 0) + "=kept", keyIn(0, 0) + "=expired"};
+    String[] last = Arrays.copyOfRange(texts, 2 - messages, 2);
+    startWithProducersKeptForTwoMinutes();
+    if (messages == 1) {
+      stream.connect(1).publish(0, texts[0]);
+    }
+    stream.connect(1).publish(2 - messages, last);
+    stream.cluster.trimBefore(stream.topic().partitionId(0), 1);
+    stream.cluster.runFor(seconds(130));
+    dropAllFromMemoryIn(0);
+    var used = new Outcome.Used(1 + MessagePublication.MAX_MESSAGES);
+
+    assertThat(stream.connect(2).publish(2 - messages, last)).isEqualTo(used);
+    stream.cluster.nodes().forEach(SimNode::restart);
+    stream.cluster.awaitReady().runFor(seconds(5));
+    assertThat(stream.connect(3).publish(2 - messages, last)).isEqualTo(used);
+
+    assertThat(stream.connect(1).publish(used.next(), keyIn(2, 0) + "=a")).isEqualTo(new Saved(0));
+    String text = keyIn(0, 0) + "=b";
+    assertThat(stream.connect(2).publish(used.next() + 1, text)).isEqualTo(new Saved(1));
+    assertThat(stream.connect(3).publish(used.next() + 1, text)).isEqualTo(new Duplicate(1));
+    assertThat(stream.connect(3).publish(1, texts[1])).isEqualTo(new Outcome.Used(used.next() + 2));
+  }
+
+  @Test
+  void aDeviceThatIsNewOrHasWrittenLatelyIsNotRefusedByAPartitionThatHasForgottenOthers() {
+    startWithProducersKeptForTwoMinutes();
+    stream.connect(1).send(Numbering.of("user", "van", 0), List.of(SCANS), _ -> {});
+    stream.cluster.runFor(seconds(130));
+    for (int partition = 0; partition < 3; partition++) {
+      stream.cluster.trimBefore(
+          stream.topic().partitionId(partition), stream.read(partition).size());
+      dropAllFromMemoryIn(partition);
+    }
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(stream.connect(1 + i).publish(i, keyIn(i, 0) + "=new")).isInstanceOf(Saved.class);
+      stream.cluster.runFor(seconds(50));
+    }
+  }
+
+  private void startWithProducersKeptForTwoMinutes() {
+    var scans = new Command.NewTopic("scans", 3, 3, TopicSettings.DEFAULT);
+    stream =
+        new KeyedStream(
+            Simulation.setup(3)
+                .keepProducersNanos(seconds(120))
+                .start()
+                .withTopics(List.of(scans)));
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * As {@link RetryComparison}, for a producer whose numbers in this partition have gaps. A number
@@ -29,7 +30,7 @@ final class SpreadComparison extends Comparison {
 
   private final IntArrayList sentNumbers = new IntArrayList();
   private final int first;
-  private final boolean onlyCounts;
+  private final @Nullable ProducerQuestion question;
   private int seenFromFirst;
   private boolean isDigested;
   private int lowestSeen = Integer.MAX_VALUE;
@@ -46,11 +47,12 @@ final class SpreadComparison extends Comparison {
       ProducerTrail trail,
       Outcome ifEqual) {
     super(scans, replica, publish, trail, ifEqual);
-    onlyCounts = QuestionCodec.questionIn(publish.payload()) != null;
+    question = QuestionCodec.questionIn(publish.payload());
     first = Unstamped.firstNumber(publish.payload());
     ProducerTrail.Batch last = trail.latest().getFirst();
-    from = last.offset();
-    to = from + Math.max(1, last.records());
+    // A batch without records may lie at the log's end, where there is nothing to read.
+    to = Math.min(last.offset() + Math.max(1, last.records()), replica.state().endOffset());
+    from = Math.min(last.offset(), to - 1);
     cursor = from;
   }
 
@@ -73,9 +75,13 @@ final class SpreadComparison extends Comparison {
     }
     cursor = Math.max(cursor, tiered().startOffset());
     boolean hasEarlier = lowestSeen > first && from > tiered().startOffset();
-    if (onlyCounts && (readBytes >= MAX_READ_BYTES || (cursor >= to && !hasEarlier))) {
-      answer(QuestionCodec.outcomeOf(new ProducerAnswer.Value(seenFromFirst)));
-    } else if (!onlyCounts && (sought.isEmpty() || readBytes >= MAX_READ_BYTES)) {
+    if (question != null && (readBytes >= MAX_READ_BYTES || (cursor >= to && !hasEarlier))) {
+      int found =
+          question.kind() == ProducerQuestion.Kind.HAS_NUMBER
+              ? (firstOffset < 0 ? 0 : 1)
+              : seenFromFirst;
+      answer(QuestionCodec.outcomeOf(new ProducerAnswer.Value(found)));
+    } else if (question == null && (sought.isEmpty() || readBytes >= MAX_READ_BYTES)) {
       conclude(sought.isEmpty(), firstOffset);
     } else if (cursor < to) {
       scans.request(this);
@@ -125,7 +131,7 @@ final class SpreadComparison extends Comparison {
   }
 
   private void digestSent() throws IOException {
-    if (isDigested || onlyCounts) {
+    if (isDigested || question != null) {
       return;
     }
     isDigested = true;

@@ -38,6 +38,9 @@ public final class QuestionCodec {
       case MESSAGES_FROM -> 3;
       case NEXT -> 4;
       case LEAST_MESSAGES -> 5;
+      case HAS_NUMBER -> 6;
+      case IS_IDLE -> 7;
+      case SKIP_TO -> 8;
     };
   }
 
