@@ -493,9 +493,6 @@ public abstract class MessagePublication extends Publication {
     if (unfit != null && !compares) {
       return List.of(unfit);
     }
-    if (!compares) {
-      return List.of(unsent.getFirst());
-    }
     var homes = new HashSet<Home>();
     return unsent.stream()
         .filter(piece -> piece.isQuestion() == compares && !piece.goesLast())

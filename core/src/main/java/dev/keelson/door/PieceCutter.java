@@ -87,12 +87,6 @@ final class PieceCutter {
     for (int i = 0; (i = publication.saved.nextClearBit(i)) < messages.size(); i++) {
       Group group = groupOf(messages.get(i), sequence + i);
       IntArrayList indexes = groups.computeIfAbsent(group, _ -> new IntArrayList());
-      if (!group.isUsed && indexes.isEmpty() && groups.size() > 1) {
-        groups.remove(group);
-        groups.forEach((g, each) -> cut(messages, g, each.toIntArray()));
-        groups.clear();
-        groups.put(group, indexes);
-      }
       if (!group.isUsed) {
         homesToStoreIn += indexes.isEmpty() ? 1 : 0;
         lastUnused = i;
@@ -133,7 +127,7 @@ final class PieceCutter {
   private Role roleOf(Group group, int[] indexes) {
     if (group.isUsed) {
       return Role.QUESTION;
-    } else if (homesToStoreIn >= 0 || !survey.isSpread()) {
+    } else if (homesToStoreIn <= 1 || !survey.isSpread()) {
       return Role.IN_TURN;
     }
     return indexes[indexes.length - 1] == lastUnused ? Role.LAST : Role.SIDE_BY_SIDE;
