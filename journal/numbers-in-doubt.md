@@ -51,6 +51,9 @@ The simulator's checker lets no producer go back to 0 past a retained batch, whi
 
 ## Questions
 
-`ProducerQuestion` now names the five questions, and is the only code that knows how they travel: as a batch without records, whose epoch is a code. Nodes of 0.5.0 ask and answer so, and a rolling upgrade needs both directions.
-What is left is the path: a question still goes through `Partitions.publish`, and its answer is an `Outcome`. It shares the forwarding, the ReadIndex, the search of the log and the closing of earlier homes with a publish.
-A call of its own would have to exist beside that path until level 7. A node of 0.5.0 answers the new question with the next number, so N71 is fixed only once the leaders are upgraded. The first version believed that number, which would have hidden even proven holes during an upgrade. It is now capped by the upper bound.
+The front door calls `Partitions.ask` with a `ProducerQuestion`, and gets a `ProducerAnswer`. The leader answers it apart from the rule for sequences. Only `QuestionCodec` knows how they travel: as a batch without records, whose epoch is a code, and as an `Outcome`.
+Nodes of 0.5.0 ask and answer so, and a rolling upgrade needs both directions. A question also needs a publish's forwarding, ReadIndex, search of the log and closing of earlier homes, so a second path on the wire would repeat all of those.
+
+A node of 0.5.0 answers a question that it does not know with the next number, so N71 is fixed only once the leaders are upgraded. The first version believed that number, which would have hidden even proven losses during an upgrade. It is now capped by the upper bound. Later questions wait for level 7.
+
+[J22](bugs/j22-half-stored-batch-and-growth.md), [J14](bugs/j14-number-reused-with-another-key.md), [VR2](bugs/vr1-forgotten-end-of-a-batch.md) and [VS1](bugs/vs1-last-request-forgotten.md) were tried once more. Their pages have the results.

@@ -576,6 +576,7 @@ Models found these, as testers.
 - [UG1: A Mosquitto bridge drops messages after a reconnect](ug1-bridge-drops-after-reconnect.md)
 - [UF2: A restored partition uses a leader epoch again](uf2-restored-partition-repeats-an-epoch.md)
 - [VR1 and VR2: A keyed device that one partition has forgotten cannot get on](vr1-forgotten-end-of-a-batch.md)
+- [VS1: A keyed device's retry is stored again if only its last request's partition has forgotten it](vs1-last-request-forgotten.md)
 - [UF3 and UF4: Stalls in the check of 0.5.0](../release-0.5.0-check.md)
 
 ## The bugs of 0.5.0, and of their fixes

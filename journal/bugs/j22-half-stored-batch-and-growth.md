@@ -30,3 +30,21 @@ The first is held off by `aBatchThatWasFinishedAfterAGrowthIsStoredOnceThoughItI
 | `sequence-gap`, 503 | It sends the same batch for ever. |
 
 Only storing the rest in its former partitions keeps the order, and that is the design that was given up above.
+
+**A third design, built and undone.** If a batch is stored strictly in the order of its numbers, a half-stored one is a prefix, and J22's test passes. But each change of partition then costs a commit.
+The commit "Try storing a keyed batch strictly in order" has it. In the simulator, with 20 keys over six partitions:
+
+| messages | side by side | in order |
+|---|---|---|
+| 40 | 7 ms | 93 ms |
+| 1,000 | 11 ms | 2.3 s |
+| 10,000 | 12 ms | 23 s |
+
+That breaks the plain use for which batches exist. To order only short batches would leave the bug, and add a case.
+
+**The former partitions, once more.** Both failures above would go if the rest had a producer key of its own there, since that is empty unless a batch was half stored. This was not built. By reading, it has a worse fault:
+a key's earlier message is written to its former partition after the growth, while its next goes to the new one. A reader that has finished the former partition, as `KeyOrder` does for MQTT, then gets one key's messages out of order.
+
+So the rest can go to its present partition, to another, or nowhere, and each breaks an order. Only a transaction around each keyed batch would avoid that, and it hides nothing from readers of uncommitted messages.
+
+**What avoids it.** If the number of partitions is multiplied, no key moves to a partition that existed before (`aBatchThatIsSavedInPartKeepsItsOrderIfThePartitionsAreMultiplied`).

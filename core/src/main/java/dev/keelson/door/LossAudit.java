@@ -1,5 +1,7 @@
 package dev.keelson.door;
 
+import static dev.keelson.door.Survey.ifAnswered;
+
 import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.record.Home;
 import dev.keelson.record.Refusal;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds whether a recovery or a restore took messages from below a producer's highest number. No
- * partition sees such a hole, since each has only some of the numbers. But each knows how many it
+ * partition sees such a loss, since each has only some of the numbers. But each knows how many it
  * has at most, so a sum that falls short proves one. Only the sum of what each has at least proves
  * that there is none.
  */
@@ -53,11 +55,11 @@ final class LossAudit {
     askBounds(highest, ifAnswered(askSince, done));
   }
 
-  /** The counts are younger than the highest number, so writes in between cannot fake a hole. */
+  /** The counts are younger than the highest number, so writes in between cannot fake a loss. */
   private void count(Consumer<@Nullable Refusal> done) {
     countedBelow = survey.highestNext();
     List<Home> homes = survey.allHomes();
-    Runnable askSince = () -> askIfWrittenSince(mayHaveHole() ? homes : List.of(), done);
+    Runnable askSince = () -> askIfWrittenSince(mayHaveLost() ? homes : List.of(), done);
     askBounds(homes, ifAnswered(askSince, done));
   }
 
@@ -72,7 +74,7 @@ final class LossAudit {
   }
 
   private void countFrom(int sequence, Consumer<@Nullable Refusal> done) {
-    if (hasHole() && !hasWrittenSince) {
+    if (hasLost() && !hasWrittenSince) {
       survey.askCountsFrom(sequence, (_, count) -> keptFromRequest += count, done);
     } else {
       done.accept(null);
@@ -83,45 +85,34 @@ final class LossAudit {
     survey.askIfWrittenSinceTheLoss(homes, () -> hasWrittenSince = true, done);
   }
 
-  private static Consumer<@Nullable Refusal> ifAnswered(
-      Runnable then, Consumer<@Nullable Refusal> done) {
-    return failure -> {
-      if (failure == null) {
-        then.run();
-      } else {
-        done.accept(failure);
-      }
-    };
-  }
-
-  boolean mayHaveHole() {
+  boolean mayHaveLost() {
     return sumOf(leastByHome) < countedBelow;
   }
 
-  boolean hasHole() {
+  boolean hasLost() {
     return sumOf(mostByHome) < countedBelow;
   }
 
   /**
    * Whether a lower number is lost, and the producer has yet to hear of that. Once it has written
-   * to a partition that was cut, a hole there can no longer be filled.
+   * to a partition that was cut, that partition takes no lower number.
    *
    * @param savedFromThere how many messages are known to be saved from that number on
    */
-  boolean hasUntoldHoleBelow(int number, int savedFromThere) {
-    return hasHole()
+  boolean hasUntoldLossBelow(int number, int savedFromThere) {
+    return hasLost()
         && !hasWrittenSince
         && sumOf(mostByHome) - Math.max(savedFromThere, keptFromRequest) < number;
   }
 
   /**
-   * As {@link #hasUntoldHoleBelow}, if there is no proof either way. A partition may have only a
+   * As {@link #hasUntoldLossBelow}, if there is no proof either way. A partition may have only a
    * bound of its count, or compaction may hide how much of that is from this number on.
    */
-  boolean mayHaveUntoldHoleBelow(int number) {
-    return mayHaveHole()
+  boolean mayHaveUntoldLossBelow(int number) {
+    return mayHaveLost()
         && !hasWrittenSince
-        && survey.lowestPossibleHole() < number
+        && survey.lowestPossiblyLost() < number
         && (sumOf(leastByHome) < sumOf(mostByHome) || survey.compacts());
   }
 

@@ -7,7 +7,6 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.WaitingLine;
 import dev.keelson.partition.Outcome;
-import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.partition.state.Fence;
 import dev.keelson.record.Home;
 import dev.keelson.record.Refusal;
@@ -20,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
@@ -38,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A {@link Survey} finds which numbers are used, and that none is left out.
  *   <li>Messages with used numbers are compared with their originals.
  *   <li>After a recovery or a restore, a {@link LossAudit} finds whether earlier ones were lost.
- *   <li>A number that a partition may have stored and then forgotten is refused.
+ *   <li>What may be a {@link ForgottenRetry} is refused.
  *   <li>The rest are stored, in each partition one piece at a time. The piece with the highest
  *       number goes last, so whoever finds that number knows that all before it are saved.
  * </ol>
@@ -66,7 +64,7 @@ public abstract class MessagePublication extends Publication {
   private boolean isOver;
   private boolean isAudited;
   private boolean hasLookedForReuse;
-  private boolean hasAskedIfIdle;
+  private boolean hasLookedForForgottenRetry;
 
   /** Some of the messages could not be compared, so they cannot be called saved. */
   private boolean hasUncompared;
@@ -252,9 +250,9 @@ public abstract class MessagePublication extends Publication {
     } else if (mayReuse(unsent.getFirst()) && unsent.stream().noneMatch(Piece::isQuestion)) {
       lookForReuse(unsent.getFirst());
     } else if (mayRetryWhatIsForgotten()) {
-      refuseIfIdle();
+      lookForForgottenRetry();
     } else if (isAuditDue && unsent.stream().noneMatch(Piece::isQuestion)) {
-      lookForHole();
+      lookForLostNumbers();
     } else {
       send(unsent.size() == 1 ? unsent : nextWave(unfit));
     }
@@ -273,7 +271,7 @@ public abstract class MessagePublication extends Publication {
     survey().ask(survey().unasked(), () -> false, ifAnswered(then));
   }
 
-  /** The message before this request's first may have had any key. */
+  /** Asks all homes for the number before this request's first, since its key is not known. */
   private void lookForGap() {
     awaitSurvey();
     Runnable makeSure = () -> survey().askIfNoneIsMissing(ifAnswered(() -> ifGap(this::tellOfGap)));
@@ -288,7 +286,7 @@ public abstract class MessagePublication extends Publication {
   private boolean mayReuse(Piece piece) {
     if (!survey().isSpread() || hasLookedForReuse || stored > 0 || mayRenumber()) {
       return false;
-    } else if (mayHaveHoles()) {
+    } else if (isAfterLoss()) {
       return survey().mayHaveForgotten(piece.home()) && survey().mayBeResending();
     }
     return isDoubted(piece) || (numbering.sequence() == 0 && survey().mayBeResending());
@@ -312,7 +310,7 @@ public abstract class MessagePublication extends Publication {
         () -> {
           if (!survey().wasSaved(number) || survey().isUsed(piece.home(), number)) {
             plan();
-          } else if (mayHaveHoles()) {
+          } else if (isAfterLoss()) {
             survey()
                 .askIfAnyHomeHas(
                     number,
@@ -350,16 +348,12 @@ public abstract class MessagePublication extends Publication {
         .ask(isDoubted(piece) ? survey().allHomes() : survey().homesThatAreUp(), isEnough, then);
   }
 
-  /**
-   * Whether the producer's last request may have been stored in a partition that has forgotten it,
-   * while another remembers its earlier numbers. After a loss it may be a lost one, and is stored.
-   */
+  /** Whether a {@link ForgottenRetry} is possible, and has yet to be looked for. */
   private boolean mayRetryWhatIsForgotten() {
     return hasLookedForReuse
-        && !hasAskedIfIdle
+        && !hasLookedForForgottenRetry
         && stored == 0
         && survey().highestNext() > 0
-        && !mayHaveHoles()
         && survey().mayAskAnything()
         && unsent.stream().noneMatch(Piece::isQuestion)
         && forgetfulHome().isPresent();
@@ -369,39 +363,19 @@ public abstract class MessagePublication extends Publication {
     return unsent.stream().map(Piece::home).filter(survey()::mayHaveForgotten).findFirst();
   }
 
-  /**
-   * Only an idle producer is forgotten, so one that has written lately goes on. An idle one is told
-   * to skip every number that its last request can have had. The partition saves that, so that all
-   * nodes refuse those numbers and take the next.
-   */
-  private void refuseIfIdle() {
+  private void lookForForgottenRetry() {
     awaitSurvey();
-    hasAskedIfIdle = true;
-    int next = Math.clamp((long) survey().highestKnown() + MAX_MESSAGES, 0, Integer.MAX_VALUE - 1);
-    var skip = new ProducerQuestion(ProducerQuestion.Kind.SKIP_TO, next);
-    IntConsumer onSkipped =
-        actual -> {
-          if (actual == next) {
-            end(new Outcome.Used(next));
+    hasLookedForForgottenRetry = true;
+    var retry = new ForgottenRetry(survey(), forgetfulHome().orElseThrow(), MAX_MESSAGES);
+    Runnable then =
+        () -> {
+          if (retry.hasSkipped()) {
+            end(new Outcome.Used(retry.next()));
           } else {
             plan();
           }
         };
-    askOne(
-        survey().highest(),
-        ProducerQuestion.IS_IDLE,
-        idle -> {
-          if (idle == 1) {
-            askOne(forgetfulHome().orElseThrow(), skip, onSkipped);
-          } else {
-            plan();
-          }
-        });
-  }
-
-  private void askOne(Home home, ProducerQuestion question, IntConsumer then) {
-    survey()
-        .askOne(home, question, value -> resume(() -> then.accept(value)), ifAnswered(() -> {}));
+    retry.run(ifAnswered(then));
   }
 
   /** The producer must not be sent past a message that can still be stored. */
@@ -421,13 +395,13 @@ public abstract class MessagePublication extends Publication {
     int expected = survey().expected();
     audit(
         audit -> {
-          int hole = audit.mayHaveHole() ? survey().lowestPossibleHole() : expected;
-          end(new Outcome.OutOfSequence(Math.min(expected, hole)));
+          int lost = audit.mayHaveLost() ? survey().lowestPossiblyLost() : expected;
+          end(new Outcome.OutOfSequence(Math.min(expected, lost)));
         });
   }
 
   /** The number before this request's first is saved, but a loss may have taken earlier ones. */
-  private void lookForHole() {
+  private void lookForLostNumbers() {
     awaitSurvey();
     isAudited = true;
     var audit = new LossAudit(survey());
@@ -435,17 +409,17 @@ public abstract class MessagePublication extends Publication {
     Runnable then =
         () -> {
           int first = numbering.sequence();
-          boolean isInDoubt = audit.mayHaveUntoldHoleBelow(first) && !progress.hasGoneBack();
+          boolean isInDoubt = audit.mayHaveUntoldLossBelow(first) && !progress.hasGoneBack();
           // Only a write to a cut home ends a doubt for good, and many producers never use one.
-          if (audit.hasUntoldHoleBelow(first, saved.cardinality())
+          if (audit.hasUntoldLossBelow(first, saved.cardinality())
               || (isInDoubt
                   && (survey().isKnownInACutHome() || survey().writesToACutHome(unsent)))) {
-            progress.noteToldToResendFrom(survey().lowestPossibleHole(), first);
-            end(new Outcome.OutOfSequence(survey().lowestPossibleHole()));
+            progress.noteToldToResendFrom(survey().lowestPossiblyLost(), first);
+            end(new Outcome.OutOfSequence(survey().lowestPossiblyLost()));
             return;
           } else if (isInDoubt) {
             progress.putOffAudit();
-          } else if (!audit.hasUntoldHoleBelow(Integer.MAX_VALUE, 0)) {
+          } else if (!audit.hasUntoldLossBelow(Integer.MAX_VALUE, 0)) {
             progress.noteAudited();
           }
           plan();
@@ -453,18 +427,18 @@ public abstract class MessagePublication extends Publication {
     audit.runUnlessSettled(numbering.sequence(), ifAnswered(then));
   }
 
-  /** In a stream that has had no loss, the audit asks nothing and finds no hole. */
+  /** In a stream that has had no loss, the audit asks nothing and finds nothing lost. */
   private void audit(Consumer<LossAudit> then) {
     var audit = new LossAudit(survey());
-    if (mayHaveHoles()) {
+    if (isAfterLoss()) {
       audit.run(ifAnswered(() -> then.accept(audit)));
     } else {
       then.accept(audit);
     }
   }
 
-  private boolean mayHaveHoles() {
-    return survey != null && survey.mayHaveHoles() && !mayRenumber();
+  private boolean isAfterLoss() {
+    return survey != null && survey.isAfterLoss() && !mayRenumber();
   }
 
   private void ifGap(Runnable step) {
@@ -500,7 +474,7 @@ public abstract class MessagePublication extends Publication {
         .toList();
   }
 
-  /** The connection took its turn before it read the messages, but congestion may have begun. */
+  /** Waits in line again if the node has become congested since the connection read the request. */
   private void send(List<Piece> wave) {
     sent = wave;
     if (wave.size() < unsent.size()) {
@@ -524,9 +498,9 @@ public abstract class MessagePublication extends Publication {
     if (!unsent.isEmpty()) {
       await();
       onNeed(Need.BATCHES);
-    } else if (!numbering.isNone() && (messages - saved.cardinality() > 1 || mayHaveHoles())) {
+    } else if (!numbering.isNone() && (messages - saved.cardinality() > 1 || isAfterLoss())) {
       await();
-      // To lose the messages would fail the request as one that stored nothing.
+      // Once a piece may be stored, the request cannot be refused, so it must keep its messages.
       onNeed(stored == 0 && sent.size() == 1 ? Need.PERHAPS_MESSAGES : Need.BATCHES);
     } else {
       onNeed(Need.NOTHING);
@@ -599,7 +573,7 @@ public abstract class MessagePublication extends Publication {
       boolean differs = outcome instanceof Outcome.Reused reused && reused.missingInARow() == 0;
       if (differs || mayRenumber() || !survey().mayHaveLostAny()) {
         endWithNextOfStream(outcome);
-      } else if (mayHaveHoles()) {
+      } else if (isAfterLoss()) {
         awaitSurvey();
         audit(audit -> goOnAfterLoss(answered, audit));
       } else {
@@ -611,7 +585,7 @@ public abstract class MessagePublication extends Publication {
     }
   }
 
-  /** The first number that is unused in one partition may be used in another. */
+  /** Replaces a partition's next number in the outcome with the highest of the whole stream. */
   private void endWithNextOfStream(Outcome outcome) {
     unsent = List.of();
     onNeed(Need.NOTHING);
@@ -633,13 +607,13 @@ public abstract class MessagePublication extends Publication {
       }
     }
     if (isNews) {
-      survey().setMayFillHoles(audit.hasHole());
+      survey().setMayStoreLostNumbers(audit.hasLost());
       build();
       return;
     }
     int next = survey().highestNext();
-    if (audit.mayHaveHole()) {
-      next = Math.min(next, Math.max(survey().lowestPossibleHole(), firstUnused(answered)));
+    if (audit.mayHaveLost()) {
+      next = Math.min(next, Math.max(survey().lowestPossiblyLost(), firstUnused(answered)));
     }
     unsent = unsent.stream().filter(piece -> !piece.isQuestion()).toList();
     if (next > numbering.sequence() || unsent.isEmpty()) {

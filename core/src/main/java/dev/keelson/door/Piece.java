@@ -197,7 +197,10 @@ final class Piece extends OfferedBatch {
     return sender;
   }
 
-  /** The answer says whether this request stored the batch, so it cannot leave that open. */
+  /**
+   * A client is told whether its request stored the batch. If that is not known, nor is the
+   * outcome.
+   */
   @Override
   protected void onOutcome(Outcome answer) {
     boolean isInDoubt =

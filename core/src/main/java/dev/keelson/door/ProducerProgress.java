@@ -79,7 +79,7 @@ final class ProducerProgress {
 
   /**
    * Whether a request that begins with this number needs no {@link LossAudit}. A producer that has
-   * gone back as it was told is not told again, since its hole may be one that nothing can fill.
+   * gone back as it was told is not told again, since it may no longer have the lost messages.
    */
   boolean passesAuditAt(int sequence) {
     if (sequence <= toldToResendFrom) {

@@ -38,9 +38,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A producer has one counter for a stream, so each partition sees only some of its numbers. A
  * message has a {@link Home} for each spread that the stream has had. The first spread is always 1.
  * <i>A message's number is used if one of its homes has a higher or equal number of that
- * producer.</i> So before a message is stored, its earlier homes are asked. To be asked closes a
- * home for good, or else a late attempt, or a node that has yet to hear of the new partitions,
- * could still store the message there.
+ * producer.</i> So before a message is stored, its earlier homes are asked. A question
+ * <i>closes</i> a home: from then on its partition refuses batches that were placed by an earlier
+ * spread. Otherwise a late attempt, or a node that has yet to hear of the new partitions, could
+ * still store the message there.
  *
  * <p>After a loss, a home can have passed a number whose message is in another home, or in none. So
  * each home that has passed it is searched, and a lost message goes to the latest that has not.
@@ -67,7 +68,7 @@ final class Survey {
   private final List<Integer> spreads;
 
   private final @Nullable ProducerProgress progress;
-  private final boolean mayHaveHoles;
+  private final boolean isAfterLoss;
   private final Map<Home, Integer> nextByHome = new HashMap<>();
   private final Set<Home> unasked = new LinkedHashSet<>();
   private final Set<Home> doubtedHomes = new HashSet<>();
@@ -84,7 +85,7 @@ final class Survey {
   private record Absence(Home home, int number) {}
 
   private final Set<Absence> absences = new HashSet<>();
-  private boolean mayFillHoles;
+  private boolean mayStoreLostNumbers;
 
   Survey(ClientSession session, Topic topic, long namedPartition, Numbering numbering) {
     door = session.door();
@@ -115,7 +116,7 @@ final class Survey {
     } else {
       progress = null;
     }
-    mayHaveHoles = progress != null && progress.isAfterLoss(this::mayHaveLostAny);
+    isAfterLoss = progress != null && progress.isAfterLoss(this::mayHaveLostAny);
   }
 
   /** See {@link BatchSender#spread}. */
@@ -146,7 +147,7 @@ final class Survey {
     return absences.isEmpty() ? homeOf(key, spread()) : placeAfterLoss(key, number);
   }
 
-  /** A message that may be stored nowhere goes back to a home that lacks it, to be refused. */
+  /** If no home may store the message, this gives one that lacks its number, which refuses it. */
   private Home placeAfterLoss(byte @Nullable [] key, int number) {
     List<Home> latestFirst = spreads.reversed().stream().map(each -> homeOf(key, each)).toList();
     Home present = latestFirst.getFirst();
@@ -155,21 +156,23 @@ final class Survey {
       return present;
     }
     List<Home> open = latestFirst.stream().filter(home -> !isUsed(home, number)).toList();
-    return mayFillHoles && open.stream().anyMatch(this::wasCut) ? open.getFirst() : lacking.get();
+    return mayStoreLostNumbers && open.stream().anyMatch(this::wasCut)
+        ? open.getFirst()
+        : lacking.get();
   }
 
   private boolean isAbsent(Home home, int number) {
     return !absences.isEmpty() && absences.contains(new Absence(home, number));
   }
 
-  /** Returns whether that is news. */
+  /** Notes that the home has passed the number and has no message with it. False if known. */
   boolean noteAbsent(Home home, int number) {
     return absences.add(new Absence(home, number));
   }
 
-  /** Only where a hole is proven, or else a number that is used twice would be stored. */
-  void setMayFillHoles(boolean value) {
-    mayFillHoles = value;
+  /** Only where a loss is proven. Otherwise the number may be one that was used twice. */
+  void setMayStoreLostNumbers(boolean value) {
+    mayStoreLostNumbers = value;
   }
 
   Home homeOf(byte @Nullable [] key, int spread) {
@@ -238,7 +241,7 @@ final class Survey {
 
   /** Whether this node has yet to make sure that the producer knows of what it has lost. */
   boolean isAuditDue(List<Piece> pieces) {
-    return mayHaveHoles
+    return isAfterLoss
         && !requireNonNull(progress).passesAuditAt(numbering.sequence())
         && numbering.sequence() > 0
         && (!progress.isAuditPutOff() || writesToACutHome(pieces));
@@ -249,11 +252,11 @@ final class Survey {
   }
 
   /** Whether the numbers are spread, and the request began after a loss in one of their homes. */
-  boolean mayHaveHoles() {
-    return mayHaveHoles;
+  boolean isAfterLoss() {
+    return isAfterLoss;
   }
 
-  /** Whether the request leaves out no number, or its partition will say so if it does. */
+  /** False if the request may skip a number. Where numbers are not spread, the partition checks. */
   boolean followsOn() {
     return progress == null || highestKnown() >= numbering.sequence();
   }
@@ -383,6 +386,17 @@ final class Survey {
         .askMore();
   }
 
+  /** Runs {@code then} if the homes have answered, and otherwise passes the refusal on. */
+  static Consumer<@Nullable Refusal> ifAnswered(Runnable then, Consumer<@Nullable Refusal> done) {
+    return failure -> {
+      if (failure == null) {
+        then.run();
+      } else {
+        done.accept(failure);
+      }
+    };
+  }
+
   private static BiPredicate<Home, ProducerAnswer> numbersTo(BiConsumer<Home, Integer> taker) {
     return (home, answer) -> {
       if (answer instanceof ProducerAnswer.Value(int number)) {
@@ -393,7 +407,10 @@ final class Survey {
     };
   }
 
-  /** As {@link #ask}, but {@code done} gets null only if all before {@link #expected} is saved. */
+  /**
+   * As {@link #ask}, but {@code done} gets null only if every number below {@link #expected} is
+   * saved.
+   */
   void askIfNoneIsMissing(Consumer<@Nullable Refusal> done) {
     List<Home> homes =
         allHomes().stream()
@@ -431,7 +448,7 @@ final class Survey {
     return mayHaveLostAny() && doubtedHomes.containsAll(usedAndLastCutOf(allHomes()));
   }
 
-  /** What the producer has written since an earlier loss says nothing of the last one. */
+  /** The homes that the last loss cut, and that know the producer. Earlier losses do not count. */
   private List<Home> usedAndLastCutOf(List<Home> homes) {
     return lastCutOf(homes).stream().filter(home -> isUsed(home, 0)).toList();
   }
@@ -468,16 +485,16 @@ final class Survey {
   }
 
   /**
-   * No hole that can be filled lies below this, once all homes have answered. A partition loses
-   * only the end of its log, and so only numbers beyond all that it has. One that was never cut
-   * counts too, since it may replace one that was lost whole.
+   * No lost number that can still be stored lies below this, once all homes have answered. A
+   * partition loses only the end of its log, and so only numbers beyond all that it has. One that
+   * was never cut counts too, since it may replace one that was lost whole.
    */
-  int lowestPossibleHole() {
+  int lowestPossiblyLost() {
     return lowestNextOf(_ -> true);
   }
 
   /**
-   * As {@link #lowestPossibleHole}, without the partitions that may have forgotten the producer.
+   * As {@link #lowestPossiblyLost}, without the partitions that may have forgotten the producer.
    * They refuse a message that is sent again, so every lower number is either saved or refused.
    */
   int lowestNumberThatCanBeStored() {
@@ -503,7 +520,7 @@ final class Survey {
    * its own. After a loss, the message need not be saved any more.
    */
   boolean wasSaved(int number) {
-    return !isLastBatchUnfinished && number < (mayHaveHoles ? highestNext : expected());
+    return !isLastBatchUnfinished && number < (isAfterLoss ? highestNext : expected());
   }
 
   /** What a gap's refusal may call saved, once {@link #askIfNoneIsMissing} has its answer. */

@@ -603,6 +603,36 @@ class KeyedPublishTest {
   }
 
   @Test
+  void aForgottenLastMessageIsNotStoredAgainInAStreamThatWasOnceRecovered() {
+    startWithProducersKeptForTwoMinutes();
+    recoverFromNodeThree();
+    forgetOnlyTheSecondOfTwoMessages();
+
+    assertThat(stream.connect(2).publish(1, keyIn(0, 0) + "=expired"))
+        .isInstanceOf(Outcome.Used.class);
+  }
+
+  @Test
+  @KnownBug(id = "VS1", failsWith = "the answer to the retry")
+  void aLastMessageThatWasForgottenBeforeARecoveryIsNotStoredAgain() {
+    startWithProducersKeptForTwoMinutes();
+    forgetOnlyTheSecondOfTwoMessages();
+    recoverFromNodeThree();
+
+    assertThat(stream.connect(2).publish(1, keyIn(0, 0) + "=expired"))
+        .as("the answer to the retry")
+        .isNotInstanceOf(Saved.class);
+  }
+
+  private void forgetOnlyTheSecondOfTwoMessages() {
+    stream.connect(1).publish(0, keyIn(1, 0) + "=kept");
+    var second = (Saved) stream.connect(1).publish(1, keyIn(0, 0) + "=expired");
+    stream.cluster.trimBefore(stream.topic().partitionId(0), second.offset() + 1);
+    stream.cluster.runFor(seconds(130));
+    dropAllFromMemoryIn(0);
+  }
+
+  @Test
   void aDeviceThatIsNewOrHasWrittenLatelyIsNotRefusedByAPartitionThatHasForgottenOthers() {
     startWithProducersKeptForTwoMinutes();
     stream.connect(1).send(Numbering.of("user", "van", 0), List.of(SCANS), _ -> {});
@@ -810,7 +840,7 @@ class KeyedPublishTest {
   }
 
   @Test
-  void aDeviceThatResendsFromWithinItsHoleIsSentFurtherBack() {
+  void aDeviceThatResendsFromWithinItsLostNumbersIsSentFurtherBack() {
     restoreWithOnePartitionBehind((Home.of("parcel-19".getBytes(UTF_8), 3).partition() + 1) % 3);
     List<String> kept = stream.readAll();
     int[] lost = IntStream.range(0, 40).filter(i -> !kept.contains(SCANS[i])).toArray();
@@ -831,7 +861,7 @@ class KeyedPublishTest {
   }
 
   @Test
-  void aDeviceIsToldOfAHoleThoughItHasWrittenSinceAnEarlierRecovery() {
+  void aDeviceIsToldOfALossThoughItHasWrittenSinceAnEarlierRecovery() {
     var apart =
         new Command.NewTopic(
             "scans", 2, 3, TopicSettings.DEFAULT, List.of(List.of(6, 7, 2), List.of(4, 5, 3)));

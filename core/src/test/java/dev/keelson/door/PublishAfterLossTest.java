@@ -154,7 +154,7 @@ class PublishAfterLossTest {
   /** The stream grows during the loss, and its new partitions keep what they got. */
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-  void deviceThatGoesOnIsToldOfItsHolesAndFillsEachOnce(int seed) {
+  void deviceThatGoesOnIsToldOfItsLostNumbersAndResendsEachOnce(int seed) {
     var random = new SplittableRandom(seed);
     cluster.runFor(seconds(2));
     int kept = random.nextInt(20);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Compares a partition's folder with its index. Every method blocks. */
 record Inventory(Bucket bucket, String folder, long partitionId, ArchiveIndex index) {
   /** Offsets that count as archived, and that no object has. */
-  record Hole(long firstOffset, long endOffset) {}
+  record Gap(long firstOffset, long endOffset) {}
 
   /**
    * The object that a reader would get to, or the first on its way that is missing.
@@ -23,32 +23,30 @@ record Inventory(Bucket bucket, String folder, long partitionId, ArchiveIndex in
    */
   record Stop(ArchivedObject object, boolean isMissing, List<ArchivedObject> earlier) {}
 
-  /**
-   * What one listing has shown: the holes, oldest first, of the offsets below {@code endOffset}.
-   */
-  record Page(List<Hole> holes, long endOffset, @Nullable ObjectName last) {}
+  /** What one listing has shown: the gaps, oldest first, of the offsets below {@code endOffset}. */
+  record Page(List<Gap> gaps, long endOffset, @Nullable ObjectName last) {}
 
   /** Gets further, but not always to the index's end. No orphan makes up for a named object. */
   Page pageAfter(Page before) throws IOException {
-    var holes = new ArrayList<Hole>();
+    var gaps = new ArrayList<Gap>();
     long covered = before.endOffset;
     ObjectName last = before.last;
     for (ObjectName name : nextStored(covered, index.endOffset())) {
       long offset = name.firstOffset();
       if (offset > covered) {
-        holes.add(new Hole(covered, offset));
+        gaps.add(new Gap(covered, offset));
       } else if (last != null
           && offset > 0
           && name.skips(last)
           && descendTo(offset - 1).isMissing) {
-        holes.add(new Hole(offset - 1, offset));
+        gaps.add(new Gap(offset - 1, offset));
       }
       covered = name.endOffset();
       last = name;
     }
     return covered > before.endOffset
-        ? new Page(holes, covered, last)
-        : new Page(List.of(new Hole(covered, index.endOffset())), index.endOffset(), null);
+        ? new Page(gaps, covered, last)
+        : new Page(List.of(new Gap(covered, index.endOffset())), index.endOffset(), null);
   }
 
   private static boolean isRival(ObjectName name, ObjectName root) {

@@ -6,7 +6,7 @@ import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.ObjectName;
 import dev.keelson.loop.Loop;
-import dev.keelson.partition.archive.Inventory.Hole;
+import dev.keelson.partition.archive.Inventory.Gap;
 import dev.keelson.partition.archive.Inventory.Page;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.store.StoredLog;
@@ -31,7 +31,7 @@ public final class Reupload {
 
   private static final int INTERVALS_PER_DAY = 1920;
 
-  /** A follower mends only the holes that it has found unchanged so many times. */
+  /** A follower mends only the gaps that it has found unchanged so many times. */
   private static final int CHECKS_LEFT_TO_LEADER = 3;
 
   private final Loop loop;
@@ -45,7 +45,7 @@ public final class Reupload {
   private long checkedLosses = -1;
   private long checkAtNanos;
   private long retryAtNanos;
-  private List<Hole> holes = List.of();
+  private List<Gap> gaps = List.of();
   private int checksWithoutChange;
   private long wantedMove;
   private long checkedMove;
@@ -56,7 +56,7 @@ public final class Reupload {
 
   /**
    * A log that {@code isCompacted} cannot mend objects. It has a {@link Chain} in their place, so
-   * only the holes below its start count.
+   * only the gaps below its start count.
    */
   public Reupload(
       Loop loop,
@@ -82,17 +82,17 @@ public final class Reupload {
 
   /** Whether the log may have the only copy of messages that count as archived. */
   public boolean isMending() {
-    return !isCompacted && !holes.isEmpty() && holes.getLast().endOffset() > heldOffset();
+    return !isCompacted && !gaps.isEmpty() && gaps.getLast().endOffset() > heldOffset();
   }
 
   public boolean isCompacted() {
     return isCompacted;
   }
 
-  /** Whether the last check still holds, and found no hole above the start. */
+  /** Whether the last check still holds, and found no gap above the start. */
   public boolean isWhole() {
     return checkedLosses == client.losses()
-        && (holes.isEmpty() || holes.getLast().endOffset() <= startOffset());
+        && (gaps.isEmpty() || gaps.getLast().endOffset() <= startOffset());
   }
 
   /**
@@ -105,7 +105,7 @@ public final class Reupload {
         || (checkedMove == moveVersion && isWhole());
   }
 
-  /** A replica that is being moved away checks often, and leaves no hole to a leader. */
+  /** A replica that is being moved away checks often, and leaves no gap to a leader. */
   public void setLeaving(boolean leaves) {
     checkAtNanos = leaves && !isLeaving ? loop.nanos() : checkAtNanos;
     isLeaving = leaves;
@@ -131,23 +131,21 @@ public final class Reupload {
         losses != checkedLosses
             || (term != FOLLOWING && (term != checkedTerm || move != checkedMove));
     boolean isRoutine =
-        (term != FOLLOWING || isLeaving || !holes.isEmpty()) && loop.nanos() >= checkAtNanos;
+        (term != FOLLOWING || isLeaving || !gaps.isEmpty()) && loop.nanos() >= checkAtNanos;
     if (isBusy || loop.nanos() < retryAtNanos || !(isNews || isRoutine)) {
       return;
     }
     long lowest = term == FOLLOWING ? heldOffset() : startOffset();
-    long from =
-        isNews || holes.isEmpty() ? lowest : Math.max(lowest, holes.getFirst().firstOffset());
-    Consumer<List<Hole>> onChecked =
+    long from = isNews || gaps.isEmpty() ? lowest : Math.max(lowest, gaps.getFirst().firstOffset());
+    Consumer<List<Gap>> onChecked =
         found -> {
           checkedLosses = losses;
           checkedTerm = ledTerm;
           checkedMove = ledTerm == FOLLOWING ? 0 : move;
           long end = isCompacted ? heldOffset() : Long.MAX_VALUE;
-          onHoles(
+          onGaps(
               found.stream()
-                  .filter(
-                      hole -> Math.max(from, hole.firstOffset()) < Math.min(end, hole.endOffset()))
+                  .filter(gap -> Math.max(from, gap.firstOffset()) < Math.min(end, gap.endOffset()))
                   .toList(),
               index);
         };
@@ -159,12 +157,11 @@ public final class Reupload {
   }
 
   /** Each page takes a turn of its own, so that a long history holds up no upload. */
-  private void listFrom(
-      Page last, ArchiveIndex index, List<Hole> found, Consumer<List<Hole>> done) {
+  private void listFrom(Page last, ArchiveIndex index, List<Gap> found, Consumer<List<Gap>> done) {
     run(
         bucket -> inventory(bucket, index).pageAfter(last),
         page -> {
-          found.addAll(page.holes());
+          found.addAll(page.gaps());
           if (page.endOffset() < index.endOffset()) {
             listFrom(page, index, found, done);
           } else {
@@ -178,36 +175,36 @@ public final class Reupload {
     return index.endOffset() > offset && index.inherited().isCopied();
   }
 
-  private void onHoles(List<Hole> found, ArchiveIndex index) {
-    checksWithoutChange = found.equals(holes) ? checksWithoutChange + 1 : 0;
-    holes = found;
+  private void onGaps(List<Gap> found, ArchiveIndex index) {
+    checksWithoutChange = found.equals(gaps) ? checksWithoutChange + 1 : 0;
+    gaps = found;
     isBusy = false;
     long intervalNanos = client.settings().intervalNanos();
-    // Followers that would mend the same hole do not begin together.
+    // Followers that would mend the same gap do not begin together.
     checkAtNanos =
         loop.nanos()
-            + (holes.isEmpty() && !isLeaving
+            + (gaps.isEmpty() && !isLeaving
                 ? INTERVALS_PER_DAY * intervalNanos
                 : loop.random().nextLong(intervalNanos / 6, intervalNanos / 2));
     if (isMending()
         && (term != FOLLOWING || isLeaving || checksWithoutChange >= CHECKS_LEFT_TO_LEADER)) {
       mendFrom(0, index);
     } else {
-      report(holes);
+      report(gaps);
     }
   }
 
   private void mendFrom(long lowestOffset, ArchiveIndex index) {
     long lowest = Math.max(lowestOffset, heldOffset());
-    Hole hole = holes.stream().filter(each -> each.endOffset() > lowest).findFirst().orElse(null);
-    if (hole == null) {
+    Gap gap = gaps.stream().filter(each -> each.endOffset() > lowest).findFirst().orElse(null);
+    if (gap == null) {
       isBusy = false;
       if (loop.nanos() < checkAtNanos) {
-        report(holes); // Nothing could be uploaded.
+        report(gaps); // Nothing could be uploaded.
       }
       return;
     }
-    long offset = Math.max(lowest, hole.firstOffset());
+    long offset = Math.max(lowest, gap.firstOffset());
     run(
         bucket -> inventory(bucket, index).descendTo(offset),
         stop -> {
@@ -269,20 +266,19 @@ public final class Reupload {
   }
 
   /**
-   * Names the first hole as if it were an object. That ends where the log begins, at the latest,
+   * Names the first gap as if it were an object. That ends where the log begins, at the latest,
    * since the rest can be mended once the operator has given up what is before it.
    */
-  private void report(List<Hole> left) {
+  private void report(List<Gap> left) {
     if (reportedKey != null) {
       client.forgetDamage(reportedKey);
       reportedKey = null;
     }
     long startOffset = startOffset();
-    Hole hole =
-        left.stream().filter(each -> each.endOffset() > startOffset).findFirst().orElse(null);
-    if (hole != null && term != FOLLOWING) {
-      long first = Math.max(startOffset, hole.firstOffset());
-      long end = heldOffset() > first ? Math.min(heldOffset(), hole.endOffset()) : hole.endOffset();
+    Gap gap = left.stream().filter(each -> each.endOffset() > startOffset).findFirst().orElse(null);
+    if (gap != null && term != FOLLOWING) {
+      long first = Math.max(startOffset, gap.firstOffset());
+      long end = heldOffset() > first ? Math.min(heldOffset(), gap.endOffset()) : gap.endOffset();
       reportedKey = client.folderOf(log.id()) + new ObjectName(first, end, 0, 0);
       client.noteDamage(
           new Bucket.BadObjectException(reportedKey, Bucket.BadObjectException.MISSING));

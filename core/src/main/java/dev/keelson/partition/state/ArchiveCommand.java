@@ -27,11 +27,6 @@ public sealed interface ArchiveCommand extends PartitionCommand {
   /** No {@link CleanupCommand.Untrim} goes below this offset, so the objects there may go. */
   record Floor(long offset) implements ArchiveCommand {}
 
-  @Override
-  default Section.Change changeOf(PartitionState state, long index) {
-    return state.archiveSection.changeBy(this);
-  }
-
   /**
    * Copies are there in any history, the new history will never confirm an offer, and a
    * confirmation names what it displaced. But the objects below a floor may have been deleted.

@@ -2,6 +2,7 @@ package dev.keelson.partition.state;
 
 import dev.keelson.archive.ArchiveIndex;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Which of a partition's messages the bucket has, as of the committed entries. */
 final class ArchiveSection implements Section {
@@ -18,8 +19,9 @@ final class ArchiveSection implements Section {
     return index;
   }
 
-  Change changeBy(ArchiveCommand command) {
-    return Change.onCommit(() -> index = after(command));
+  @Override
+  public @Nullable Change changeBy(PartitionCommand command, long entryIndex) {
+    return command instanceof ArchiveCommand own ? Change.onCommit(() -> index = after(own)) : null;
   }
 
   private ArchiveIndex after(ArchiveCommand command) {

@@ -21,11 +21,6 @@ public sealed interface CleanupCommand extends PartitionCommand {
   record Untrim(long offset) implements CleanupCommand {}
 
   @Override
-  default Section.Change changeOf(PartitionState state, long index) {
-    return state.cleanupSection.changeBy(this, state.logEndOffset(), state.archiveSection);
-  }
-
-  @Override
   default ByteBuffer encode() {
     return switch (this) {
       case Trim(long offset) -> PartitionCommand.of(0, new Encoder().bits(offset));

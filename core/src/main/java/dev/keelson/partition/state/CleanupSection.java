@@ -1,35 +1,47 @@
 package dev.keelson.partition.state;
 
-import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.store.CleanupOffsets;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a partition's committed entries allow to be deleted. It is older than tagged fields, so it
  * has a fixed place at the start of a snapshot.
  */
-final class CleanupSection {
+final class CleanupSection implements Section {
   /**
    * Stands where a snapshot has its start offset, and says that the offsets of compaction come
    * first. They are left out while they are 0.
    */
   private static final long COMPACTED = -1;
 
+  private final LogPosition log;
+  private final ArchiveSection archive;
   private CleanupOffsets offsets = CleanupOffsets.NONE;
+
+  CleanupSection(LogPosition log, ArchiveSection archive) {
+    this.log = log;
+    this.archive = archive;
+  }
 
   CleanupOffsets offsets() {
     return offsets;
   }
 
   /** How far the start could go back with no gap, and no value whose tombstone has gone. */
-  long lowestStartOffset(ArchiveIndex archive) {
-    return archive.endOffset() < offsets.startOffset()
+  long lowestStartOffset() {
+    return archive.index().endOffset() < offsets.startOffset()
         ? offsets.startOffset()
-        : Math.max(archive.unbrokenFrom(), offsets.compactBelow());
+        : Math.max(archive.index().unbrokenFrom(), offsets.compactBelow());
+  }
+
+  @Override
+  public @Nullable Change changeBy(PartitionCommand command, long index) {
+    return command instanceof CleanupCommand own ? changeByOwn(own, log.logEndOffset()) : null;
   }
 
   /** No command reaches beyond {@code end}, where the log ends when the command is appended. */
-  Section.Change changeBy(CleanupCommand command, long end, ArchiveSection archive) {
+  private Change changeByOwn(CleanupCommand command, long end) {
     return switch (command) {
       case CleanupCommand.Trim(long offset) ->
           allow(new CleanupOffsets(Math.min(offset, end), 0, 0));
@@ -38,13 +50,12 @@ final class CleanupSection {
       case CleanupCommand.Purge(long offset) ->
           allow(new CleanupOffsets(0, 0, Math.min(offset, end)));
       case CleanupCommand.Untrim(long offset) ->
-          Section.Change.onCommit(
-              () -> lowerStart(Math.max(offset, lowestStartOffset(archive.index()))));
+          Change.onCommit(() -> lowerStart(Math.max(offset, lowestStartOffset())));
     };
   }
 
-  private Section.Change allow(CleanupOffsets more) {
-    return Section.Change.onCommit(() -> offsets = offsets.max(more));
+  private Change allow(CleanupOffsets more) {
+    return Change.onCommit(() -> offsets = offsets.max(more));
   }
 
   private void lowerStart(long offset) {

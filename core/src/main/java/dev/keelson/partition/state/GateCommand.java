@@ -27,11 +27,6 @@ public sealed interface GateCommand extends PartitionCommand {
   record Seal(long hiddenAt) implements GateCommand {}
 
   @Override
-  default Section.Change changeOf(PartitionState state, long index) {
-    return state.gateSection.changeBy(this);
-  }
-
-  @Override
   default ByteBuffer encode() {
     return switch (this) {
       case KeysSpread(int partitions) -> PartitionCommand.of(12, partitions);

@@ -1,6 +1,7 @@
 package dev.keelson.partition.state;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A partition's {@link Gates}. They take effect as soon as their command is in the log. */
 final class GateSection implements Section {
@@ -21,8 +22,11 @@ final class GateSection implements Section {
     return inLog;
   }
 
-  Change changeBy(GateCommand command) {
-    return new Change(() -> inLog = inLog.after(command), () -> apply(command));
+  @Override
+  public @Nullable Change changeBy(PartitionCommand command, long index) {
+    return command instanceof GateCommand own
+        ? new Change(() -> inLog = inLog.after(own), () -> apply(own))
+        : null;
   }
 
   private void apply(GateCommand command) {

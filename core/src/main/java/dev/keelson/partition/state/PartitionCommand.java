@@ -11,13 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A change to a partition's state that adds no messages: the payload of a command entry. Its first
  * byte is its kind. Kinds 0 to 5 go on with eight bytes, and every later kind with one {@link
- * Encoder} record, of any length. Each {@link Section} has its own family of commands.
+ * Encoder} record, of any length. Each section of the state has its own family of commands.
  */
 public interface PartitionCommand {
   ByteBuffer encode();
-
-  /** What the command does as the entry at {@code index}, which is the next in the state's log. */
-  Section.Change changeOf(PartitionState state, long index);
 
   /** Whether a recovery can give up this command after it has been applied. */
   default boolean canBeUndone() {
@@ -49,11 +46,6 @@ public interface PartitionCommand {
       return of(35, milestone.write(new Encoder()));
     }
 
-    @Override
-    public Section.Change changeOf(PartitionState state, long index) {
-      return state.milestoneSection.pass(milestone, state.logEndOffset());
-    }
-
     /** It holds for the new history too. */
     @Override
     public boolean canBeUndone() {
@@ -70,11 +62,6 @@ public interface PartitionCommand {
     @Override
     public ByteBuffer encode() {
       return of(28, new Encoder().number(returnedPartitionId).number(offset).end());
-    }
-
-    @Override
-    public Section.Change changeOf(PartitionState state, long index) {
-      return Section.Change.onCommit(() -> {});
     }
 
     @Override

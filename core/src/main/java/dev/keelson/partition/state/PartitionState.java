@@ -43,10 +43,10 @@ public final class PartitionState implements LogPosition {
   private final RecentBatches batches = new RecentBatches();
   private final LeaderEpochs epochs = new LeaderEpochs();
   private final ProducerSection producers = new ProducerSection(this, epochs, batches);
-  final CleanupSection cleanupSection = new CleanupSection();
-  final ArchiveSection archiveSection = new ArchiveSection(this);
-  final GateSection gateSection = new GateSection();
-  final MilestoneSection milestoneSection = new MilestoneSection();
+  private final ArchiveSection archiveSection = new ArchiveSection(this);
+  private final CleanupSection cleanupSection = new CleanupSection(this, archiveSection);
+  private final GateSection gateSection = new GateSection();
+  private final MilestoneSection milestoneSection = new MilestoneSection(this);
 
   /** Null until the partition has a transaction. */
   private @Nullable PartitionTransactions transactions;
@@ -66,7 +66,7 @@ public final class PartitionState implements LogPosition {
   private ForgottenBelow forgetsAheadBelow = ForgottenBelow.NOBODY;
 
   private List<Section> sections() {
-    return List.of(producers, archiveSection, gateSection, milestoneSection);
+    return List.of(cleanupSection, producers, archiveSection, gateSection, milestoneSection);
   }
 
   /** Gives back the memory that only a busy partition needs, if this one has become idle. */
@@ -110,7 +110,7 @@ public final class PartitionState implements LogPosition {
 
   /** See {@link CleanupSection#lowestStartOffset}. */
   public long lowestStartOffset() {
-    return cleanupSection.lowestStartOffset(archive());
+    return cleanupSection.lowestStartOffset();
   }
 
   @Override
@@ -277,10 +277,23 @@ public final class PartitionState implements LogPosition {
         case DATA -> addBatch(entry);
         case LEADER -> add(entry.index(), startOf(Epoch.decode(payload.duplicate())));
         case COMMAND ->
-            add(entry.index(), PartitionCommand.decode(payload).changeOf(this, entry.index()));
+            add(entry.index(), changeBy(PartitionCommand.decode(payload), entry.index()));
         case MEMBERSHIP -> {}
       }
     }
+  }
+
+  private Section.Change changeBy(PartitionCommand command, long index) {
+    for (Section section : sections()) {
+      Section.Change change = section.changeBy(command, index);
+      if (change != null) {
+        return change;
+      }
+    }
+    if (command instanceof PartitionCommand.Appended) {
+      return Section.Change.onCommit(() -> {});
+    }
+    throw new AssertionError("no section takes " + command);
   }
 
   private Section.Change startOf(Epoch epoch) {

@@ -35,11 +35,6 @@ public sealed interface ProducerCommand extends PartitionCommand {
   record RestartProducer(long key, int next) implements ProducerCommand {}
 
   @Override
-  default Section.Change changeOf(PartitionState state, long index) {
-    return state.producers().changeBy(this, index);
-  }
-
-  @Override
   default ByteBuffer encode() {
     return switch (this) {
       case ForgetProducers(int kept) -> PartitionCommand.of(1, new Encoder().bits(kept));

@@ -88,7 +88,12 @@ public final class ProducerSection implements Section {
     statesMillis = serviceMillis;
   }
 
-  Change changeBy(ProducerCommand command, long index) {
+  @Override
+  public @Nullable Change changeBy(PartitionCommand command, long index) {
+    return command instanceof ProducerCommand own ? changeByOwn(own, index) : null;
+  }
+
+  private Change changeByOwn(ProducerCommand command, long index) {
     return switch (command) {
       case ProducerCommand.ForgetProducers(int kept) ->
           forgetMany(index, () -> saved().keepNewest(kept));
@@ -163,7 +168,7 @@ public final class ProducerSection implements Section {
     return saved().weight() + newProducers;
   }
 
-  /** Those that have yet to commit are taken for this user's. */
+  /** Every new producer whose first batch has yet to commit is counted as this user's. */
   public int countOf(int user) {
     return saved().countOf(user) + newProducers;
   }
@@ -173,7 +178,7 @@ public final class ProducerSection implements Section {
     return saved().forEachUser(visitor);
   }
 
-  /** Whether the log must say whose even the next producer of nobody is. */
+  /** Whether even an anonymous user's next producer needs a {@link ProducerCommand.ProducersOf}. */
   public boolean mustDeclare() {
     return saved().isOfNamedUsers() || count() >= ProducerStates.REMEMBERED;
   }
@@ -199,7 +204,7 @@ public final class ProducerSection implements Section {
 
   /**
    * The next entry that would drop from memory those who have been idle for so long, or null if
-   * there are none. A self-named producer is dear to find in the log again, so it stays while its
+   * there are none. A self-named producer is costly to find in the log again, so it stays while its
    * last batch is retained. Only if room {@code isRunningOut} do the oldest eighth go all the same.
    *
    * <p>Those who last wrote before a recovery must all be idle. A replica that was cut back may not

@@ -237,7 +237,9 @@ final class ProducerStates {
     return row < 0 ? mostMessagesOfStranger() : mostMessagesAt(row);
   }
 
-  /** It has stored no fewer than this. Once any has left memory, a count may be only a bound. */
+  /**
+   * A lower bound for {@link #mostMessagesOf}. They differ only once producers have left memory.
+   */
   int leastMessagesOf(long key) {
     int row = rowOf(key);
     if (row < 0) {
@@ -319,7 +321,7 @@ final class ProducerStates {
       if (isSelfNamed) {
         known = Math.min(sequence, found >= 0 ? mostMessagesAt(row) : mostMessagesOfStranger());
       } else {
-        // These always began at 0, though they may have been dropped from memory since.
+        // Before a log's first ProducersOf, a Kafka producer could only begin at 0.
         known = user == UNDECLARED ? sequence : 0;
       }
     }
@@ -344,7 +346,7 @@ final class ProducerStates {
     }
   }
 
-  /** Gives a self-named producer that has no row one whose only batch is empty. */
+  /** Adds a row with an empty last batch for a self-named producer, unless it has a row. */
   void restart(long key, int next, long offset) {
     if (rowOf(key) < 0) {
       record(key, true, 0, (short) 0, next, 0, offset);
@@ -364,7 +366,7 @@ final class ProducerStates {
     putLong(rows, at + OFFSET, offset);
   }
 
-  /** For a busy producer this stores no reference, which would be work for the collector. */
+  /** Reuses a busy producer's array, since storing a new one is work for the garbage collector. */
   private void keepLastBatch(int row) {
     int[] batches = earlierOf(row);
     if (batches.length < (BATCHES_REMEMBERED - 1) * BATCH_INTS) {
@@ -453,7 +455,9 @@ final class ProducerStates {
     return endOffset(row) > below.of(cell(row, SPAN) != SPAN_OF_ISSUED);
   }
 
-  /** It leaves {@link #forgottenBelow} above 0, which says that somebody was forgotten. */
+  /**
+   * Also raises {@link #forgottenBelow} above 0, which tells a leader that someone was forgotten.
+   */
   void forget(long key) {
     int place = placeOf(key);
     if (place >= 0) {

@@ -1,11 +1,13 @@
 package dev.keelson.partition.state;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One small state machine of a {@link PartitionState}. It owns its values, the commands that change
  * them, and its fields of the snapshot. A plain batch is applied without a call to this interface.
  *
- * <p>To add a section, give {@link PartitionState} a field for it, and add the reader of its
- * commands to {@link PartitionCommand#decode}.
+ * <p>To add a section, list it in {@link PartitionState}, and add the reader of its commands to
+ * {@link PartitionCommand#decode}.
  */
 interface Section {
   /**
@@ -18,8 +20,14 @@ interface Section {
     }
   }
 
+  /**
+   * What the command does as the entry at {@code index}, which is the next in the log. Null if the
+   * command is another section's.
+   */
+  @Nullable Change changeBy(PartitionCommand command, long index);
+
   /** Names the section's tagged fields, with their committed values. */
-  void describe(SnapshotFields fields);
+  default void describe(SnapshotFields fields) {}
 
   /** Takes back what {@link Change#inLog} did for the entries that have not committed. */
   default void dropUncommitted() {}

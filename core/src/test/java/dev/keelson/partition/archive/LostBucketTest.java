@@ -211,7 +211,7 @@ class LostBucketTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 9, 10})
-  void aNewLeaderMendsHolesAmidOtherObjects(int spacing) {
+  void aNewLeaderMendsGapsAmidOtherObjects(int spacing) {
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(2_000);
     cluster.runFor(seconds(2));
@@ -273,7 +273,7 @@ class LostBucketTest {
   }
 
   @Test
-  void anOrphanWithTheSameOffsetsHidesNoHole() {
+  void anOrphanWithTheSameOffsetsHidesNoGap() {
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(400);
     cluster.runFor(seconds(2));
@@ -288,7 +288,7 @@ class LostBucketTest {
   }
 
   @Test
-  void aHoleIsReportedThoughTheStreamIsNoLongerArchived() {
+  void aGapIsReportedThoughTheStreamIsNoLongerArchived() {
     String lost = stream.withHistory(200).keys().get(3);
     stream.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, true);
     cluster.history.of(stream.partitionId).mayLoseCommits = true;
@@ -296,11 +296,11 @@ class LostBucketTest {
     stream.leader().restart();
     cluster.runFor(seconds(10));
 
-    assertThat(healthOf(stream.leader()).damage()).as("the status names the hole").isNotNull();
+    assertThat(healthOf(stream.leader()).damage()).as("the status names the gap").isNotNull();
   }
 
   @Test
-  void aHoleThatNoNodeCanMendIsReportedBeforeAnyoneReadsIt() {
+  void aGapThatNoNodeCanMendIsReportedBeforeAnyoneReadsIt() {
     String lost = stream.withHistory(200).keys().get(3);
     cluster.history.of(stream.partitionId).mayLoseCommits = true;
     stream.bucket.objects.remove(lost);
@@ -322,7 +322,7 @@ class LostBucketTest {
   @Test
   void aReplicaThatIsMovedAwayFirstUploadsWhatOnlyItHas() {
     loseWhatOnlyFollowersHave();
-    cluster.await("a hole to be reported", () -> healthOf(stream.leader()).damage() != null);
+    cluster.await("a gap to be reported", () -> healthOf(stream.leader()).damage() != null);
     cluster.submit(
         new Command.Reassign(List.of(new Command.Reassignment(stream.partitionId, List.of(4)))));
     cluster.runFor(seconds(10));
@@ -452,7 +452,7 @@ class LostBucketTest {
   }
 
   @Test
-  void aHoleIsMendedThoughUploadsAreOff() {
+  void aGapIsMendedThoughUploadsAreOff() {
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(300);
     cluster.runFor(seconds(3));
@@ -466,7 +466,7 @@ class LostBucketTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aStreamThatBecameCompactedReportsOnlyTheHolesBelowItsLog(boolean isBelow) {
+  void aStreamThatBecameCompactedReportsOnlyTheGapsBelowItsLog(boolean isBelow) {
     stream.withHistory(200).set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(200);
     cluster.runFor(seconds(3));
@@ -480,7 +480,7 @@ class LostBucketTest {
   }
 
   @Test
-  void aReplicaThatIsMovedAwayLooksForHolesThatNobodyHasNoticed() {
+  void aReplicaThatIsMovedAwayLooksForGapsThatNobodyHasNoticed() {
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(300);
     cluster.submit(
@@ -498,7 +498,7 @@ class LostBucketTest {
 
   @ParameterizedTest
   @CsvSource({"CLEANUP_POLICY,delete", "CLEANUP_POLICY,compact", "REMOTE_LOG_COPY_DISABLE,true"})
-  void aDeletedStreamsReplicasMendItsHolesBeforeTheyGo(TopicSetting setting, String value) {
+  void aDeletedStreamsReplicasMendItsGapsBeforeTheyGo(TopicSetting setting, String value) {
     var deleted = RestoreTest.withLongGrace();
     deleted.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     deleted.publish(300);
@@ -527,22 +527,22 @@ class LostBucketTest {
   }
 
   @Test
-  void aReplicaThatIsMovedAwayWaitsForNoLeaderToMendAHole() {
+  void aReplicaThatIsMovedAwayWaitsForNoLeaderToMendAGap() {
     assertThat(moveAndRestart(_ -> {}, 8)).isNotEmpty();
   }
 
   @Test
-  void aReplicaThatIsMovedAwayMendsAHoleThoughItRestartsFirst() {
+  void aReplicaThatIsMovedAwayMendsAGapThoughItRestartsFirst() {
     assertThat(moveAndRestart(SimBucket::stall, 8)).as("the lost object").isNotEmpty();
   }
 
   @Test
-  void aReplicaThatIsMovedAwayMendsAHoleThoughTheBucketFailsForMinutes() {
+  void aReplicaThatIsMovedAwayMendsAGapThoughTheBucketFailsForMinutes() {
     assertThat(moveAndRestart(bucket -> bucket.failures = 1, 120)).isNotEmpty();
   }
 
   @Test
-  void aReplicaThatIsMovedAwayMendsAHoleThoughTheBucketFailsForTheWholeGrace() {
+  void aReplicaThatIsMovedAwayMendsAGapThoughTheBucketFailsForTheWholeGrace() {
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(300);
     cluster.submit(
