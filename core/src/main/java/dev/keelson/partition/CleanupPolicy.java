@@ -6,10 +6,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a partition must keep, from its topic's settings. Kafka's names for them are in brackets.
  *
- * @param deletes whether old messages are deleted ({@code cleanup.policy})
  * @param compacts whether a message goes once a later one has its key ({@code cleanup.policy})
- * @param retentionMillis how long messages are kept; -1 for no limit, as always unless it deletes
- * @param retentionBytes how much is kept; -1 for no limit, as always unless it deletes
+ * @param retentionMillis how long messages are kept; -1 for no limit, or if {@code cleanup.policy}
+ *     does not delete
+ * @param retentionBytes how much is kept; -1 for no limit, or if {@code cleanup.policy} does not
+ *     delete
  * @param deleteRetentionMillis how long compaction keeps a tombstone ({@code delete.retention.ms})
  * @param minDirtyRatio ({@code min.cleanable.dirty.ratio})
  * @param usesReserve whether full disks go on taking its messages. That is for a topic which
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param isBackedUp whether its messages go to the bucket, tiered or not
  */
 public record CleanupPolicy(
-    boolean deletes,
     boolean compacts,
     long retentionMillis,
     long retentionBytes,
@@ -36,7 +36,6 @@ public record CleanupPolicy(
   /** Nothing goes unless the partition's owner trims it. */
   public static final CleanupPolicy KEEP_ALL =
       new CleanupPolicy(
-          false,
           false,
           -1,
           -1,

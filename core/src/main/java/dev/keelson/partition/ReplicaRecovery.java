@@ -23,10 +23,4 @@ public interface ReplicaRecovery {
    * recovery at that version, and is not of the generation that this node's slot has.
    */
   void fence(long partitionId, long recoveryVersion, long slotGeneration);
-
-  /**
-   * Draws a new incarnation, which makes this node a new member of every partition. For a node that
-   * may have forgotten a vote or an acknowledgment.
-   */
-  void renewIncarnation();
 }

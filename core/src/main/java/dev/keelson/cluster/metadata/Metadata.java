@@ -429,7 +429,7 @@ public final class Metadata implements ValueFamily.Values {
     Topic topic = topicOf(partitionId);
     Placement placement = placement(partitionId);
     if (topic != null && placement != null) {
-      return new PartitionFate.Live(topic.name(), placement.recovery());
+      return new PartitionFate.Live(placement.recovery());
     }
     return isGone(partitionId) ? PartitionFate.Absent.GONE : PartitionFate.Absent.MAY_RETURN;
   }

@@ -7,19 +7,14 @@ import dev.keelson.partition.RecoveryPoint;
  * about a partition keeps its id and its {@linkplain Live#history history}, and asks for the rest.
  */
 public sealed interface PartitionFate {
-  /** The partition exists, in this stream. A merge or a restore may have changed the name. */
-  record Live(String stream, RecoveryPoint recovery) implements PartitionFate {
+  /** The partition exists. */
+  record Live(RecoveryPoint recovery) implements PartitionFate {
     /**
      * Changes with each recovery or restore of the partition, which may have given up messages. A
      * fact about the partition's content holds for one history only.
      */
     public long history() {
       return recovery.term();
-    }
-
-    /** The messages that were saved in the present history have offsets from here on. */
-    public long firstOffsetOfHistory() {
-      return recovery.resumeOffset();
     }
   }
 

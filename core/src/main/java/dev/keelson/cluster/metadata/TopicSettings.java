@@ -281,7 +281,6 @@ public final class TopicSettings {
 
   private CleanupPolicy deriveCleanupPolicy() {
     return new CleanupPolicy(
-        deletes(),
         compacts(),
         deletes() ? retentionMillis() : -1,
         deletes() ? retentionBytes() : -1,

@@ -51,10 +51,6 @@ final class Leaderships {
     return known == null ? -1 : known.leaderNode;
   }
 
-  boolean has(long partitionId) {
-    return byPartition.containsKey(partitionId);
-  }
-
   boolean leadsAny() {
     return led.get() > 0;
   }

@@ -96,11 +96,6 @@ record ShardedRecovery(Loops loops, Links links, List<Shard> shards) implements 
     }
   }
 
-  @Override
-  public void renewIncarnation() {
-    links.renewIncarnation();
-  }
-
   private void onShard(long partitionId, Consumer<@Nullable Replica> task) {
     ShardLoop owner = loops.shardOf(partitionId);
     owner.execute(() -> task.accept(shards.get(owner.index()).replica(partitionId)));

@@ -71,12 +71,6 @@ public final class BatchFilter implements RecordFormat {
     return kept.cardinality() == count ? payload : rewrite(payload, kept, maxTimeMillis);
   }
 
-  /** The batch with only the records at these places in it. */
-  public static ByteBuffer keepOnly(ByteBuffer batch, BitSet kept) throws IOException {
-    ByteBuffer payload = Payload.of(Partitions.NO_PRODUCER, batch);
-    return Payload.batch(rewrite(payload, kept, Payload.timeMillis(payload)));
-  }
-
   private static boolean isKept(RecordReader record, MessageDigest digest, Filter filter)
       throws IOException {
     boolean hasValue = record.passKey(digest::update);

@@ -26,15 +26,6 @@ public interface PartitionCommand {
     @Nullable PartitionCommand read(int kind, Decoder in);
   }
 
-  List<Reader> READERS =
-      List.of(
-          CleanupCommand::read,
-          ProducerCommand::read,
-          ArchiveCommand::read,
-          GateCommand::read,
-          Passed::read,
-          Appended::read);
-
   /** The batches from here on were stored by leaders that knew this. */
   record Passed(Milestone milestone) implements PartitionCommand {
     private static @Nullable Passed read(int kind, Decoder in) {
@@ -75,7 +66,15 @@ public interface PartitionCommand {
     Decoder.require(payload.hasRemaining(), "a command is empty");
     int kind = payload.get(payload.position());
     var in = new Decoder(payload.slice(payload.position() + 1, payload.remaining() - 1));
-    for (Reader reader : READERS) {
+    List<Reader> readers =
+        List.of(
+            CleanupCommand::read,
+            ProducerCommand::read,
+            ArchiveCommand::read,
+            GateCommand::read,
+            Passed::read,
+            Appended::read);
+    for (Reader reader : readers) {
       PartitionCommand command = reader.read(kind, in);
       if (command != null) {
         Decoder.require(!in.rest().hasRemaining(), "a command is too long");

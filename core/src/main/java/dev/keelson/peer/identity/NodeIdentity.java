@@ -265,7 +265,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   }
 
   /** Drops every link, and goes on as a node that has promised nothing. The data is kept. */
-  public void renewIncarnation() {
+  private void renewIncarnation() {
     if (renewing) {
       return;
     }

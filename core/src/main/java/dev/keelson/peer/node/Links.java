@@ -240,11 +240,6 @@ public final class Links implements Peers {
     return identity.incarnation();
   }
 
-  /** Drops every link, and goes on as a node that has promised nothing. The data is kept. */
-  public void renewIncarnation() {
-    identity.renewIncarnation();
-  }
-
   public TermCeiling ceiling() {
     return identity.ceiling();
   }
@@ -393,11 +388,6 @@ public final class Links implements Peers {
     if (service == Service.RAFT) {
       orderlyStop.setCoReplicas(nodes);
     }
-  }
-
-  /** Whether the link is up. If it is not, it is opened for next time. */
-  public boolean reach(int node) {
-    return manager.reach(node);
   }
 
   @Override
