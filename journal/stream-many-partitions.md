@@ -65,7 +65,7 @@ cycles also grew long enough to drop links: the limits are counts, not times, so
   the creation of 5,000 partitions for 0.2 to 0.4 s, or 0.7 s at the highest load. These are still one cycle each.
 - Each restart gives every log a new segment, which stays until retention removes it. After five, the heap held 183 MB.
   Dozens of restarts within the retention time would fill it.
-- Moves still run eight to a node at a time. Moving tens of thousands of replicas was not tried.
+- Moves then ran eight to a node at a time, [which has changed](moves-at-once.md). Moving tens of thousands of replicas was not tried.
 
 ## What else to expect at the limit
 

@@ -77,7 +77,7 @@ class ManyFailuresTest {
   }
 
   @Test
-  void aRackThatStaysAwayIsRebuiltAFewReplicasAtATime() {
+  void aRackThatStaysAwayIsRebuiltWhilePublishesGoOn() {
     load.runFor(seconds(1));
     List<SimNode> rack = cluster.rackOf(Stories.controllerOf(cluster));
     rack.forEach(SimNode::crash);
@@ -93,7 +93,6 @@ class ManyFailuresTest {
     report("rebuilding, " + moving.getMax() + " at once", rebuild, load.partitions);
 
     assertThat(load.partitionsOn(rack)).isEmpty();
-    assertThat(moving.getMax()).as("moves at once").isLessThan(load.partitions.size() / 5);
     assertThat(rebuild.mostLeaderChanges()).isLessThanOrEqualTo(2);
     assertThat(rebuild.acks(load.partitions).maxNanos()).isLessThan(seconds(1));
   }

@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "node", description = "List, check, drain and remove nodes.")
 final class NodeCommand {
   private static final Duration POLL_PAUSE = Duration.ofSeconds(1);
+  private static final Duration DRAIN_REPORT_GAP = Duration.ofSeconds(5);
 
   @Command(name = "list", description = "List the nodes, with their disks and partitions.")
   void list(@Mixin ApiOptions api) throws IOException {
@@ -161,14 +162,14 @@ final class NodeCommand {
       report(api, node, "draining", "is being drained. 'keelson node list' shows how far.");
       return;
     }
-    String reported = "";
+    long reportAtNanos = System.nanoTime();
     var progress = new DrainProgress(node);
     for (String left;
         (left = leftToMove(api, client, node, progress)) != null;
         Thread.sleep(POLL_PAUSE)) {
-      if (!left.equals(reported)) {
+      if (System.nanoTime() - reportAtNanos >= 0) {
         api.err().println("Draining node " + node + ": " + left);
-        reported = left;
+        reportAtNanos = System.nanoTime() + DRAIN_REPORT_GAP.toNanos();
       }
     }
     report(api, node, "drained", "holds nothing. 'keelson node remove " + node + "' forgets it.");
@@ -262,10 +263,7 @@ final class NodeCommand {
             .findFirst()
             .orElseThrow(() -> new CommandFailure("node " + id + " is no longer being drained."))
             .replicas();
-    String left =
-        Words.count(replicas, "replica")
-            + " left"
-            + progress.describe(disksOf(status), System.nanoTime());
+    String left = progress.describe(replicas, disksOf(status), System.nanoTime());
     if (status.health() == ClusterStatus.Health.UNAVAILABLE) {
       left += ". A partition with no leader cannot move: see 'keelson status'.";
     }

@@ -42,10 +42,6 @@ final class DiskBalancer {
     disks.keySet().removeAll(staleUntilNanos.keySet());
   }
 
-  long meanBytes() {
-    return (long) meanBytes;
-  }
-
   /** A quick copy can begin and end between two surveys. */
   void onMove(List<Integer> nodes, long nowNanos) {
     nodes.forEach(node -> staleUntilNanos.put(node, nowNanos + STALE_NANOS));

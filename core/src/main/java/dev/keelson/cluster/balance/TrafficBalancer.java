@@ -88,8 +88,8 @@ public final class TrafficBalancer {
 
     void add(Move move);
 
-    /** What a survey found that the nodes store, on average. */
-    default void onMeanNodeBytes(long bytes) {}
+    /** Called after each survey. */
+    default void onSizes(ReplicaSizes sizes) {}
   }
 
   /** One node's recent history. */
@@ -108,6 +108,7 @@ public final class TrafficBalancer {
   }
 
   private final Loop loop;
+  private final Supplier<Metadata> metadata;
   private final Surveyor surveyor;
   private final IntPredicate canBePreferred;
   private final Mover mover;
@@ -128,6 +129,7 @@ public final class TrafficBalancer {
       IntPredicate canBePreferred,
       Mover mover) {
     this.loop = loop;
+    this.metadata = metadata;
     this.surveyor = surveyor;
     this.canBePreferred = canBePreferred;
     this.mover = mover;
@@ -144,9 +146,13 @@ public final class TrafficBalancer {
     } else if (!surveying && loop.nanos() >= surveyAtNanos) {
       surveying = true;
       surveyAtNanos = loop.nanos() + SURVEY_GAP_NANOS;
-      surveyor.ask(
-          delta.committed().nodes().size(), reports -> table.update(reports, this::onSurveyed));
+      surveyor.ask(delta.committed().nodes().size(), this::onReports);
     }
+  }
+
+  private void onReports(List<LoadReport> reports) {
+    mover.onSizes(ReplicaSizes.of(reports, metadata.get()));
+    table.update(reports, this::onSurveyed);
   }
 
   private void onSurveyed(NodeLoads loads) {
@@ -186,7 +192,6 @@ public final class TrafficBalancer {
           .limit(NODES_SEARCHED_FOR_REPLICAS)
           .forEach(this::giveReplica);
       disks.update(loads.disks, mover.busyNodes(delta), loop.nanos());
-      mover.onMeanNodeBytes(disks.meanBytes());
       disks.due(loop.nanos()).stream()
           .map(id -> requireNonNull(loads.node(id)))
           .sorted(Comparator.comparingLong(node -> watch(node).diskSearchedAtNanos))

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.cluster.balance.ReplicaSizes;
 import dev.keelson.cluster.balance.TrafficBalancer;
 import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.metadata.Change;
@@ -23,8 +24,8 @@ import dev.keelson.cluster.placement.SpreadRepairs;
 import dev.keelson.cluster.placement.StalledRepairs;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.Assignment.ReplicaSlot;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The controller's background work: it marks nodes that stay down as away, plans reassignments when
- * something has changed, and starts the planned moves a few at a time.
+ * something has changed, and starts the planned moves as a {@link MoveBudget} allows.
  */
 final class ReplicaMover implements TrafficBalancer.Mover {
   /**
@@ -47,13 +48,13 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   private static final long REPAIR_PATIENCE_NANOS = Nanos.seconds(60);
 
   private static final long CHECK_GAP_NANOS = Nanos.millis(200);
-  private static final int MOVES_AT_ONCE_PER_NODE = 8;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Loop loop;
   private final NodeHealth health;
   private final Placer placer;
   private final LeaderlessMoves leaderless;
+  private final MoveBudget budget;
   private final long rebuildAfterNanos;
   private final boolean growsController;
   private final List<Move> planned = new ArrayList<>();
@@ -64,7 +65,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   private List<Integer> stalled = List.of();
   private long planAtNanos;
   private long checkAtNanos;
-  private long meanNodeBytes;
+  private ReplicaSizes sizes = ReplicaSizes.UNKNOWN;
 
   ReplicaMover(
       Loop loop,
@@ -75,6 +76,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     this.loop = loop;
     this.health = health;
     this.placer = placer;
+    budget = new MoveBudget(health::isUp, node -> stalled.contains(node), health::keepsMovesWaiting);
     leaderless = new LeaderlessMoves(loop, leaders);
     rebuildAfterNanos = settings.rebuildAfterNanos();
     growsController = settings.growsController();
@@ -130,8 +132,8 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   }
 
   @Override
-  public void onMeanNodeBytes(long bytes) {
-    meanNodeBytes = bytes;
+  public void onSizes(ReplicaSizes surveyed) {
+    sizes = surveyed;
   }
 
   @Override
@@ -246,7 +248,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
       List<Move> moves =
           Rebalance.plan(placer.layout(replicas, delta), health::isUp, health::keepsUp);
       planned.addAll(
-          meanNodeBytes < SpreadRepairs.LEAST_NODE_BYTES
+          sizes.meanNodeBytes() < SpreadRepairs.LEAST_NODE_BYTES
               ? moves
               : new SpreadRepairs(delta.committed().nodes(), health::isUp, this::takesMoves)
                   .spread(moves));
@@ -263,6 +265,20 @@ final class ReplicaMover implements TrafficBalancer.Mover {
         planAtNanos = loop.nanos() + REPAIR_PATIENCE_NANOS;
       }
     }
+    planned.sort(Comparator.comparingLong(this::slackOf));
+  }
+
+  /**
+   * How many more replicas the partition could do without, if the move replaces a bad one. Other
+   * moves come after all those.
+   */
+  private long slackOf(Move move) {
+    Placement from = move.from();
+    if (from.replicas().stream().allMatch(id -> health.keepsUp(id) || move.to().contains(id))) {
+      return Long.MAX_VALUE;
+    }
+    long sound = from.allSlots().stream().filter(slot -> health.keepsUp(slot.node())).count();
+    return sound - (from.slots().size() / 2 + 1);
   }
 
   private void planController(Placement placement, Metadata metadata) {
@@ -295,15 +311,15 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   }
 
   private void startMoves(MetadataDelta delta) {
-    var busy = new Workload();
     forgetEndedMoves(delta);
-    for (long partitionId : moving) {
-      Placement placement = requireNonNull(delta.placement(partitionId));
-      // A move that cannot finish is no load on anybody, and must not hold up the others.
-      if (canFinish(placement) && !leaderless.contains(partitionId)) {
-        busy.add(placement);
-      }
-    }
+    // A move that cannot finish is no load on anybody, and must not hold up the others.
+    budget.beginRound(
+        moving.stream()
+            .filter(partitionId -> !leaderless.contains(partitionId))
+            .map(partitionId -> requireNonNull(delta.placement(partitionId)))
+            .filter(this::canFinish)
+            .toList(),
+        sizes);
     var racks = new Racks(delta.committed().nodes());
     var later = new ArrayList<Move>();
     var capacity = new Capacity(delta, health::keepsUp);
@@ -317,11 +333,11 @@ final class ReplicaMover implements TrafficBalancer.Mover {
         continue;
       }
       Move fitted = delta.isLarge() || leaderless.contains(partitionId) ? null : capacity.fit(move);
-      Placement next = fitted == null ? null : firstStep(fitted, racks, delta.version(), busy);
+      Placement next = fitted == null ? null : firstStep(fitted, racks, delta.version());
       if (fitted == null || next == null) {
         later.add(move);
       } else {
-        busy.add(next);
+        budget.start(next);
         moving.add(partitionId);
         delta.add(new Change.Placed(next));
         if (!next.replicas().equals(fitted.to())) {
@@ -333,70 +349,10 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     planned.addAll(later);
   }
 
-  /**
-   * The kinds of move that have turns of their own. One that involves a stalled node may never end,
-   * and must not hold up the others. Nothing else may hold up a repair.
-   */
-  private enum Kind {
-    SOUND,
-    DOUBTFUL,
-    REPAIR
-  }
-
-  /** What a move does with a node that lacks room for producers. */
-  private enum FullNode {
-    NONE,
-    JOINS,
-    STAYS
-  }
-
-  private record Turn(int node, Kind kind, FullNode full) {}
-
-  /** The moves under way on each node. */
-  private final class Workload {
-    private final Map<Turn, Integer> taken = new HashMap<>();
-
-    void add(Placement placement) {
-      turnsFor(placement).forEach(turn -> taken.merge(turn, 1, Integer::sum));
-    }
-
-    boolean hasRoomFor(Placement placement) {
-      return turnsFor(placement).stream()
-          .allMatch(turn -> taken.getOrDefault(turn, 0) < MOVES_AT_ONCE_PER_NODE);
-    }
-
-    /**
-     * A move to a node that lacks room for producers queues on that node alone, and apart from the
-     * others there, since those are the moves that can make the room. So does a move that keeps
-     * such a node, whose replica may still wait to come back after the loss of its disk.
-     */
-    private List<Turn> turnsFor(Placement placement) {
-      List<Integer> nodes = placement.allSlots().stream().map(ReplicaSlot::node).toList();
-      Kind kind = kindOf(placement, nodes);
-      List<Integer> full = placement.joining().stream().filter(health::keepsMovesWaiting).toList();
-      FullNode role = full.isEmpty() ? FullNode.STAYS : FullNode.JOINS;
-      if (full.isEmpty()) {
-        full = placement.replicas().stream().filter(health::keepsMovesWaiting).toList();
-      }
-      return full.isEmpty()
-          ? nodes.stream().map(node -> new Turn(node, kind, FullNode.NONE)).toList()
-          : full.stream().map(node -> new Turn(node, kind, role)).toList();
-    }
-
-    private Kind kindOf(Placement placement, List<Integer> nodes) {
-      if (nodes.stream().anyMatch(node -> stalled.contains(node) && unfit.contains(node))) {
-        return Kind.DOUBTFUL;
-      }
-      return placement.leaving().stream().allMatch(slot -> health.isUp(slot.node()))
-          ? Kind.SOUND
-          : Kind.REPAIR;
-    }
-  }
-
   /** The placement with which the move begins, or null if it must wait. */
-  private @Nullable Placement firstStep(Move move, Racks racks, long version, Workload busy) {
+  private @Nullable Placement firstStep(Move move, Racks racks, long version) {
     Placement whole = move.stepTo(move.to(), version);
-    if (!canFinish(whole) || !busy.hasRoomFor(whole)) {
+    if (!canFinish(whole) || !budget.hasRoomFor(whole)) {
       return null;
     } else if (move.from().isMoving()) {
       return whole;
@@ -417,7 +373,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
             racks.sharedPairs(steps.getFirst().replicas()),
             Math.max(racks.sharedPairs(move.from().replicas()), racks.sharedPairs(move.to())));
     return steps.stream()
-        .filter(step -> racks.sharedPairs(step.replicas()) <= mostPairs && busy.hasRoomFor(step))
+        .filter(step -> racks.sharedPairs(step.replicas()) <= mostPairs && budget.hasRoomFor(step))
         .findFirst()
         .orElse(null);
   }
@@ -427,7 +383,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     return placement.slots().stream()
         .allMatch(
             slot ->
-                slot.generation() < placement.version()
+                slot.generation() < placement.movedAt()
                     ? health.isUp(slot.node())
                     : health.keepsUp(slot.node()));
   }

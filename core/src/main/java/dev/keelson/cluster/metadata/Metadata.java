@@ -26,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -315,14 +316,22 @@ public final class Metadata implements ValueFamily.Values {
 
   /**
    * All {@link #placements} of a small cluster. Of a large one some of each shape, and others at
-   * each version.
+   * each version. Most of that sample is for the partitions that have yet to leave a node.
    */
   public List<Placement> samplePlacements() {
-    return isSampledWhole()
-        ? placements()
-        : shapes.sample(SAMPLED_PARTITIONS / 4, Hash.of(version, 0)).stream()
-            .map(id -> Objects.requireNonNull(placements.get(id)))
-            .toList();
+    if (isSampledWhole()) {
+      return placements();
+    }
+    long seed = Hash.of(version, 0);
+    var ids = new TreeSet<>(shapes.sample(SAMPLED_PARTITIONS / 4, seed, _ -> true));
+    ids.addAll(shapes.sample(SAMPLED_PARTITIONS / 2, seed, this::mustLeaveANode));
+    return ids.stream().map(id -> Objects.requireNonNull(placements.get(id))).toList();
+  }
+
+  private boolean mustLeaveANode(long partitionId) {
+    return Objects.requireNonNull(placements.get(partitionId)).replicas().stream()
+        .map(this::node)
+        .anyMatch(node -> node != null && node.state() != Node.State.ACTIVE);
   }
 
   /** The number of partitions, with the hidden ones but without the controller partition. */

@@ -1,12 +1,12 @@
 package dev.keelson.cluster.table;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -36,21 +36,24 @@ public final class Census<K> {
   }
 
   /**
-   * Up to {@code total} ids, an equal part of each kind but one at least, in ascending order. Which
-   * they are depends on {@code seed}.
+   * Up to {@code total} ids, an equal part of each kind but one at least. Which they are depends on
+   * {@code seed}.
+   *
+   * @param includesKindOf is asked about one id of each kind
    */
-  public List<Long> sample(int total, long seed) {
-    int each = Math.max(1, total / Math.max(1, idsByKind.size()));
+  public List<Long> sample(int total, long seed, LongPredicate includesKindOf) {
+    List<LongHashSet> kinds =
+        idsByKind.values().stream()
+            .filter(ids -> includesKindOf.test(ids.iterator().nextValue()))
+            .toList();
+    int each = Math.max(1, total / Math.max(1, kinds.size()));
     var sample = new ArrayList<Long>();
-    idsByKind
-        .values()
-        .forEach(
-            ids ->
-                ids.stream()
-                    .skip(Math.floorMod(seed, Math.max(1, ids.size() - each + 1)))
-                    .limit(each)
-                    .forEach(sample::add));
-    Collections.sort(sample);
+    for (LongHashSet ids : kinds) {
+      ids.stream()
+          .skip(Math.floorMod(seed, Math.max(1, ids.size() - each + 1)))
+          .limit(each)
+          .forEach(sample::add);
+    }
     return sample;
   }
 }

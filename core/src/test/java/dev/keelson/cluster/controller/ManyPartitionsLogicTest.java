@@ -117,7 +117,7 @@ class ManyPartitionsLogicTest {
         delta.add(new Change.Placed(moving.settled()));
       }
       apply(delta.changes());
-      assertThat(plan.size()).isLessThanOrEqualTo(1_024);
+      assertThat(plan.size()).isLessThanOrEqualTo(3_072);
       assertThat(copies).isLessThan(35_000);
       isDone = plan.isEmpty();
     }

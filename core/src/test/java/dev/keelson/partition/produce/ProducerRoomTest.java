@@ -233,7 +233,7 @@ class ProducerRoomTest {
     assertThat(spare.core().replicaManager().producers()).isEqualTo(producers).isGreaterThan(100);
   }
 
-  /** Each node has turns for eight moves at once. */
+  /** A node that lacks room takes eight moves at once. */
   @Test
   void movesThatWaitForRoomDoNotHoldUpARepair() {
     cluster = Simulation.setup(5).maxProducers(100).rebuildAfterNanos(seconds(10)).start();

@@ -1,36 +1,53 @@
 package dev.keelson.cli.common;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.status.NodeStatus.Disk;
 import dev.keelson.status.Words;
 import java.util.Map;
 
-/** Estimates what a drain has left to copy, and how long that takes at its rate so far. */
+/** Estimates what a drain has left to do, and how long that takes at its rate so far. */
 public final class DrainProgress {
+  /** To move even an empty replica takes about as long as to copy this much. */
+  private static final long REPLICA_BYTES = 1 << 20;
+
+  /** The first moves end together, so a shorter time shows no rate. */
+  private static final long SHORTEST_SAMPLE_NANOS = Nanos.seconds(3);
+
   private final int node;
-  private long mostBytes;
+  private long mostWork;
   private long mostAtNanos;
 
   public DrainProgress(int node) {
     this.node = node;
   }
 
-  /** A clause to append. It is empty if the node is down, since only the node knows its size. */
-  public String describe(Map<Integer, Disk> disks, long nowNanos) {
-    Disk drained = disks.get(node);
-    long copiedBytes = disks.values().stream().mapToLong(Disk::copiedBytes).sum();
-    long leftBytes = drained == null ? 0 : drained.storedBytes() - copiedBytes;
-    if (leftBytes <= 0) {
-      return "";
-    } else if (leftBytes >= mostBytes) {
-      mostBytes = leftBytes;
+  /** It gives no size if the node is down, since only the node knows that. */
+  public String describe(int replicas, Map<Integer, Disk> disks, long nowNanos) {
+    long leftBytes = bytesToCopy(disks);
+    String left =
+        Words.count(replicas, "replica")
+            + " left"
+            + (leftBytes == 0 ? "" : ", with %s to copy".formatted(Words.size(leftBytes)));
+    long work = leftBytes + replicas * REPLICA_BYTES;
+    if (work >= mostWork) {
+      mostWork = work;
       mostAtNanos = nowNanos;
-      return ", with %s to copy".formatted(Words.size(leftBytes));
     }
-    double bytesPerSecond =
-        1e9 * (double) (mostBytes - leftBytes) / (double) (nowNanos - mostAtNanos);
-    long seconds = (long) Math.ceil((double) leftBytes / bytesPerSecond);
-    String time = Words.span(1_000 * seconds);
-    return ", with %s to copy: about %s at %s/s"
-        .formatted(Words.size(leftBytes), time, Words.size((long) bytesPerSecond));
+    long tookNanos = nowNanos - mostAtNanos;
+    if (tookNanos < SHORTEST_SAMPLE_NANOS) {
+      return left;
+    }
+    double seconds = (double) tookNanos / 1e9 * (double) work / (double) (mostWork - work);
+    return left + ": about " + Words.span(1_000 * (long) Math.ceil(seconds));
+  }
+
+  private long bytesToCopy(Map<Integer, Disk> disks) {
+    Disk drained = disks.get(node);
+    if (drained == null) {
+      return 0;
+    }
+    long copiedBytes =
+        disks.values().stream().mapToLong(Disk::copiedBytes).sum() - drained.copiedBytes();
+    return Math.max(0, drained.storedBytes() - copiedBytes);
   }
 }

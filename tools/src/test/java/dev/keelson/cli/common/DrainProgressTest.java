@@ -13,15 +13,25 @@ class DrainProgressTest {
 
   @Test
   void unfinishedCopiesCountTowardsTheTimeLeft() {
-    assertThat(progress.describe(Map.of(1, disk(500, 0), 2, disk(70, 0)), seconds(5)))
-        .isEqualTo(", with 500.0 GB to copy");
-    assertThat(progress.describe(Map.of(1, disk(490, 0), 2, disk(90, 10)), seconds(55)))
-        .isEqualTo(", with 480.0 GB to copy: about 20 minutes at 400.0 MB/s");
+    assertThat(progress.describe(9, Map.of(1, disk(500, 0), 2, disk(70, 0)), seconds(5)))
+        .isEqualTo("9 replicas left, with 500.0 GB to copy");
+    assertThat(progress.describe(8, Map.of(1, disk(490, 0), 2, disk(90, 10)), seconds(55)))
+        .isEqualTo("8 replicas left, with 480.0 GB to copy: about 20 minutes");
   }
 
   @Test
-  void nothingIsGuessedOfANodeThatIsDown() {
-    assertThat(progress.describe(Map.of(2, disk(90, 10)), 0)).isEmpty();
+  void smallReplicasTakeTimeThoughTheBytesHaveGone() {
+    progress.describe(2_000, Map.of(1, disk(1, 0)), 0);
+
+    assertThat(progress.describe(1_990, Map.of(1, disk(0, 0)), seconds(10)))
+        .isEqualTo("1,990 replicas left: about 21 seconds");
+  }
+
+  @Test
+  void aNodeThatIsDownIsJudgedByItsNumberOfReplicas() {
+    assertThat(progress.describe(90, Map.of(2, disk(90, 10)), 0)).isEqualTo("90 replicas left");
+    assertThat(progress.describe(60, Map.of(2, disk(90, 10)), seconds(10)))
+        .isEqualTo("60 replicas left: about 20 seconds");
   }
 
   private static Disk disk(long storedGigabytes, long copiedGigabytes) {

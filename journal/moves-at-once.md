@@ -1,0 +1,44 @@
+# How many moves at once
+
+**The problem.** A dead node's 2,500 empty replicas took 384 s to rebuild (SC4). Each node had turns for eight moves, and the dead node was in every move. A move takes about 1.2 s even with nothing to copy, so a cluster of any size made 6.5 a second.
+
+The limit never set the rate of bytes: [the pace](store-paced-by-publishes.md) does. It is there so that large copies end one after another, and so that bookkeeping does not crowd out publishes.
+
+## Options
+
+| option | verdict |
+|---|---|
+| only stop counting the dead node | The survivors are in every move too. By arithmetic, three copysets make 20 a second. Not built. |
+| a window that grows with the moves that end, and knows no sizes | After many small partitions it would fill with hundreds of large ones, and none would end before the disk was full. Not built by itself. |
+| ask each leader for its partition's size | It needs a new message. The balancer's survey already has each node's total and its 32 largest replicas. |
+| charge a receiver the size by that survey, between 1 and 32 MB of 256 | Built, as `MoveBudget`. A replica that the survey does not name counts as the mean of such replicas. Where that mean is too high, the bytes take longer than the bookkeeping anyway. |
+
+The three kinds of move and the three roles of a full node became one key, the *lane*.
+
+## What each step gained
+
+Nine nodes of 256 MB in three racks shared four cores, with the data in memory. Times are from the moment when the node was marked away, and include 3 s before the plan. These are single runs.
+The last column is `ManyFailuresTest`, where a third of 30 simulated nodes are lost, and the cores are 25 times slower than real ones.
+
+| | seconds for 2,511 | p99 meanwhile, against 7 to 10 ms before | simulated p99; longest wait |
+|---|---|---|---|
+| 0.5.0's rule | 7 a second, so about 360 | not read | 61; 124 ms |
+| the budget, and a sample that favours repairs | 11 | | |
+| and at most 24 starts for a receiver in a round of 200 ms | 15 | | 205; 765 |
+| and a receiver's starts begin at 2, and rise as it finishes moves | 20 | 27 ms | 141; 587 |
+| and the same for the whole cluster, from 8 to 96 | LAST | 119; 413 |
+
+**The price** is that the same work is done in less time. Publishes on starved cores feel it more, for seconds and not for minutes.
+
+**Wrong guess.** I first read a p99 of 50 ms, and blamed the bursts of starts. It was as high with no rebuild: my script asked for the status every second. The figures above are from seconds without that.
+
+**The sample.** A plan for over 4,096 partitions saw 1,024 of them, in equal parts for each copyset and for each move under way. On 120 nodes that would be about 25 of a dead node's partitions. It now sees up to 2,048 more that must leave a node.
+
+## Not done
+
+- With an archive a move copies little, but is charged the replica's whole size. It then goes eight to a receiver.
+- A dead node still has at most [twelve receivers](store-paced-by-publishes.md#a-rebuild-on-many-nodes), since its six surviving peers feed no more.
+
+## A drain's estimate
+
+It divided the bytes left by their rate so far, and said 19 seconds with half an hour to go, since small replicas take time and have no bytes. Each replica now counts as 1 MB more.
