@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.store.disk.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.Tag;

@@ -46,7 +46,10 @@ public final class ReplicaSizes {
     return named != null
         ? OptionalLong.of(named)
         : (placement.isMoving() ? placement.replicasBeforeMove() : placement.replicas())
-            .stream().filter(unnamedBytesByNode::containsKey).mapToLong(unnamedBytesByNode::get).max();
+            .stream()
+                .filter(unnamedBytesByNode::containsKey)
+                .mapToLong(unnamedBytesByNode::get)
+                .max();
   }
 
   public long meanNodeBytes() {

@@ -96,7 +96,9 @@ final class MoveBudget {
     receiversOf(move).forEach(incoming::incrementAndGet);
   }
 
-  /** A move that adds no replica, such as a change of the preferred leader, counts on all its nodes. */
+  /**
+   * A move that adds no replica, such as a change of the preferred leader, counts on all its nodes.
+   */
   private static List<Integer> receiversOf(Placement move) {
     var nodes = new ArrayList<>(move.joining().isEmpty() ? move.replicas() : move.joining());
     nodes.add(WHOLE_CLUSTER);
@@ -113,7 +115,9 @@ final class MoveBudget {
         long bytes = joining.contains(node) ? sizes.bytesOf(move).orElse(MOST_CHARGE_BYTES) : 0;
         charges.put(
             new Account(node, lane),
-            awaitsRoom(move, node) ? MOST_CHARGE_BYTES : Math.clamp(bytes, LEAST_CHARGE_BYTES, MOST_CHARGE_BYTES));
+            awaitsRoom(move, node)
+                ? MOST_CHARGE_BYTES
+                : Math.clamp(bytes, LEAST_CHARGE_BYTES, MOST_CHARGE_BYTES));
       }
     }
     return charges;

@@ -76,7 +76,8 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     this.loop = loop;
     this.health = health;
     this.placer = placer;
-    budget = new MoveBudget(health::isUp, node -> stalled.contains(node), health::keepsMovesWaiting);
+    budget =
+        new MoveBudget(health::isUp, node -> stalled.contains(node), health::keepsMovesWaiting);
     leaderless = new LeaderlessMoves(loop, leaders);
     rebuildAfterNanos = settings.rebuildAfterNanos();
     growsController = settings.growsController();
