@@ -27,6 +27,13 @@ The referee's `slow-disk`, on a machine of 32 cores that ran nothing else, in th
 
 In 28b409d9's third run, which failed, the machine's cores waited 832 s for their host. There is no difference beyond the noise.
 
+Its `steady`, in the same way, with ab645181:
+
+| | 28b409d9 | new |
+|---|---|---|
+| p99, ms | 5.4; 5.5; 5.6 | 5.5; 5.4; 5.5 |
+| messages a CPU-second | 3,542; 3,571; 3,502 | 3,585; 3,750; 3,558 |
+
 Its `transactions`, in the same way, with 4a361ffc:
 
 | | 28b409d9 | new |
