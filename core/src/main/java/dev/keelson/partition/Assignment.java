@@ -72,9 +72,22 @@ public record Assignment(
         .distinct();
   }
 
-  /** Whether a slot, wanted or leaving, has this member id when its node is at that incarnation. */
+  /** A slot may be named twice. */
+  public List<ReplicaSlot> slotsAndSpares() {
+    return spares.isEmpty()
+        ? slots
+        : Stream.concat(slots.stream(), spares.stream().map(Spare::slot)).toList();
+  }
+
+  public boolean hasSpareOn(int node) {
+    return spares.stream().anyMatch(spare -> spare.slot.node == node);
+  }
+
+  /** Whether a slot of any kind has this member id when its node is at that incarnation. */
   public boolean holds(long member, int incarnation) {
-    return isAmong(slots, member, incarnation) || isAmong(leaving, member, incarnation);
+    return isAmong(slots, member, incarnation)
+        || isAmong(leaving, member, incarnation)
+        || spares.stream().anyMatch(spare -> spare.slot.member(incarnation) == member);
   }
 
   private static boolean isAmong(List<ReplicaSlot> slots, long member, int incarnation) {

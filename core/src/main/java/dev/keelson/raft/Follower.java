@@ -29,6 +29,7 @@ final class Follower implements Role {
   private long verified;
 
   private long acknowledged;
+  private boolean saidItLacksHistory;
 
   /** The highest index that this leader has said is committed. */
   private long leaderCommit;
@@ -177,9 +178,11 @@ final class Follower implements Role {
 
   private void acknowledge(boolean evenIfNothingNew) {
     long durable = Math.min(log.durableIndex(), verified);
-    if (durable > acknowledged || evenIfNothingNew) {
+    boolean lacksHistory = raft.stateMachine.lacksHistory();
+    if (durable > acknowledged || evenIfNothingNew || (saidItLacksHistory && !lacksHistory)) {
       acknowledged = durable;
-      raft.host.send(leader, new AppendResponse(raft.term(), durable, verified));
+      saidItLacksHistory = lacksHistory;
+      raft.host.send(leader, new AppendResponse(raft.term(), durable, verified, lacksHistory));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.raft;
 
+import dev.keelson.raft.Membership.Spare;
 import dev.keelson.raft.Message.AppendEntries;
 import dev.keelson.raft.Message.AppendRejected;
 import dev.keelson.raft.Message.AppendResponse;
@@ -10,6 +11,7 @@ import dev.keelson.raft.Message.Resigned;
 import dev.keelson.raft.Message.StaleTerm;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +29,10 @@ final class Leader implements Role {
   private final long termStartIndex;
 
   /**
-   * A learner leads only to give the voters its log, and steps down once an entry of its own has
-   * committed.
+   * False for a learner, and for a replica that lacks history. Those lead only to give the voters
+   * their log, and step down once an entry of their own has committed.
    */
-  private final boolean voter;
+  private final boolean serves;
 
   private @Nullable Transfer transfer;
   private long reelectAtNanos = NEVER;
@@ -61,7 +63,7 @@ final class Leader implements Role {
     this.host = raft.host;
     this.term = raft.term();
     this.termStartIndex = log.lastIndex() + 1;
-    this.voter = raft.isVoter();
+    this.serves = raft.isVoter() && !raft.stateMachine.lacksHistory();
     this.commitAtLastCheck = log.commitIndex();
     this.progressAtNanos = host.nanos();
   }
@@ -123,11 +125,12 @@ final class Leader implements Role {
   /**
    * Asks whether the follower has the entry before its next index. If the log no longer has that
    * entry, the follower needs a snapshot, which waits for the host as entries do. So does an empty
-   * follower, if that spares it entries.
+   * follower, if that saves it entries, and a spare that has yet to reach its start.
    */
   private void probe(Progress follower) {
     follower.probed(host.nanos());
-    if (follower.next > (follower.next == 1 ? snapshotBase() : log.baseIndex())) {
+    if (follower.next > (follower.next == 1 ? snapshotBase() : log.baseIndex())
+        && awaitedStartOf(follower) == null) {
       sendAppend(follower, true, List.of());
     } else {
       follower.awaitsSnapshot = true;
@@ -139,14 +142,28 @@ final class Leader implements Role {
     return Math.max(log.baseIndex(), raft.stateMachine.skippableIndex());
   }
 
+  /** A spare only ever starts where the membership says, also when its disk has gone back. */
+  private @Nullable Spare awaitedStartOf(Progress follower) {
+    Spare spare = raft.membership().spare(follower.member);
+    return spare != null && spare.index() >= follower.next && spare.index() > snapshotBase()
+        ? spare
+        : null;
+  }
+
   int sendSnapshot(Progress follower) {
+    Raft.check(!raft.stateMachine.lacksHistory(), "a snapshot would pass on what its sender lacks");
     Raft.check(
         follower.awaitsSnapshot || follower.next <= snapshotBase(),
         "a snapshot goes only where it is needed");
-    long base = snapshotBase();
+    Spare spare = awaitedStartOf(follower);
+    long base = spare == null ? snapshotBase() : spare.index();
+    follower.reportedDurable = 0;
     follower.probed(host.nanos());
     follower.next = base + 1;
-    ByteBuffer state = raft.stateMachine.encodeState(base);
+    ByteBuffer state =
+        spare == null
+            ? raft.stateMachine.encodeState(base)
+            : raft.stateMachine.encodeStateFor(spare);
     int bytes = state.remaining();
     host.send(
         follower.member,
@@ -156,7 +173,8 @@ final class Leader implements Role {
             log.termAt(base),
             raft.stateMachine.stateIndex(),
             raft.committedMembership(),
-            state));
+            state,
+            spare != null));
     return bytes;
   }
 
@@ -194,6 +212,8 @@ final class Leader implements Role {
   private void onAppendResponse(Progress follower, AppendResponse response) {
     Raft.check(response.verified() <= log.lastIndex(), "a follower verifies only what was sent");
     follower.durable = Math.max(follower.durable, response.durable());
+    follower.reportedDurable = response.durable();
+    follower.lacksHistory = response.lacksHistory();
     highestAcknowledged = Math.max(highestAcknowledged, response.durable());
     if (!follower.isStreaming()) {
       follower.startStreaming(response.verified());
@@ -239,7 +259,7 @@ final class Leader implements Role {
    */
   private void advanceCommit() {
     if (first != null && highestAcknowledged <= committedHere) {
-      return; // So it is for two of each entry's three syncs.
+      return; // No follower has acknowledged anything new, so nothing can commit.
     }
     long durableOnMajority = durableOnMajority();
     boolean isDue = durableOnMajority >= termStartIndex && durableOnMajority > log.commitIndex();
@@ -253,7 +273,7 @@ final class Leader implements Role {
         followers.forEach(this::announceCommit);
         host.changed();
       }
-      if (!voter) {
+      if (!serves) {
         raft.stepDown();
       }
     }
@@ -330,7 +350,7 @@ final class Leader implements Role {
   }
 
   boolean isAccepting() {
-    return voter && transfer == null;
+    return serves && transfer == null;
   }
 
   long stuckNanos() {
@@ -348,6 +368,7 @@ final class Leader implements Role {
       // The follower may come back with less than it had, so its acknowledgments of uncommitted
       // entries count only once it has repeated them.
       follower.durable = Math.min(follower.durable, log.commitIndex());
+      follower.reportedDurable = 0;
       follower.heard(host.nanos());
       probeFromEnd(follower);
       checkQuorum();
@@ -364,6 +385,9 @@ final class Leader implements Role {
       transfer = null;
       host.changed();
     }
+    if (transfer == null && raft.stateMachine.lacksHistory()) {
+      handOverToAWholeVoter();
+    }
     if (readIndexRefused && host.mayCommit()) {
       countReadIndexResponses();
     }
@@ -377,6 +401,21 @@ final class Leader implements Role {
     } else if (nowNanos >= nextCheckAtNanos) {
       checkFollowers(nowNanos);
     }
+  }
+
+  /**
+   * A spare cannot wait for a commit. During a swap that may need a voter which is behind the
+   * spare's start, and which only a whole leader can help.
+   */
+  private void handOverToAWholeVoter() {
+    followers.stream()
+        .filter(each -> each.voter && each.isStreaming() && mayLeadAfterThis(each))
+        .min(Comparator.comparingInt(Progress::failedTransfers))
+        .ifPresent(this::transferTo);
+  }
+
+  boolean mayLeadAfterThis(Progress follower) {
+    return !follower.lacksHistory && raft.election.couldWin(follower.member);
   }
 
   @Override

@@ -26,6 +26,8 @@ public sealed interface Message {
   /**
    * Restarts a follower that is behind the start of the leader's log. The state may be newer than
    * the base, so that the follower can still be sent every entry that the leader has kept.
+   *
+   * @param startsSpare whether the base is a spare's start, so that the follower will lack history
    */
   record InstallSnapshot(
       long term,
@@ -33,8 +35,19 @@ public sealed interface Message {
       long baseTerm,
       long stateIndex,
       Membership membership,
-      ByteBuffer state)
-      implements FromLeader {}
+      ByteBuffer state,
+      boolean startsSpare)
+      implements FromLeader {
+    public InstallSnapshot(
+        long term,
+        long baseIndex,
+        long baseTerm,
+        long stateIndex,
+        Membership membership,
+        ByteBuffer state) {
+      this(term, baseIndex, baseTerm, stateIndex, membership, state, false);
+    }
+  }
 
   /**
    * Asks a follower that has the log up to {@code lastIndex} to campaign above {@code aboveTerm}.
@@ -48,9 +61,14 @@ public sealed interface Message {
 
   /**
    * The follower's log matches the leader's up to {@code verified}, and is fsynced up to {@code
-   * durable}.
+   * durable}. For {@code lacksHistory}, see {@link StateMachine#lacksHistory}.
    */
-  record AppendResponse(long term, long durable, long verified) implements InTerm {}
+  record AppendResponse(long term, long durable, long verified, boolean lacksHistory)
+      implements InTerm {
+    public AppendResponse(long term, long durable, long verified) {
+      this(term, durable, verified, false);
+    }
+  }
 
   /** The follower does not have {@code prevIndex}. The logs may agree at the hint. */
   record AppendRejected(long term, long prevIndex, long hintIndex, long hintTerm)

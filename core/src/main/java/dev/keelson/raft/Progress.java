@@ -19,6 +19,13 @@ public final class Progress {
   /** The match index: how far the follower has fsynced this leader's log. */
   long durable;
 
+  /**
+   * As {@link #durable}, but only what the follower has last said on its present link. A disk that
+   * went back, or a snapshot, can take away even committed entries.
+   */
+  long reportedDurable;
+
+  boolean lacksHistory;
   long commitSent;
   int failedTransfers;
   long readIndexRound;
@@ -53,6 +60,11 @@ public final class Progress {
 
   public long durableIndex() {
     return durable;
+  }
+
+  /** Whether the follower has lately said that it has fsynced all up to the index, with no gap. */
+  public boolean hasAllUpTo(long index) {
+    return reportedDurable >= index && !lacksHistory;
   }
 
   /** The last ReadIndex round that the follower has answered in this term. */

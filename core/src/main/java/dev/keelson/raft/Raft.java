@@ -210,7 +210,38 @@ public final class Raft {
    * changes by different leaders could leave majorities that do not overlap (safety rule 9).
    */
   public boolean canChangeMembership() {
-    return isAccepting() && isEstablished() && membership().index() <= log.commitIndex();
+    return canChangeVoters() && membership().index() <= log.commitIndex();
+  }
+
+  /**
+   * As {@link #canChangeMembership}, but changes that left the voters alone need not have
+   * committed. Beside two slow disks, each commit takes seconds.
+   */
+  public boolean canChangeVoters() {
+    return isAccepting() && isEstablished() && membership().hasVotersOf(committedMembership());
+  }
+
+  /**
+   * The rule that makes spares safe: at most one of the new voters lacks history, and a majority of
+   * them have fsynced all that it lacks. A swap is judged when it begins. See
+   * journal/spares-model.md.
+   */
+  public boolean keepsHistory(Membership next) {
+    if (next.spares().isEmpty() || membership().swapping() || next.hasVotersOf(membership())) {
+      return true;
+    }
+    Membership after = next.swapping() ? next.without(next.predecessor()) : next;
+    List<Membership.Spare> voting =
+        after.spares().stream().filter(spare -> after.voters().contains(spare.member())).toList();
+    if (voting.size() != 1) {
+      return voting.isEmpty();
+    }
+    long lacked = voting.getFirst().index();
+    return after.isMajority(
+        voter ->
+            !after.isSpare(voter)
+                && (voter != self || log.durableIndex() >= lacked)
+                && isSelfOrFollower(voter, follower -> follower.hasAllUpTo(lacked)));
   }
 
   /**
@@ -218,7 +249,8 @@ public final class Raft {
    * the only voter two more: see {@link #sendableIndex}.
    */
   public void changeMembership(Membership next, long version) {
-    check(canChangeMembership(), "one membership change at a time");
+    check(canChangeVoters(), "one change of voters at a time");
+    check(keepsHistory(next), "what a spare lacks is on a majority of the voters");
     check(next.voters().contains(self), "a leader hands over before it is removed");
     var payload = ByteBuffer.allocate(next.encodedBytes());
     next.at(log.lastIndex() + 1, version).encode(payload);
@@ -266,7 +298,7 @@ public final class Raft {
     return isAccepting()
         && follower.isVoter()
         && follower.isCaughtUp()
-        && election.couldWin(follower.member());
+        && leading().mayLeadAfterThis(follower);
   }
 
   /** Stops taking entries and hands over (thesis 3.10). If that fails, it soon resumes. */

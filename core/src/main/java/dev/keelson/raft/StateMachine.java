@@ -48,6 +48,19 @@ public interface StateMachine {
   /** A snapshot, for a follower whose log is to start after the base or the skippable index. */
   ByteBuffer encodeState(long baseIndex);
 
+  /** A snapshot for a spare, whose log is to start where the membership says. */
+  default ByteBuffer encodeStateFor(Membership.Spare spare) {
+    return encodeState(spare.index());
+  }
+
+  /**
+   * Whether this replica began as a spare, and still lacks entries that the group must keep. It
+   * votes and can be elected, but then takes no proposal, and only hands over.
+   */
+  default boolean lacksHistory() {
+    return false;
+  }
+
   /** Replaces the log and the state with the leader's snapshot. */
   void install(Message.InstallSnapshot install);
 

@@ -56,6 +56,7 @@ public final class LocalFollower implements Confirmer {
     return assignment != null
         && !assignment.policy().compacts()
         && replica.raft().isVoter()
+        && !replica.lacksHistory()
         && replica.raft().sharesWithLeader(Math.max(1, replica.stateIndex()))
         && replica.stateIndex() == commitIndex
         && replica.log().termAt(commitIndex) == replica.raft().term();

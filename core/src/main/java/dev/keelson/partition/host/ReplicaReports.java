@@ -177,7 +177,9 @@ final class ReplicaReports {
         replica.log().generation(),
         replica.member(),
         replica.leaderNode() >= 0 && (awaited.isEmpty() || replica.mayCommit()),
-        replica.stateIndex() <= lastIndex && !replica.log().lacksRetainedData(),
+        replica.stateIndex() <= lastIndex
+            && !replica.log().lacksRetainedData()
+            && !replica.lacksHistory(),
         replica.log().commitIndex(),
         lastIndex,
         replica.log().termAt(lastIndex),

@@ -694,6 +694,7 @@ final class Shard {
     }
 
     void reconfigure(boolean reportDue) {
+      catchUpOnLinks();
       Assignment assignment = replica.assignment();
       if (replica.raft().isLeader()
           && Reconfiguration.advance(

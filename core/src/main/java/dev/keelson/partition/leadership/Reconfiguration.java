@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * also repairs lost and rolled-back disks. In that case the old member is removed first, since it
  * will never vote again, unless a majority of the voters that are left would be no majority of the
  * replicas. It then stays until the new member swaps with it.
+ *
+ * <p>While the partition has spares, {@link Lineup} chooses the steps.
  */
 public final class Reconfiguration {
   /** Says whether a new member's node has room for what the leader's replica holds. */
@@ -52,21 +54,22 @@ public final class Reconfiguration {
   /**
    * Takes the next step, if there is one. Returns whether a move has been completed.
    *
-   * @param areLogsSpare whether the replicas that are moved away have nothing that the bucket needs
+   * @param areLogsArchived whether the replicas that are moved away have nothing that the bucket
+   *     needs
    */
   public static boolean advance(
       Replica replica,
       LoopLinks links,
       RoomCheck room,
       Introductions introductions,
-      BooleanSupplier areLogsSpare) {
+      BooleanSupplier areLogsArchived) {
     Assignment assignment = replica.assignment();
     // A leader whose metadata is behind must not undo the changes that an earlier leader made.
     return assignment != null
-        && replica.raft().canChangeMembership()
+        && replica.raft().canChangeVoters()
         && assignment.version() >= replica.raft().membership().version()
         && new Reconfiguration(replica, assignment, links)
-            .advance(room, introductions, areLogsSpare);
+            .advance(room, introductions, areLogsArchived);
   }
 
   /** Whether the leader has no slot, and the next step is to remove it. */
@@ -91,6 +94,8 @@ public final class Reconfiguration {
     Membership now = replica.raft().membership();
     return assignment != null
         && !assignment.moving()
+        && assignment.spares().isEmpty()
+        && now.spares().isEmpty()
         && (assignment.slots().getFirst().node() == links.self()
             || !links.isUp(assignment.slots().getFirst().node()))
         && now.learners().isEmpty()
@@ -100,14 +105,24 @@ public final class Reconfiguration {
   }
 
   private boolean advance(
-      RoomCheck room, Introductions introductions, BooleanSupplier areLogsSpare) {
-    Membership next =
-        nextStep(room, voter -> !leavesWithItsLog(voter) || areLogsSpare.getAsBoolean());
+      RoomCheck room, Introductions introductions, BooleanSupplier areLogsArchived) {
+    LongPredicate mayLeave = member -> !leavesWithItsLog(member) || areLogsArchived.getAsBoolean();
+    boolean isCommitted = raft.canChangeMembership();
+    Membership next;
+    boolean isInPlace;
+    if (assignment.spares().isEmpty() && now.spares().isEmpty()) {
+      next = isCommitted ? nextStep(room, mayLeave) : null;
+      isInPlace = now.learners().isEmpty() && allSlotsVote();
+    } else {
+      var lineup = new Lineup(replica, assignment, links);
+      next = lineup.nextStep(member -> mayJoin(member, room), mayLeave);
+      isInPlace = lineup.isInPlace();
+    }
     boolean arrived =
         assignment.moving()
+            && isCommitted
+            && isInPlace
             && !now.swapping()
-            && now.learners().isEmpty()
-            && allSlotsVote()
             && now.voters().size() == assignment.slots().size();
     if (next == null && arrived && now.version() < assignment.version()) {
       next = now; // The version must be in the log before anyone deletes a replica.
@@ -146,7 +161,7 @@ public final class Reconfiguration {
     for (long voter : now.voters()) {
       if (voter != raft.self()
           && !hasSlot(voter)
-          && (allSlotsVote() || isReplacedAndSpare(voter))
+          && (allSlotsVote() || isReplacedAndNeedless(voter))
           && now.without(voter).isMajority(this::isCaughtUp)
           && mayLeave.test(voter)) {
         return now.without(voter);
@@ -155,7 +170,7 @@ public final class Reconfiguration {
     return null;
   }
 
-  private boolean isReplacedAndSpare(long voter) {
+  private boolean isReplacedAndNeedless(long voter) {
     return now.learners().stream().anyMatch(learner -> sameNode(learner, voter))
         && now.voters().size() > RecoveryPoint.minVotersOf(assignment.slots().size());
   }
@@ -164,6 +179,7 @@ public final class Reconfiguration {
   private boolean mayJoin(long member, RoomCheck room) {
     boolean isRepair =
         !assignment.moving()
+            || !assignment.spares().isEmpty()
             || awaitsVoters
             || now.voters().stream().anyMatch(voter -> sameNode(voter, member) || isLost(voter));
     return room.fitOn(replica, member, isRepair);
@@ -181,7 +197,7 @@ public final class Reconfiguration {
     if (former != null) {
       boolean canSwap =
           former != raft.self()
-              && !isReplacedAndSpare(former)
+              && !isReplacedAndNeedless(former)
               && now.isMajority(other -> other != former && isCaughtUp(other));
       return canSwap ? now.withSwap(former, learner) : null;
     } else if (now.voters().size() < assignment.slots().size()) {
@@ -189,7 +205,7 @@ public final class Reconfiguration {
     }
     // The leader goes last, as it must hand over before its swap can end.
     return now.voters().stream()
-        .filter(voter -> !hasSlot(voter) && canBeSpared(voter) && mayLeave.test(voter))
+        .filter(voter -> !hasSlot(voter) && mayShareVote(raft, voter) && mayLeave.test(voter))
         .min(Comparator.comparing(voter -> voter == raft.self()))
         .map(voter -> now.withSwap(voter, learner))
         .orElse(null);
@@ -222,7 +238,8 @@ public final class Reconfiguration {
    * unnoticed, and the shared vote would be lost with it. So the other voters should be a majority
    * by themselves, unless the partition has too few replicas for that.
    */
-  private boolean canBeSpared(long voter) {
+  static boolean mayShareVote(Raft raft, long voter) {
+    Membership now = raft.membership();
     return now.isMajority(
             other -> other != voter && raft.isSelfOrFollower(other, Progress::isStreaming))
         || now.voters().stream().allMatch(any -> raft.isSelfOrFollower(any, Progress::isStreaming));
@@ -243,18 +260,22 @@ public final class Reconfiguration {
     return leads ? null : now.without(now.predecessor());
   }
 
-  /**
-   * Whether the assignment wants this member. If the incarnation of the member's node is unknown,
-   * the member is assumed to be the present one.
-   */
   private boolean hasSlot(long member) {
     for (ReplicaSlot slot : assignment.slots()) {
-      if (slot.node() == nodeOf(member)) {
-        Integer incarnation = links.incarnationOf(slot.node());
-        return incarnation == null || slot.member(incarnation) == member;
+      if (isIn(slot, member, links)) {
+        return true;
       }
     }
     return false;
+  }
+
+  /** If the incarnation of the slot's node is unknown, the member is taken for the present one. */
+  static boolean isIn(ReplicaSlot slot, long member, LoopLinks links) {
+    if (slot.node() != nodeOf(member)) {
+      return false;
+    }
+    Integer incarnation = links.incarnationOf(slot.node());
+    return incarnation == null || slot.member(incarnation) == member;
   }
 
   private boolean allSlotsVote() {

@@ -85,7 +85,7 @@ public final class Cleanup {
       if (replica.log().commitIndex() >= proposedIndex) {
         decideOnceCommitsFlow(withReports(due()));
       }
-    } else if (node.links.isUp(leader)) {
+    } else if (node.links.isUp(leader) && !replica.lacksHistory()) {
       report(leader);
     }
   }

@@ -27,9 +27,12 @@ final class GivenUpEntries {
     this.replica = replica;
   }
 
-  /** As {@link RecoveryPoint#keptIndex}, unless the state has proved impossible to take back. */
+  /**
+   * As {@link RecoveryPoint#keptIndex}, unless the log lacks history, or the state has proved
+   * impossible to take back.
+   */
   long keptIndex(RecoveryPoint point, boolean isSurvivor) {
-    return cannotBeUndone
+    return cannotBeUndone || replica.lacksHistory()
         ? RecoveryPoint.NOTHING
         : point.keptIndex(replica.log(), replica.stateIndex(), isSurvivor);
   }

@@ -384,12 +384,27 @@ public final class LogComparison {
     StoredLog log = replica.log();
     return !silent.isEmpty()
         && log.lastIndex() > 0
+        && haveSparesReported(silent)
         && best.membership().index() <= best.end().index()
         && best.membership().isMajority(voter -> !silent.contains(voter))
         && others.stream()
             .filter(voter -> !silent.contains(voter))
             .filter(voter -> !isTrustedSuccessor(voter, best.membership(), silent))
             .allMatch(witness -> silent.stream().allMatch(absent -> standsInFor(witness, absent)));
+  }
+
+  /**
+   * A witness does not speak for a spare, which may have got a vote that only this disk and the
+   * silent node knew of. The metadata that lets a witness count names every spare.
+   */
+  private boolean haveSparesReported(List<Long> silent) {
+    Versions newest = directory.versionsOf(replica.partitionId());
+    return newest != null
+        && newest.assignment() <= assignment().version()
+        && assignment().spares().stream()
+            .map(spare -> spare.slot().node())
+            .filter(node -> node != links.self() && nodesOf(silent).noneMatch(id -> id == node))
+            .allMatch(node -> reportFrom(node) != null);
   }
 
   /**

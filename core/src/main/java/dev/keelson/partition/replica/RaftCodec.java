@@ -62,11 +62,15 @@ public final class RaftCodec {
         type(out, 0).putLong(m.prevIndex()).putLong(m.prevTerm()).putLong(m.commit());
         encode(m.entries(), out.put(flag(m.probe())));
       }
-      case AppendResponse m -> type(out, 1).putLong(m.durable()).putLong(m.verified());
+      case AppendResponse m ->
+          type(out, m.lacksHistory() ? 13 : 1).putLong(m.durable()).putLong(m.verified());
       case AppendRejected m ->
           type(out, 2).putLong(m.prevIndex()).putLong(m.hintIndex()).putLong(m.hintTerm());
       case InstallSnapshot m -> {
-        type(out, 3).putLong(m.baseIndex()).putLong(m.baseTerm()).putLong(m.stateIndex());
+        type(out, m.startsSpare() ? 14 : 3)
+            .putLong(m.baseIndex())
+            .putLong(m.baseTerm())
+            .putLong(m.stateIndex());
         m.membership().encode(out).put(m.state().duplicate());
       }
       case TimeoutNow m -> type(out, 4).putLong(m.lastIndex()).putLong(m.aboveTerm());
@@ -90,9 +94,9 @@ public final class RaftCodec {
         yield new AppendEntries(
             term, prev, natural(in), natural(in), flag(in), entries(prev + 1, in));
       }
-      case 1 -> new AppendResponse(term, natural(in), natural(in));
+      case 1, 13 -> new AppendResponse(term, natural(in), natural(in), type == 13);
       case 2 -> new AppendRejected(term, natural(in), natural(in), natural(in));
-      case 3 -> install(term, in);
+      case 3, 14 -> install(term, in, type == 14);
       case 4 -> new TimeoutNow(term, natural(in), natural(in));
       case 5 -> new ReadIndex(term, natural(in));
       case 6 -> new ReadIndexResponse(term, natural(in));
@@ -110,10 +114,16 @@ public final class RaftCodec {
    * The snapshot's state is decoded here as a check, so that a log is never replaced with what
    * cannot be read.
    */
-  private static InstallSnapshot install(long term, ByteBuffer in) {
+  private static InstallSnapshot install(long term, ByteBuffer in, boolean startsSpare) {
     var install =
         new InstallSnapshot(
-            term, natural(in), natural(in), natural(in), Membership.decode(in), in.slice());
+            term,
+            natural(in),
+            natural(in),
+            natural(in),
+            Membership.decode(in),
+            in.slice(),
+            startsSpare);
     require(
         install.stateIndex() >= install.baseIndex(), "a snapshot is older than its log's start");
     long baseOffset = natural(in);

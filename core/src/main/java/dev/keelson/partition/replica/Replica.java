@@ -98,6 +98,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   private static final byte SNAPSHOT_VERSION = 2;
 
+  /** From feature level 7 on, for a replica that lacks history. Its start comes first. */
+  private static final byte SPARES_SNAPSHOT_VERSION = 3;
+
   /** Bounds the heap for their endings, if the state has forgotten those, to about 8 MB. */
   private static final int TRANSACTIONS_PER_COMPACTION = 1 << 16;
 
@@ -129,6 +132,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private long resumeOffset = Long.MAX_VALUE;
 
   private long trimmedInTerm = -1;
+
+  /** The offset at which this replica began as a spare, or 0 once it lacks nothing below that. */
+  private long lacksBelowOffset;
 
   /**
    * Whether the log has lost nothing since this replica was last elected. If it has, a follower may
@@ -170,10 +176,12 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     Membership membership = Membership.NONE;
     if (snapshot.state().length > 0) {
       var in = ByteBuffer.wrap(snapshot.state());
-      if (Byte.toUnsignedInt(in.get()) > SNAPSHOT_VERSION) {
+      int version = Byte.toUnsignedInt(in.get());
+      if (version > SPARES_SNAPSHOT_VERSION) {
         throw new IllegalStateException(
             "partition " + partitionId + " was stored by a newer Keelson");
       }
+      lacksBelowOffset = version == SPARES_SNAPSHOT_VERSION ? in.getLong() : 0;
       membership = Membership.decode(in);
       state = PartitionState.decode(snapshot.index(), in);
     }
@@ -187,6 +195,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
           state.appended(entry);
         });
     state.commit(log.commitIndex());
+    lacksBelowOffset = Math.min(lacksBelowOffset, log.startOffset());
+    noteIfWhole();
     log.allow(state.cleanup());
     log.attach(this);
   }
@@ -241,7 +251,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** The nodes that have a copy of the partition, or are to have one. A node may be named twice. */
   public int[] nodes() {
     List<Long> members = raft.membership().members();
-    List<ReplicaSlot> slots = assignment == null ? List.of() : assignment.slots();
+    List<ReplicaSlot> slots = assignment == null ? List.of() : assignment.slotsAndSpares();
     int[] nodes = new int[members.size() + slots.size()];
     Arrays.setAll(
         nodes, i -> i < slots.size() ? slots.get(i).node() : nodeOf(members.get(i - slots.size())));
@@ -338,6 +348,31 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     state.resumeAt(log.serviceMillis(), false);
     log.reset(base, startOffset, snapshot());
     log.allow(state.cleanup());
+  }
+
+  /**
+   * Such a replica sends no snapshot, serves no reader, does not compact, and must let nobody take
+   * its start for the partition's. A trim, the bucket or a copy of the history ends that.
+   */
+  @Override
+  public boolean lacksHistory() {
+    return lacksBelowOffset > 0;
+  }
+
+  /** All that the log now has before the spare's start is durable. */
+  public void onHistoryCopied() {
+    lacksBelowOffset = Math.min(lacksBelowOffset, log.startOffset());
+    noteIfWhole();
+    raft.onDurable();
+  }
+
+  private void noteIfWhole() {
+    if (lacksBelowOffset <= state.unarchivedOffset()) {
+      lacksBelowOffset = 0;
+    }
+    if (assignment != null && !isFenced()) {
+      log.compact(compactionFor(assignment.policy()));
+    }
   }
 
   void copyRetainedDataIfLacking() {
@@ -455,7 +490,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   }
 
   private StoredLog.@Nullable Compaction compactionFor(CleanupPolicy policy) {
-    if (!policy.compacts()) {
+    if (!policy.compacts() || lacksHistory()) {
       return null;
     }
     return new StoredLog.Compaction(
@@ -794,7 +829,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   @Override
   public long electionDelayNanos() {
     return listener.electionDelayNanos()
-        + (log.lacksRetainedData() ? INCOMPLETE_DELAY_NANOS : 0)
+        + (log.lacksRetainedData() || lacksHistory() ? INCOMPLETE_DELAY_NANOS : 0)
         + (campaignsLast() ? STALLED_DISK_DELAY_NANOS : 0);
   }
 
@@ -888,6 +923,12 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   }
 
   @Override
+  public ByteBuffer encodeStateFor(Membership.Spare spare) {
+    state.setTime(log.serviceMillis());
+    return state.encode(Long.BYTES, 0).putLong(0, spare.offset()).flip();
+  }
+
+  @Override
   public boolean isContradictedBy(Message.InstallSnapshot install) {
     if (isController() || state.endOffset() == 0 || install.stateIndex() < stateIndex()) {
       return false;
@@ -920,6 +961,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     differsFromLeader = false;
     state.resumeAt(log.serviceMillis(), false);
     mayKeepItsEpoch = false;
+    lacksBelowOffset = install.startsSpare() ? base.offset() : 0;
+    noteIfWhole();
     log.reset(base, in.hasRemaining() ? in.getLong() : base.offset(), snapshot());
     log.allow(state.cleanup());
     listener.onEntriesLost(0);
@@ -958,6 +1001,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     if (!state.cleanup().equals(before)) {
       log.allow(state.cleanup());
     }
+    if (lacksHistory() && lacksBelowOffset <= state.unarchivedOffset()) {
+      noteIfWhole();
+    }
     listener.onCommit();
   }
 
@@ -975,8 +1021,12 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   @SuppressWarnings("ByteBufferBackingArray") // The state allocates it, at just this size.
   public Snapshot snapshot() {
     Membership membership = raft.committedMembership();
-    ByteBuffer out = state.encode(1 + membership.encodedBytes(), 0).rewind();
-    membership.encode(out.put(SNAPSHOT_VERSION));
+    int headBytes = 1 + (lacksHistory() ? Long.BYTES : 0) + membership.encodedBytes();
+    ByteBuffer out = state.encode(headBytes, 0).rewind();
+    membership.encode(
+        lacksHistory()
+            ? out.put(SPARES_SNAPSHOT_VERSION).putLong(lacksBelowOffset)
+            : out.put(SNAPSHOT_VERSION));
     return new Snapshot(state.appliedIndex(), out.array());
   }
 

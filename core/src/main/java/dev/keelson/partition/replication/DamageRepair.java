@@ -44,6 +44,8 @@ public final class DamageRepair {
   /** A reply of this length is {@link Compacted}. */
   private static final int COMPACTED_BYTES = 1;
 
+  private static final Base NO_BASE = new Base(0, 0, 0);
+
   private record Request(long partitionId, long index) {}
 
   /** What a peer answers. */
@@ -101,7 +103,7 @@ public final class DamageRepair {
   }
 
   public boolean maySendSnapshot(Replica leader) {
-    return holes.maySendSnapshot(leader);
+    return !leader.lacksHistory() && holes.maySendSnapshot(leader);
   }
 
   /** Also copies the retained data, if the replica lacks it. */
@@ -244,7 +246,10 @@ public final class DamageRepair {
     Replica replica = replicas.apply(partitionId);
     // A log from before a recovery may differ from the caller's, even if it has yet to hear of
     // that.
-    if (replica == null || replica.isFenced() || !replica.mayCommit()) {
+    if (replica == null
+        || replica.isFenced()
+        || !replica.mayCommit()
+        || (replica.lacksHistory() && wanted <= replica.log().baseIndex())) {
       serveSetAside(replica, wanted, reply, () -> reply.accept(ByteBuffer.allocate(0)));
       return;
     }
@@ -252,7 +257,8 @@ public final class DamageRepair {
       reply.accept(ByteBuffer.allocate(COMPACTED_BYTES));
       return;
     }
-    Base base = replica.log().base();
+    // The caller gives up what lies before this base, so a spare must not name its own.
+    Base base = replica.lacksHistory() ? NO_BASE : replica.log().base();
     long index = Math.max(wanted, base.index() + 1);
     Consumer<List<Entry>> send = entries -> reply.accept(encode(base, index, entries));
     if (index == wanted && !holdsCommitted(replica, index)) {
@@ -291,7 +297,7 @@ public final class DamageRepair {
           List<Entry> entries =
               found.stream().filter(each -> each.term() > 0 && each.index() <= lastIndex).toList();
           if (!entries.isEmpty()) {
-            reply.accept(encode(new Base(0, 0, 0), index, entries));
+            reply.accept(encode(NO_BASE, index, entries));
           } else if (index <= assignment.recovery().commitIndex()
               && assignment.recovery().savedOffset() > 0) {
             offerCompacted(assignment, reply, otherwise);

@@ -1,9 +1,12 @@
 package dev.keelson.partition.replication;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+import static java.util.Objects.requireNonNull;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
@@ -11,6 +14,7 @@ import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
+import dev.keelson.raft.Membership;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,7 +93,10 @@ public final class HoleFiller {
   }
 
   private static boolean isComparable(Replica replica) {
-    return !replica.log().lacksRetainedData() && !replica.isDeleted() && !replica.isFenced();
+    return !replica.log().lacksRetainedData()
+        && !replica.lacksHistory()
+        && !replica.isDeleted()
+        && !replica.isFenced();
   }
 
   /** A snapshot would pass the leader's hole on, and destroy what the follower has of it. */
@@ -98,11 +105,66 @@ public final class HoleFiller {
   }
 
   void review(Replica replica) {
-    if (hasHole(replica)) {
+    if (replica.lacksHistory()) {
+      copyHistoryIfDue(replica);
+    } else if (hasHole(replica)) {
       survey(replica);
     } else if (!settled.isEmpty()) {
       settled.remove(replica);
     }
+  }
+
+  /** A spare copies its history only once it is to stay, and goes on voting meanwhile. */
+  private void copyHistoryIfDue(Replica spare) {
+    Assignment assignment = spare.assignment();
+    int leader = spare.leaderNode();
+    Membership members = spare.raft().membership();
+    if (assignment == null
+        || !links.isUp(leader)
+        || !(assignment.slots().contains(new ReplicaSlot(links.self(), spare.log().generation()))
+            || (members.contains(spare.member()) && !members.isSpare(spare.member())))
+        || !underWay.add(spare)) {
+      return;
+    }
+    ask(
+        leader,
+        new Question(spare.partitionId(), 0),
+        range -> {
+          if (range == null
+              || spare.isDeleted()
+              || spare.isFenced()
+              || !spare.lacksHistory()
+              || range.logStartOffset >= spare.log().startOffset()) {
+            endLater(spare);
+            return;
+          }
+          copier.refill(
+              spare,
+              leader,
+              range.logStartOffset,
+              source -> {
+                if (source >= 0 && !spare.isDeleted()) {
+                  spare.onHistoryCopied();
+                }
+                endLater(spare);
+              });
+        });
+  }
+
+  private void ask(int peer, Question question, Consumer<@Nullable Range> done) {
+    links
+        .rpc()
+        .call(
+            peer,
+            Service.LOG_RANGE,
+            question.encode(),
+            REPLY_WITHIN_NANOS,
+            in -> decodeRange(peer, in),
+            reply -> done.accept(reply == null ? null : reply.orElse(null)));
+  }
+
+  private void endLater(Replica replica) {
+    loop.schedule(PAUSE_NANOS, () -> underWay.remove(replica));
   }
 
   private void survey(Replica replica) {
@@ -146,6 +208,7 @@ public final class HoleFiller {
           Arrays.stream(replica.nodes())
               .distinct()
               .filter(node -> node != links.self() && !directory.isDead(node))
+              .filter(node -> !requireNonNull(replica.assignment()).hasSpareOn(node))
               .boxed()
               .toList();
     }
@@ -166,22 +229,17 @@ public final class HoleFiller {
           end();
           return;
         }
-        links
-            .rpc()
-            .call(
-                peer,
-                Service.LOG_RANGE,
-                new Question(replica.partitionId(), setAsideBelow).encode(),
-                REPLY_WITHIN_NANOS,
-                in -> decodeRange(peer, in),
-                reply -> {
-                  if (reply == null || reply.isEmpty()) {
-                    end();
-                  } else {
-                    ranges.add(reply.get());
-                    askInTurn(nodes, setAsideBelow, then);
-                  }
-                });
+        ask(
+            peer,
+            new Question(replica.partitionId(), setAsideBelow),
+            range -> {
+              if (range == null) {
+                end();
+              } else {
+                ranges.add(range);
+                askInTurn(nodes, setAsideBelow, then);
+              }
+            });
       }
     }
 
@@ -245,7 +303,7 @@ public final class HoleFiller {
     }
 
     private void end() {
-      loop.schedule(PAUSE_NANOS, () -> underWay.remove(replica));
+      endLater(replica);
     }
   }
 

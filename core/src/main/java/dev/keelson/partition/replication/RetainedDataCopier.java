@@ -316,6 +316,8 @@ final class RetainedDataCopier {
           request.offset,
           PIECE_BYTES,
           found -> reply.accept(encode(pieceOf(found, request, point.savedOffset()))));
+    } else if (replica.lacksHistory()) {
+      reply.accept(ByteBuffer.allocate(0)); // The caller would take its start for retention's.
     } else {
       replica.log().readPiece(request.offset, PIECE_BYTES, piece -> reply.accept(encode(piece)));
     }

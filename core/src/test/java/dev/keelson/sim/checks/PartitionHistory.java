@@ -436,11 +436,21 @@ public final class PartitionHistory {
     }
     if ((!before.isEmpty() && !isOneStep(electoratesAt(previous), electoratesAt(change)))
         || lastCommittedHere.term != change.term
-        || (previous.membership != null && previous.membership.index() > lastCommittedHere.index)) {
+        || hasChangedVotersSince(lastCommittedHere, previous)) {
       throw MEMBERSHIP_CHANGES_SINGLY.broken(
           "%s of %s follows %s, with %s committed"
               .formatted(change, this, MemberIds.describe(before), lastCommittedHere));
     }
+  }
+
+  /** A change that leaves the voters alone moves no majority, so it need not have committed. */
+  private boolean hasChangedVotersSince(WrittenEntry earlier, WrittenEntry last) {
+    for (WrittenEntry at = last; at.index > earlier.index; at = at.previous()) {
+      if (!electoratesAt(at).equals(electoratesAt(earlier))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

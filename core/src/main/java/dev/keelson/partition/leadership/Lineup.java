@@ -1,0 +1,229 @@
+package dev.keelson.partition.leadership;
+
+import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+
+import dev.keelson.partition.Assignment;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.Assignment.Spare;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.node.LoopLinks;
+import dev.keelson.raft.Membership;
+import dev.keelson.raft.Progress;
+import dev.keelson.raft.Raft;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses who votes in a partition that has spares. Every member has a {@link Rank}, and a learner
+ * that has caught up takes the vote of the worst voter below it. That voter stays as a learner,
+ * with its log.
+ *
+ * <p>This is policy, so a wrong choice costs only time. {@link Raft#keepsHistory} is what keeps
+ * messages safe. See journal/spares.md.
+ */
+final class Lineup {
+  /** The best comes first. */
+  private enum Rank {
+    SOUND,
+    /** Well, but it is being moved away, or is a spare that is no longer wanted. */
+    UNWANTED,
+    /** Well as far as this leader sees, but the controller still wants a spare for its node. */
+    COVERED,
+    BAD,
+    /** Its disk or its slot is gone, so it will never answer. */
+    LOST
+  }
+
+  private final Replica replica;
+  private final Raft raft;
+  private final Membership now;
+  private final Assignment assignment;
+  private final LoopLinks links;
+
+  Lineup(Replica leader, Assignment assignment, LoopLinks links) {
+    this.replica = leader;
+    this.raft = leader.raft();
+    this.now = raft.membership();
+    this.assignment = assignment;
+    this.links = links;
+  }
+
+  /** Only while the leader {@linkplain Raft#canChangeVoters can change the voters}. */
+  @Nullable Membership nextStep(LongPredicate mayJoin, LongPredicate mayLeave) {
+    if (now.swapping()) {
+      return endSwap();
+    }
+    Membership next = betterVoters();
+    if (next == null) {
+      next = withNewcomer(mayJoin);
+    }
+    return next == null && raft.canChangeMembership() ? tidied(mayLeave) : next;
+  }
+
+  /** Whether the controller may drop the leaving slots and the unwanted spares. */
+  boolean isInPlace() {
+    return now.members().stream().allMatch(this::isWanted)
+        && areSlotsFilled()
+        && (assignment.leaving().isEmpty() || !doesSpareVote());
+  }
+
+  /** Each has a whole member, which votes unless a spare is wanted in its place. */
+  private boolean areSlotsFilled() {
+    return assignment.slots().stream()
+        .allMatch(
+            slot ->
+                (isCovered(slot.node()) ? now.members() : now.voters())
+                    .stream().anyMatch(member -> isIn(slot, member) && !now.isSpare(member)));
+  }
+
+  private boolean doesSpareVote() {
+    return now.voters().stream().anyMatch(now::isSpare);
+  }
+
+  /** Completes the swap or calls it off, which are both safe at any time. */
+  private @Nullable Membership endSwap() {
+    long successor = now.successor();
+    boolean leads = now.predecessor() == raft.self();
+    if (successor != raft.self()
+        && (!raft.isSelfOrFollower(successor, raft::isInTouch)
+            || rankOf(successor) == Rank.LOST
+            || (leads && isWanted(raft.self())))) {
+      return now.withoutVoteOf(successor);
+    }
+    return leads ? null : now.withoutVoteOf(now.predecessor());
+  }
+
+  private @Nullable Membership betterVoters() {
+    List<Long> worstFirst =
+        now.voters().stream()
+            .filter(voter -> rankOf(voter) != Rank.SOUND)
+            .filter(voter -> voter != raft.self() || !isWanted(voter))
+            .sorted(
+                Comparator.comparing(this::rankOf, Comparator.reverseOrder())
+                    .thenComparingLong(this::durableIndexOf))
+            .toList();
+    int surplus = now.voters().size() - assignment.slots().size();
+    Stream<Membership> steps;
+    if (surplus < 0) {
+      steps = candidates().map(now::withVoter);
+    } else if (surplus > 0) {
+      steps =
+          worstFirst.stream()
+              .filter(voter -> voter != raft.self())
+              .map(now::withoutVoteOf)
+              .filter(next -> next.isMajority(this::isCaughtUp));
+    } else {
+      steps =
+          worstFirst.stream()
+              .filter(voter -> Reconfiguration.mayShareVote(raft, voter))
+              .flatMap(
+                  voter ->
+                      candidates()
+                          .filter(learner -> outranks(learner, voter))
+                          .map(learner -> now.withSwap(voter, learner)));
+    }
+    return steps.filter(raft::keepsHistory).findFirst().orElse(null);
+  }
+
+  /** The learners that could carry a commit now: the best first, and whole ones before spares. */
+  private Stream<Long> candidates() {
+    return now.learners().stream()
+        .filter(learner -> isCaughtUp(learner) && rankOf(learner).compareTo(Rank.BAD) < 0)
+        .sorted(Comparator.comparing(this::rankOf).thenComparing(learner -> !hasSlot(learner)));
+  }
+
+  /** A spare stands in for a bad voter, and never for one that is only being moved. */
+  private boolean outranks(long learner, long voter) {
+    return rankOf(learner).compareTo(rankOf(voter)) < 0
+        && (hasSlot(learner) || rankOf(voter) != Rank.UNWANTED);
+  }
+
+  /**
+   * A spare starts at the commit index. A majority have fsynced that, so of two bad voters the one
+   * with the shorter log can be replaced at once.
+   */
+  private @Nullable Membership withNewcomer(LongPredicate mayJoin) {
+    for (ReplicaSlot slot :
+        Stream.concat(wantedSpares().map(Spare::slot), assignment.slots().stream()).toList()) {
+      Integer incarnation = links.incarnationOf(slot.node());
+      long member = incarnation == null ? Raft.NOBODY : slot.member(incarnation);
+      if (member != Raft.NOBODY && !now.contains(member) && mayJoin.test(member)) {
+        return assignment.hasSpareOn(slot.node())
+            ? now.withSpare(
+                new Membership.Spare(member, replica.stateIndex(), replica.state().endOffset()))
+            : now.withLearner(member);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Membership tidied(LongPredicate mayLeave) {
+    for (Membership.Spare spare : now.spares()) {
+      // A replica that lacks history takes no such steps, so a spare that does has become whole.
+      if (raft.isSelfOrFollower(spare.member(), follower -> follower.hasAllUpTo(spare.index()))) {
+        return now.withWhole(spare.member());
+      }
+    }
+    return now.learners().stream()
+        .filter(learner -> !isWanted(learner) && !isStillNeeded(learner, mayLeave))
+        .findFirst()
+        .map(now::without)
+        .orElse(null);
+  }
+
+  /** While a spare votes, a whole log that is being moved away is one of only three. */
+  private boolean isStillNeeded(long learner, LongPredicate mayLeave) {
+    return assignment.leaving().stream().anyMatch(slot -> isIn(slot, learner))
+        && (doesSpareVote() || !areSlotsFilled() || !mayLeave.test(learner));
+  }
+
+  private Rank rankOf(long member) {
+    int node = nodeOf(member);
+    DiskReport disk = links.diskOf(node);
+    if (assignment.slotsAndLeaving().noneMatch(slot -> isIn(slot, member))) {
+      return Rank.LOST;
+    } else if (disk == null
+        || !disk.shownFitness().canLead()
+        || !raft.isSelfOrFollower(member, each -> raft.isInTouch(each) && !each.isLagging())) {
+      return Rank.BAD;
+    }
+    return isCovered(node) ? Rank.COVERED : isWanted(member) ? Rank.SOUND : Rank.UNWANTED;
+  }
+
+  /** The leader comes last among equals, since it must hand over before it is replaced. */
+  private long durableIndexOf(long voter) {
+    return raft.followers().stream()
+        .filter(follower -> follower.member() == voter)
+        .mapToLong(follower -> raft.isInTouch(follower) ? follower.durableIndex() : -1)
+        .findAny()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private Stream<Spare> wantedSpares() {
+    return assignment.spares().stream().filter(Spare::isWanted);
+  }
+
+  private boolean isCovered(int node) {
+    return wantedSpares().anyMatch(spare -> spare.forNode() == node);
+  }
+
+  private boolean isWanted(long member) {
+    return hasSlot(member) || wantedSpares().anyMatch(spare -> isIn(spare.slot(), member));
+  }
+
+  private boolean hasSlot(long member) {
+    return assignment.slots().stream().anyMatch(slot -> isIn(slot, member));
+  }
+
+  private boolean isIn(ReplicaSlot slot, long member) {
+    return Reconfiguration.isIn(slot, member, links);
+  }
+
+  private boolean isCaughtUp(long member) {
+    return raft.isSelfOrFollower(member, Progress::isCaughtUp);
+  }
+}
