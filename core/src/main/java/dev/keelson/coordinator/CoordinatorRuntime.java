@@ -1,6 +1,7 @@
 package dev.keelson.coordinator;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
@@ -25,6 +26,8 @@ public final class CoordinatorRuntime {
   private static final long MAX_UNSENT_BYTES = 1 << 20;
   private static final long TICK_NANOS = Nanos.millis(200);
 
+  private record Sharers(long contentVersion, int count) {}
+
   public final Loop loop;
   public final LeaderHandle leadership;
 
@@ -40,6 +43,7 @@ public final class CoordinatorRuntime {
   private final SequencedSet<Runnable> unanswered = new LinkedHashSet<>();
 
   private volatile boolean isLoaded;
+  private volatile Sharers sharers = new Sharers(-1, 1);
   private boolean isClosed;
 
   CoordinatorRuntime(
@@ -83,6 +87,16 @@ public final class CoordinatorRuntime {
   /** Any loop may ask. */
   public boolean isLoaded() {
     return isLoaded;
+  }
+
+  /** See {@link StateTopic#sharersOf}. Any loop may ask. */
+  public int sharers() {
+    Metadata metadata = cluster.metadata();
+    long version = metadata.contentVersion();
+    if (sharers.contentVersion != version) {
+      sharers = new Sharers(version, StateTopic.sharersOf(leadership.partitionId(), metadata));
+    }
+    return sharers.count;
   }
 
   /** Whether changes are made faster than they are saved. Work that can wait should. */

@@ -12,6 +12,8 @@ import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.placement.CoordinatorReplicas;
+import dev.keelson.cluster.placement.Placer;
 import dev.keelson.partition.Partitions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,7 +62,8 @@ public final class StateTopic {
     }
     awaitingCreation.add(done);
     if (awaitingCreation.size() == 1) {
-      int replicas = NewTopic.DEFAULT_REPLICAS;
+      int replicas =
+          CoordinatorReplicas.wanted(cluster.metadata()).orElse(NewTopic.DEFAULT_REPLICAS);
       var topic = new NewTopic(name, partitionsIfNew.getAsInt(), replicas, settings);
       cluster.submit(
           Actor.KEELSON,
@@ -94,18 +97,21 @@ public final class StateTopic {
   }
 
   /**
-   * Among how many partitions a node's memory for this topic is divided. A node may come to lead
-   * every partition of which it has a replica. A partition goes by the most crowded of its nodes,
-   * so its room does not change with its leader.
+   * Among how many partitions a node's memory for this topic is divided. A partition goes by the
+   * most crowded of its nodes, so its room does not change with its leader. With three replicas, a
+   * node can hold every partition that it could come to lead. Further replicas take no room away:
+   * they give a node more rivals, and not more partitions to lead.
    */
   public static int sharersOf(long partitionId, Metadata metadata) {
     Topic topic = metadata.topicOf(partitionId);
-    var held = new HashMap<Integer, Integer>();
-    nodesOf(partitionId, metadata).forEach(node -> held.put(node, 0));
+    var held = new HashMap<Integer, Double>();
+    nodesOf(partitionId, metadata).forEach(node -> held.put(node, 0.0));
     for (long other : topic == null ? List.<Long>of() : topic.partitionIds()) {
-      nodesOf(other, metadata).forEach(node -> held.computeIfPresent(node, (_, n) -> n + 1));
+      List<Integer> nodes = nodesOf(other, metadata);
+      double weight = Math.min(1, (double) Placer.USUAL_REPLICAS / nodes.size());
+      nodes.forEach(node -> held.computeIfPresent(node, (_, sum) -> sum + weight));
     }
-    return held.values().stream().reduce(1, Math::max);
+    return (int) Math.round(held.values().stream().reduce(1.0, Math::max));
   }
 
   private static List<Integer> nodesOf(long partitionId, Metadata metadata) {

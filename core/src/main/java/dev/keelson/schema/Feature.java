@@ -13,6 +13,7 @@ public enum Feature {
   SPARES(7, "a bad replica has a spare within seconds"),
   RECOVERED_PARTICIPANTS(
       7, "after a recovery, a transaction can outlive a change of its coordinator"),
+  WIDE_COORDINATORS(7, "groups, transactions and MQTT have as many replicas as the controller"),
   ;
 
   /** The level of the oldest data folders. */

@@ -710,7 +710,7 @@ final class ControllerLogic {
     boolean tooFewNodes =
         widestCreated > others
             || delta.committed().samplePlacements().stream()
-                .anyMatch(p -> ControllerReplicas.fewestFor(p) > others);
+                .anyMatch(p -> ControllerReplicas.fewestFor(p, delta.committed()) > others);
     nodesInService = UNCOUNTED;
     if (tooFewNodes) {
       return Verdict.NOT_ENOUGH_NODES;

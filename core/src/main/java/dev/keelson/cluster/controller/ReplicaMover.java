@@ -15,6 +15,7 @@ import dev.keelson.cluster.metadata.Node.State;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.placement.Capacity;
 import dev.keelson.cluster.placement.ControllerReplicas;
+import dev.keelson.cluster.placement.CoordinatorReplicas;
 import dev.keelson.cluster.placement.PinnedRepair;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.placement.Racks;
@@ -180,6 +181,10 @@ final class ReplicaMover implements TrafficBalancer.Mover {
       replanSoon();
     }
     unfit = unfitNow;
+    if (planned.isEmpty()
+        && !CoordinatorReplicas.plan(delta.committed(), health::isUp, health::keepsUp).isEmpty()) {
+      replanSoon();
+    }
     findStalledNodes(delta.committed());
     markLongDownNodesAway(delta);
   }
@@ -244,6 +249,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
         replicaCounts.add(placement.slots().size());
       }
     }
+    planned.addAll(CoordinatorReplicas.plan(delta.committed(), health::isUp, health::keepsUp));
     planned.addAll(PinnedRepair.plan(delta.committed(), health::isUp, health::keepsUp));
     for (int replicas : replicaCounts) {
       List<Move> moves =

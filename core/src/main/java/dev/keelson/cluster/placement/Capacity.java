@@ -72,7 +72,8 @@ public final class Capacity {
   public boolean canDoWithout(int id) {
     long wanted = 0;
     for (var shape : delta.committed().shapes().entrySet()) {
-      wanted += (long) shape.getValue() * ControllerReplicas.fewestFor(shape.getKey());
+      wanted +=
+          (long) shape.getValue() * ControllerReplicas.fewestFor(shape.getKey(), delta.committed());
     }
     long partitions = delta.partitionCount();
     long room = 0;

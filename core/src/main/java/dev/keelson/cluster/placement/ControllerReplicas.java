@@ -15,8 +15,8 @@ import java.util.function.IntPredicate;
  * four would survive no more failures.
  */
 public final class ControllerReplicas {
-  private static final int FEWEST = 3;
-  private static final int MOST = 5;
+  static final int FEWEST = 3;
+  static final int MOST = 5;
 
   private ControllerReplicas() {}
 
@@ -47,10 +47,14 @@ public final class ControllerReplicas {
     return racks.spread(candidates, count);
   }
 
-  /** The replicas that a drain must leave to a partition. Only the controller can shrink. */
-  public static int fewestFor(Placement placement) {
+  /**
+   * The replicas that a drain must leave to a partition. Only the controller and the {@linkplain
+   * CoordinatorReplicas coordinators} can shrink.
+   */
+  public static int fewestFor(Placement placement, Metadata metadata) {
     int replicas = placement.slots().size();
     return placement.partitionId() == Cluster.CONTROLLER_PARTITION
+            || CoordinatorReplicas.followsController(placement, metadata)
         ? Math.min(replicas, FEWEST)
         : replicas;
   }

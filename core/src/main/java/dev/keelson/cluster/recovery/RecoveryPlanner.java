@@ -424,7 +424,7 @@ final class RecoveryPlanner {
     var chosen = new LinkedHashSet<>(List.of(survivor));
     logs.forEach(log -> chosen.add(log.node()));
     // Two nodes are enough to run a controller of three. It grows again when there are more.
-    int fewest = ControllerReplicas.fewestFor(placement);
+    int fewest = ControllerReplicas.fewestFor(placement, metadata);
     int count = chosen.size() <= fewest ? fewest : before.size();
     while (chosen.size() < count) {
       List<String> racks =

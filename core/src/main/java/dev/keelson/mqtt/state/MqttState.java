@@ -261,11 +261,9 @@ public final class MqttState {
   }
 
   private StateLeader newLeader(CoordinatorRuntime runtime) {
-    long partitionId = runtime.leadership.partitionId();
     return new StateLeader(
         runtime,
-        new StateRoom(
-            () -> nodeBytes / StateTopic.sharersOf(partitionId, cluster.metadata()), hasNoStream),
+        new StateRoom(() -> nodeBytes / runtime.sharers(), hasNoStream),
         requireNonNull(wills),
         new ShareLeaver(runtime.loop, this, sharesIn),
         isRevoked,
