@@ -702,7 +702,7 @@ class TransactionsTest {
   }
 
   private void displaceTheCoordinatorAfter(Consumer<Holder> lastStep) {
-    use(Simulation.ofNodes(5));
+    use(Simulation.setup(5).smallController().start());
     cluster.runFor(seconds(3));
     List<SimNode> ignorant = cluster.nodes().subList(3, 5);
     ignorant.forEach(SimNode::crash);

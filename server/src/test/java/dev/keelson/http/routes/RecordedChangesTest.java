@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
@@ -59,12 +60,9 @@ class RecordedChangesTest {
         requireNonNull(five.metadata().topic(Topic.GROUPS)).partitionIds().stream()
             .max(comparingLong(id -> requireNonNull(five.leaderOf(id).leadership(id)).endOffset()))
             .orElseThrow();
-    List<SimNode> left =
-        requireNonNull(five.metadata().placement(partitionId)).slots().stream()
-            .map(slot -> five.node(slot.node()))
-            .sorted(comparingLong(SimNode::id).reversed())
-            .limit(2)
-            .toList();
+    five.submit(new Command.Reassign(List.of(new Command.Reassignment(partitionId, List.of(5, 4, 3)))));
+    five.runFor(seconds(5));
+    List<SimNode> left = List.of(five.node(5), five.node(4));
     five.nodes().stream().filter(node -> !left.contains(node)).forEach(SimNode::crash);
     five.runFor(seconds(10));
     assertThat(five.currentLeaderOf(Cluster.CONTROLLER_PARTITION)).isNull();
