@@ -1,5 +1,8 @@
 package dev.keelson.coordinator;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
@@ -16,8 +19,8 @@ import dev.keelson.cluster.placement.CoordinatorReplicas;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.partition.Partitions;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -97,21 +100,29 @@ public final class StateTopic {
   }
 
   /**
-   * Among how many partitions a node's memory for this topic is divided. A partition goes by the
-   * most crowded of its nodes, so its room does not change with its leader. With three replicas, a
-   * node can hold every partition that it could come to lead. Further replicas take no room away:
-   * they give a node more rivals, and not more partitions to lead.
+   * Among how many partitions a node's memory for this topic is divided. A node may come to lead
+   * every partition of which it has a replica. A partition goes by the most crowded of its nodes,
+   * so its room does not change with its leader.
+   *
+   * <p>Five replicas leave the room that three would have, if those were spread evenly. A node then
+   * leads more than it has room for only if most others cannot lead, and the excess comes out of
+   * the memory that it lends to clients.
    */
   public static int sharersOf(long partitionId, Metadata metadata) {
     Topic topic = metadata.topicOf(partitionId);
-    var held = new HashMap<Integer, Double>();
-    nodesOf(partitionId, metadata).forEach(node -> held.put(node, 0.0));
-    for (long other : topic == null ? List.<Long>of() : topic.partitionIds()) {
-      List<Integer> nodes = nodesOf(other, metadata);
-      double weight = Math.min(1, (double) Placer.USUAL_REPLICAS / nodes.size());
-      nodes.forEach(node -> held.computeIfPresent(node, (_, sum) -> sum + weight));
+    List<List<Integer>> all =
+        topic == null
+            ? List.of()
+            : topic.partitionIds().stream().map(id -> nodesOf(id, metadata)).toList();
+    Map<Integer, Long> held =
+        all.stream().flatMap(List::stream).collect(groupingBy(node -> node, counting()));
+    if (all.stream().anyMatch(nodes -> nodes.size() > Placer.USUAL_REPLICAS)) {
+      return Math.ceilDiv(Placer.USUAL_REPLICAS * all.size(), held.size());
     }
-    return (int) Math.round(held.values().stream().reduce(1.0, Math::max));
+    return nodesOf(partitionId, metadata).stream()
+        .mapToInt(node -> held.getOrDefault(node, 1L).intValue())
+        .max()
+        .orElse(1);
   }
 
   private static List<Integer> nodesOf(long partitionId, Metadata metadata) {

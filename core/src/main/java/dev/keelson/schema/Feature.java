@@ -13,7 +13,8 @@ public enum Feature {
   SPARES(7, "a bad replica has a spare within seconds"),
   RECOVERED_PARTICIPANTS(
       7, "after a recovery, a transaction can outlive a change of its coordinator"),
-  WIDE_COORDINATORS(7, "groups, transactions and MQTT have as many replicas as the controller"),
+  WIDE_COORDINATORS(
+      7, "groups, transactions and MQTT get five replicas where there are five nodes"),
   ;
 
   /** The level of the oldest data folders. */

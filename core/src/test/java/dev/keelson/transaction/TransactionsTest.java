@@ -11,7 +11,9 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.archive.RestoreResult;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.coordinator.StateTopic;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
@@ -27,6 +29,7 @@ import dev.keelson.transaction.TransactionRequest.Holder;
 import dev.keelson.transaction.TransactionRequest.Origin;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -702,10 +705,16 @@ class TransactionsTest {
   }
 
   private void displaceTheCoordinatorAfter(Consumer<Holder> lastStep) {
-    use(Simulation.setup(5).smallController().start());
+    use(Simulation.ofNodes(5));
     cluster.runFor(seconds(3));
     List<SimNode> ignorant = cluster.nodes().subList(3, 5);
     ignorant.forEach(SimNode::crash);
+    var placed = Collections.nCopies(Transactions.PARTITIONS, List.of(1, 2, 3));
+    cluster.submit(
+        new Command.CreateTopics(
+            List.of(
+                new Command.NewTopic(
+                    Topic.TRANSACTIONS, placed.size(), 3, StateTopic.COMPACTED, placed))));
     placeOrdersOn(List.of(3));
     Holder holder = init("a", TIMEOUT_MILLIS);
     write(holder, 0, "credit");

@@ -54,7 +54,7 @@ public final class ControllerReplicas {
   public static int fewestFor(Placement placement, Metadata metadata) {
     int replicas = placement.slots().size();
     return placement.partitionId() == Cluster.CONTROLLER_PARTITION
-            || CoordinatorReplicas.followsController(placement, metadata)
+            || CoordinatorReplicas.isResizable(placement, metadata)
         ? Math.min(replicas, FEWEST)
         : replicas;
   }

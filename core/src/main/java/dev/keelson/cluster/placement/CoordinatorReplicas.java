@@ -1,6 +1,5 @@
 package dev.keelson.cluster.placement;
 
-import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
@@ -17,9 +16,10 @@ import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
- * The topics of groups, of transactions and of MQTT have as many replicas as the controller. Every
- * client depends on them, whatever its streams. With five, no two nodes can stall them, even two
- * that fail together, which no spare can make up for. See journal/no-shared-fate.md.
+ * The topics of groups, of transactions and of MQTT have five replicas where the nodes and racks
+ * allow, as the controller has, and otherwise three. Every client depends on them, whatever its
+ * streams. With five, no two nodes can stall them, even two that fail together, which no spare can
+ * make up for. See journal/no-shared-fate.md.
  */
 public final class CoordinatorReplicas {
   private static final List<String> TOPICS = List.of(Topic.GROUPS, Topic.TRANSACTIONS, Topic.MQTT);
@@ -28,18 +28,18 @@ public final class CoordinatorReplicas {
 
   /** Three or five. Empty if the topics are to have as many replicas as a stream would. */
   public static OptionalInt wanted(Metadata metadata) {
-    Placement controller = metadata.placement(Cluster.CONTROLLER_PARTITION);
-    int replicas = controller == null ? 0 : controller.slots().size();
-    return metadata.isOn(Feature.WIDE_COORDINATORS) && replicas >= ControllerReplicas.FEWEST
-        ? OptionalInt.of(
-            replicas < ControllerReplicas.MOST
-                ? ControllerReplicas.FEWEST
-                : ControllerReplicas.MOST)
-        : OptionalInt.empty();
+    List<Integer> active = Placer.active(metadata).stream().map(Node::id).toList();
+    if (!metadata.isOn(Feature.WIDE_COORDINATORS) || active.size() < ControllerReplicas.FEWEST) {
+      return OptionalInt.empty();
+    }
+    return OptionalInt.of(
+        ControllerReplicas.suitFive(active, new Racks(metadata.nodes()))
+            ? ControllerReplicas.MOST
+            : ControllerReplicas.FEWEST);
   }
 
   /** Whether the controller sets the number of this partition's replicas. */
-  static boolean followsController(Placement placement, Metadata metadata) {
+  static boolean isResizable(Placement placement, Metadata metadata) {
     Topic topic = metadata.topicOf(placement.partitionId());
     return metadata.isOn(Feature.WIDE_COORDINATORS)
         && !placement.pinned()
@@ -88,7 +88,7 @@ public final class CoordinatorReplicas {
         .flatMap(topic -> topic.partitionIds().stream())
         .map(metadata::placement)
         .filter(Objects::nonNull)
-        .filter(each -> each.slots().size() != count && followsController(each, metadata))
+        .filter(each -> each.slots().size() != count && isResizable(each, metadata))
         .toList();
   }
 }

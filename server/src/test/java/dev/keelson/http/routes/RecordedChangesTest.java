@@ -5,9 +5,9 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.cluster.Command;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.fault.FaultLayer;
 import dev.keelson.fault.FaultyCpu;
@@ -60,7 +60,8 @@ class RecordedChangesTest {
         requireNonNull(five.metadata().topic(Topic.GROUPS)).partitionIds().stream()
             .max(comparingLong(id -> requireNonNull(five.leaderOf(id).leadership(id)).endOffset()))
             .orElseThrow();
-    five.submit(new Command.Reassign(List.of(new Command.Reassignment(partitionId, List.of(5, 4, 3)))));
+    five.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(partitionId, List.of(5, 4, 3)))));
     five.runFor(seconds(5));
     List<SimNode> left = List.of(five.node(5), five.node(4));
     five.nodes().stream().filter(node -> !left.contains(node)).forEach(SimNode::crash);
