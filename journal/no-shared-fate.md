@@ -41,4 +41,4 @@ The runs with three also kept the controller at three, which spares a few nodes 
 - **"As many replicas as the controller"** was the first rule. The controller grows 3 s after a cluster forms, and the topics followed 3 s later, so the script still failed with 19%. The count now comes from the nodes, and a new topic has five from the start.
 - **Room.** A node's memory is divided among the partitions that it has, so five replicas would have taken 40% of the room, from clusters that may be using it. Counting each as three fifths still took up to a quarter, since copysets of five are less even.
   The room is now that of three replicas spread evenly. The worst case, a node that leads everything it has while all are full, takes about two thirds more than its tenth of `--memory`, and clients' budgets shrink by as much.
-- **Five must not be needed.** A drain to four nodes, a node that stays down among five, and a recovery all go back to three (`SharedFateTest`).
+- **Five must not be needed.** A topic that is first used while too few nodes are up begins with three: at first it could not be made at all after a recovery. A drain to four nodes, a node that stays down among five, and a recovery all go back to three (`SharedFateTest`).

@@ -26,9 +26,9 @@ public final class CoordinatorReplicas {
 
   private CoordinatorReplicas() {}
 
-  /** Three or five. Empty if the topics are to have as many replicas as a stream would. */
-  public static OptionalInt wanted(Metadata metadata) {
-    List<Integer> active = Placer.active(metadata).stream().map(Node::id).toList();
+  /** Three or five, for the active nodes that count. Empty if the topics are to have as many replicas as a stream would. */
+  public static OptionalInt wanted(Metadata metadata, IntPredicate counts) {
+    List<Integer> active = Placer.active(metadata).stream().map(Node::id).filter(counts::test).toList();
     if (!metadata.isOn(Feature.WIDE_COORDINATORS) || active.size() < ControllerReplicas.FEWEST) {
       return OptionalInt.empty();
     }
@@ -53,7 +53,7 @@ public final class CoordinatorReplicas {
    * partitions on copysets.
    */
   public static List<Move> plan(Metadata metadata, IntPredicate isUp, IntPredicate keepsUp) {
-    int count = wanted(metadata).orElse(0);
+    int count = wanted(metadata, _ -> true).orElse(0);
     var moves = new ArrayList<Move>();
     var added = new Int2IntCounterMap(0);
     for (Placement now : count == 0 ? List.<Placement>of() : ofOtherSize(count, metadata)) {
