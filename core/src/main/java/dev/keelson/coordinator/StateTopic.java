@@ -65,10 +65,7 @@ public final class StateTopic {
     }
     awaitingCreation.add(done);
     if (awaitingCreation.size() == 1) {
-      // If nodes are down, five might have no majority. The controller adds replicas later.
-      int replicas =
-          CoordinatorReplicas.wanted(cluster.metadata(), cluster::isUp).orElse(NewTopic.DEFAULT_REPLICAS);
-      var topic = new NewTopic(name, partitionsIfNew.getAsInt(), replicas, settings);
+      var topic = new NewTopic(name, partitionsIfNew.getAsInt(), NewTopic.DEFAULT_REPLICAS, settings);
       cluster.submit(
           Actor.KEELSON,
           new Command.CreateTopics(List.of(topic)),

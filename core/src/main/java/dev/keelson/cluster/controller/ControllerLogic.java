@@ -4,6 +4,7 @@ import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.cluster.placement.Placer.USUAL_REPLICAS;
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.cluster.placement.CoordinatorReplicas;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
@@ -331,7 +332,7 @@ final class ControllerLogic {
   }
 
   Verdict create(NewTopic topic, boolean validateOnly) {
-    int replicas = topic.replicasGiven(defaultReplicas());
+    int replicas = CoordinatorReplicas.forNew(topic, delta.committed(), isUp).orElse(topic.replicasGiven(defaultReplicas()));
     if (!Topic.isValidName(topic.name())) {
       return Verdict.INVALID_NAME;
     } else if (List.of(AuditLog.TOPIC, Topic.MQTT, Topic.TRANSACTIONS).contains(topic.name())

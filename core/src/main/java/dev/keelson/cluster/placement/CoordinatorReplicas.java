@@ -1,5 +1,6 @@
 package dev.keelson.cluster.placement;
 
+import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
@@ -26,8 +27,18 @@ public final class CoordinatorReplicas {
 
   private CoordinatorReplicas() {}
 
-  /** Three or five, for the active nodes that count. Empty if the topics are to have as many replicas as a stream would. */
-  public static OptionalInt wanted(Metadata metadata, IntPredicate counts) {
+  /**
+   * The replicas that a topic is made with. Only nodes that are up count, or five might have no
+   * majority. {@link #plan} adds the others later.
+   */
+  public static OptionalInt forNew(NewTopic topic, Metadata metadata, IntPredicate isUp) {
+    return topic.replicas() == NewTopic.DEFAULT_REPLICAS && topic.settings().internal() && TOPICS.contains(topic.name())
+        ? wanted(metadata, isUp)
+        : OptionalInt.empty();
+  }
+
+  /** Three or five, for the active nodes that count. Empty if there is no such rule yet. */
+  private static OptionalInt wanted(Metadata metadata, IntPredicate counts) {
     List<Integer> active = Placer.active(metadata).stream().map(Node::id).filter(counts::test).toList();
     if (!metadata.isOn(Feature.WIDE_COORDINATORS) || active.size() < ControllerReplicas.FEWEST) {
       return OptionalInt.empty();
