@@ -15,7 +15,6 @@ import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.cluster.placement.CoordinatorReplicas;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.partition.Partitions;
 import java.util.ArrayList;
@@ -65,7 +64,8 @@ public final class StateTopic {
     }
     awaitingCreation.add(done);
     if (awaitingCreation.size() == 1) {
-      var topic = new NewTopic(name, partitionsIfNew.getAsInt(), NewTopic.DEFAULT_REPLICAS, settings);
+      var topic =
+          new NewTopic(name, partitionsIfNew.getAsInt(), NewTopic.DEFAULT_REPLICAS, settings);
       cluster.submit(
           Actor.KEELSON,
           new Command.CreateTopics(List.of(topic)),

@@ -4,7 +4,6 @@ import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.cluster.placement.Placer.USUAL_REPLICAS;
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.cluster.placement.CoordinatorReplicas;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
@@ -30,6 +29,7 @@ import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Capacity;
 import dev.keelson.cluster.placement.ControllerReplicas;
+import dev.keelson.cluster.placement.CoordinatorReplicas;
 import dev.keelson.cluster.placement.FreedRoom;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.returned.Ledger;
@@ -332,7 +332,9 @@ final class ControllerLogic {
   }
 
   Verdict create(NewTopic topic, boolean validateOnly) {
-    int replicas = CoordinatorReplicas.forNew(topic, delta.committed(), isUp).orElse(topic.replicasGiven(defaultReplicas()));
+    int replicas =
+        CoordinatorReplicas.forNew(topic, delta.committed(), isUp)
+            .orElse(topic.replicasGiven(defaultReplicas()));
     if (!Topic.isValidName(topic.name())) {
       return Verdict.INVALID_NAME;
     } else if (List.of(AuditLog.TOPIC, Topic.MQTT, Topic.TRANSACTIONS).contains(topic.name())

@@ -32,14 +32,17 @@ public final class CoordinatorReplicas {
    * majority. {@link #plan} adds the others later.
    */
   public static OptionalInt forNew(NewTopic topic, Metadata metadata, IntPredicate isUp) {
-    return topic.replicas() == NewTopic.DEFAULT_REPLICAS && topic.settings().internal() && TOPICS.contains(topic.name())
+    return topic.replicas() == NewTopic.DEFAULT_REPLICAS
+            && topic.settings().internal()
+            && TOPICS.contains(topic.name())
         ? wanted(metadata, isUp)
         : OptionalInt.empty();
   }
 
   /** Three or five, for the active nodes that count. Empty if there is no such rule yet. */
   private static OptionalInt wanted(Metadata metadata, IntPredicate counts) {
-    List<Integer> active = Placer.active(metadata).stream().map(Node::id).filter(counts::test).toList();
+    List<Integer> active =
+        Placer.active(metadata).stream().map(Node::id).filter(counts::test).toList();
     if (!metadata.isOn(Feature.WIDE_COORDINATORS) || active.size() < ControllerReplicas.FEWEST) {
       return OptionalInt.empty();
     }
