@@ -18,7 +18,7 @@ and nodes with subscribers no longer ask the controller once a second.
 | A stream that was granted under 0.5.0 while the session was away | One search by time: right with honest clocks, but it skips what a slow clock dated. From its start: built first, and [replays old commands](bugs/mt1-no-place-in-an-old-stream.md). | It stays outside until the client subscribes again, and the status lists the session. |
 | The same for a share | A session of 0.5.0 does not know where its share has places, and a keeper of 0.5.0 cannot be asked. | The member proposes the ends, and the keeper takes them only where it has no offset. |
 
-**What it costs.** In the last two rows, what was stored between the grant and the new beginning is not sent, though 0.5.0 would have sent it. An old stream that a change of `--mqtt-rules` brings under a saved filter is still replayed.
+**What it costs.** The last two rows skipped what was stored between the grant and the new beginning. [One rule for every missing place](bugs/mt1-no-place-in-an-old-stream.md#one-rule) has replaced them.
 A subscription that has lost its right to a stream goes on reading it, and passes over each message.
 
 **A hole that this opened.** A session can have a share that its keeper lacks: the SUBSCRIBE was cut short, or the two records expired moments apart, or a recovery lost one. Its next connection made the share anew from offset 0, and got the stream's whole history.

@@ -29,9 +29,8 @@ record Narrowing(Cluster cluster, TopicMap topics, @Nullable Accounts accounts)
       return List.copyOf(narrowed.keySet());
     }
     var coverage = new Coverage(cluster, topics, accounts.streamRightsOf(user));
-    return saved.outline().interests().stream()
-        .filter(
-            each -> !coverage.canBeWhole(each.filter(), id -> saved.outline().hasPlace(each, id)))
+    return saved.interests().stream()
+        .filter(each -> !coverage.mayReadEach(each.filter()))
         .map(Interest::text)
         .toList();
   }

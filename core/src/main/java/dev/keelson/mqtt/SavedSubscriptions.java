@@ -9,7 +9,6 @@ import dev.keelson.schema.Decoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,24 +18,23 @@ import org.jspecify.annotations.Nullable;
  * @param coverage see {@link Subscriber#setCoverage}
  */
 record SavedSubscriptions(
-    Subscriber.Outline outline, @Nullable Map<String, List<String>> coverage) {
+    List<Interest> interests, @Nullable Map<String, List<String>> coverage) {
   static final int COVERAGE_TAG = 3;
-  private static final Subscriber.Outline NONE = new Subscriber.Outline(List.of(), 0, Set.of());
 
   static SavedSubscriptions in(ByteBuffer contents) {
     if (!contents.hasRemaining()) {
-      return new SavedSubscriptions(NONE, null);
+      return new SavedSubscriptions(List.of(), null);
     }
     var in = new Decoder(contents.duplicate());
     new Unreleased(new SpareProducers()).read(in);
-    Subscriber.Outline outline = in.tagged(1, () -> Subscriber.Outline.read(in), NONE);
+    List<Interest> interests = in.tagged(1, () -> Subscriber.interestsIn(in), List.of());
     var _ = in.tagged(2, () -> in.list(in::integer));
-    return new SavedSubscriptions(outline, in.tagged(COVERAGE_TAG, () -> Coverage.read(in)));
+    return new SavedSubscriptions(interests, in.tagged(COVERAGE_TAG, () -> Coverage.read(in)));
   }
 
   /** The filters of the shared subscriptions. */
   static List<String> sharesIn(ByteBuffer contents) {
-    return in(contents).outline.interests().stream()
+    return in(contents).interests.stream()
         .filter(Interest::isShared)
         .map(Interest::text)
         .toList();

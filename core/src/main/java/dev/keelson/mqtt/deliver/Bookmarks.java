@@ -29,8 +29,8 @@ final class Bookmarks {
     return offsetByPartition.containsKey(partitionId);
   }
 
-  long take(long partitionId, long otherwise) {
-    return Objects.requireNonNullElse(offsetByPartition.remove(partitionId), otherwise);
+  long take(long partitionId) {
+    return Objects.requireNonNull(offsetByPartition.remove(partitionId));
   }
 
   void clear() {

@@ -14,7 +14,6 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,8 +36,8 @@ import java.util.stream.Stream;
  *
  * <p>A <i>narrowed</i> subscription follows only the streams that the client may read and in which
  * it has a place: the session has offsets there, or the stream is new. Only a session that ends
- * with its connection can make one. The others were saved by release 0.5.0 or earlier, which kept
- * no offsets in a stream until the client could read it.
+ * with its connection can make one. The others were saved by release 0.5.0 or earlier. Those begin
+ * with all that the client may read when it first returns.
  */
 public final class Coverage {
   static final int MAX_PARTITIONS = 10_000;
@@ -47,7 +46,6 @@ public final class Coverage {
   private static final int MAX_NAMES = 1_024;
 
   private static final int MAX_ADVISED = 3;
-  private static final int MAX_HIDDEN_PARTITIONS = 256;
 
   /** What a subscription would follow if it were made now, with the partitions' streams. */
   record Reach(boolean isWhole, NavigableMap<Long, String> partitions) {}
@@ -89,7 +87,7 @@ public final class Coverage {
   }
 
   /** Whether the client may read some keys, at least, of every stream that could match. */
-  boolean mayReadEach(TopicFilter filter) {
+  public boolean mayReadEach(TopicFilter filter) {
     Set<String> streams = topics.streamsFor(filter);
     return streams == null
         ? rights.allowSomeKeyOfEveryStream(READ)
@@ -123,6 +121,7 @@ public final class Coverage {
       return;
     }
     follow(interest.text(), reach.partitions.values());
+    follow(interest.text(), readable(hiddenStreamsOf(interest.filter())).map(Topic::name).toList());
     if (isNew) {
       fleeting.add(interest.text());
     }
@@ -150,14 +149,14 @@ public final class Coverage {
       }
       Predicate<Long> isPlaced = id -> hasPlace.test(each, id);
       var more = new ArrayList<String>();
-      for (Topic stream : readableStreamsOf(each.filter()).toList()) {
+      for (Topic stream : readable(liveOrHiddenStreamsOf(each.filter())).toList()) {
         if (followed.contains(stream.name())) {
           continue;
         }
         if (stream.partitionIds().stream().allMatch(isPlaced)) {
           more.add(stream.name());
         } else {
-          opensAnOldStream |= fleeting.contains(each.text());
+          opensAnOldStream |= !stream.isHidden() && fleeting.contains(each.text());
         }
       }
       streams.put(each.text(), more);
@@ -169,9 +168,9 @@ public final class Coverage {
   }
 
   /** Whether the client may read all that the filter can match, and has a place everywhere. */
-  public boolean canBeWhole(TopicFilter filter, Predicate<Long> hasPlace) {
+  private boolean canBeWhole(TopicFilter filter, Predicate<Long> hasPlace) {
     return mayReadEach(filter)
-        && Stream.concat(streamsOf(filter), hiddenStreamsOf(filter))
+        && liveOrHiddenStreamsOf(filter)
             .allMatch(each -> each.partitionIds().stream().allMatch(hasPlace));
   }
 
@@ -202,40 +201,8 @@ public final class Coverage {
     return partitionsOf(streamsNamed(names));
   }
 
-  /**
-   * The hidden partitions that a filter would match if they were restored: those of the stream that
-   * was deleted last, and a few more.
-   */
-  Map<Long, String> hiddenPartitionsOf(TopicFilter filter) {
-    var found = new TreeMap<Long, String>();
-    for (Topic each : readableHiddenStreamsOf(filter)) {
-      if (found.size() + each.partitions()
-          <= (found.isEmpty() ? MAX_PARTITIONS : MAX_HIDDEN_PARTITIONS)) {
-        each.partitionIds().forEach(id -> found.put(id, each.name()));
-      }
-    }
-    return found;
-  }
-
-  /** A few of the hidden partitions that a filter would match, from this id on. */
-  Stream<Long> hiddenPartitionsFrom(long firstId, TopicFilter filter) {
-    return readableHiddenStreamsOf(filter).stream()
-        .flatMap(each -> each.partitionIds().stream())
-        .filter(id -> id >= firstId)
-        .limit(MAX_HIDDEN_PARTITIONS);
-  }
-
-  /** Whether a restore of this stream would be read by a subscription that has no place in it. */
-  boolean followsWholly(Interest interest, String stream) {
-    return !narrowed.containsKey(interest.text()) && topics.mayMatch(interest.filter(), stream);
-  }
-
-  /** The last to be deleted comes first. */
-  private List<Topic> readableHiddenStreamsOf(TopicFilter filter) {
-    return hiddenStreamsOf(filter)
-        .filter(each -> rights.allowSomeKey(READ, each.name()))
-        .sorted(Comparator.comparingLong(Topic::hiddenAt).reversed())
-        .toList();
+  private Stream<Topic> liveOrHiddenStreamsOf(TopicFilter filter) {
+    return Stream.concat(streamsOf(filter), hiddenStreamsOf(filter));
   }
 
   private Stream<Topic> hiddenStreamsOf(TopicFilter filter) {
@@ -256,7 +223,11 @@ public final class Coverage {
   }
 
   private Stream<Topic> readableStreamsOf(TopicFilter filter) {
-    return streamsOf(filter).filter(each -> rights.allowSomeKey(READ, each.name()));
+    return readable(streamsOf(filter));
+  }
+
+  private Stream<Topic> readable(Stream<Topic> streams) {
+    return streams.filter(each -> rights.allowSomeKey(READ, each.name()));
   }
 
   private Stream<Topic> streamsOf(TopicFilter filter) {
@@ -304,15 +275,8 @@ public final class Coverage {
     saved.forEach(this::follow);
   }
 
-  /**
-   * For subscriptions that an earlier release has saved. They begin with no stream, and {@linkplain
-   * #growthOf grow}. Returns false if every stream was always open to them, so that they are whole.
-   */
-  boolean narrowAll(Collection<Interest> interests) {
-    if (rights.equals(Rights.ALL)) {
-      return false;
-    }
+  /** For subscriptions that an earlier release has saved, which then {@linkplain #growthOf grow}. */
+  void narrowAll(Collection<Interest> interests) {
     interests.forEach(each -> follow(each.text(), List.of()));
-    return true;
   }
 }

@@ -1,8 +1,11 @@
 package dev.keelson.mqtt.deliver;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.mqtt.feed.Inbox;
 import dev.keelson.mqtt.feed.Tap;
+import dev.keelson.mqtt.position.Since;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.partition.ReadHistory;
@@ -17,7 +20,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,9 @@ final class Reading {
 
   /** For the numbers that are saved with a cursor, a start or a filter. */
   private static final int SAVED_NUMBERS_BYTES = 32;
+
+  /** In place of a start that has yet to be searched for. */
+  private static final long UNPLACED = -1;
 
   /** The reading of one partition. */
   final class Cursor {
@@ -67,7 +72,7 @@ final class Reading {
     /** The partition's history against which the offsets have been held, or 0. */
     long historyId;
 
-    /** Where subscriptions begin that were made while the cursor was behind. */
+    /** Where subscriptions begin that were made while the cursor was behind, or absent. */
     final Map<String, Long> starts = new TreeMap<>();
 
     private List<TopicFilter> filters = List.of();
@@ -121,6 +126,39 @@ final class Reading {
       return isLive;
     }
 
+    /** Whether every subscription knows where it begins. Until then nothing new is read. */
+    boolean isPlaced() {
+      return !starts.containsValue(UNPLACED);
+    }
+
+    /** The subscriptions that need a search, with the moments that they must search for. */
+    Map<String, Since> unplaced() {
+      var found = new TreeMap<String, Since>();
+      starts.forEach(
+          (text, start) -> {
+            if (start == UNPLACED) {
+              found.put(text, requireNonNull(since.get(text)));
+            }
+          });
+      return found;
+    }
+
+    /** Takes what the searches have found, and passes over what no subscription is owed. */
+    void place(Map<Since, Long> found) {
+      if (isPlaced()) {
+        return;
+      }
+      unplaced().forEach((text, moment) -> starts.put(text, found.getOrDefault(moment, UNPLACED)));
+      if (isPlaced() && readOffset == sentBelow) {
+        matching(stream)
+            .mapToLong(text -> starts.getOrDefault(text, 0L))
+            .min()
+            .ifPresent(first -> moveTo(Math.max(first, readOffset)));
+      }
+      catchUp();
+      open();
+    }
+
     private boolean repeatsFromHidden() {
       return owesRepeats
           && readOffset < sentBelow
@@ -129,7 +167,8 @@ final class Reading {
 
     /** Returns whether it has begun to read. */
     boolean open() {
-      if (tap != null || !isAssigned || !(isLive || repeatsFromHidden()) || filters.isEmpty()) {
+      boolean mayRead = isLive ? isPlaced() : repeatsFromHidden();
+      if (tap != null || !isAssigned || !mayRead || filters.isEmpty()) {
         return false;
       }
       tap = sources.feeds().open(this, stream, partitionId, readOffset, historyId, filters, inbox);
@@ -150,11 +189,15 @@ final class Reading {
       if (tap != null && offset > readOffset && !tap.hasItemsInInbox()) {
         moveTo(offset);
       }
-      starts.values().removeIf(start -> start <= readOffset);
+      starts.values().removeIf(start -> start != UNPLACED && start <= readOffset);
     }
   }
 
   final Map<String, Interest> interests = new TreeMap<>();
+
+  /** For each of the subscriptions. */
+  final Map<String, Since> since = new HashMap<>();
+
   final Map<Long, Cursor> cursors = new TreeMap<>();
 
   /** Those of ended subscriptions, whose unacknowledged messages may have to be read again. */
@@ -195,17 +238,22 @@ final class Reading {
       savedBytes += 2 * savedBytes(text); // It is named again while it is owed retained messages.
     }
     var streams = new HashMap<>(partitions);
+    var starts = new ArrayList<String>();
     for (Cursor cursor : cursors.values()) {
       if (!cursor.isOver()) {
         streams.put(cursor.partitionId, presentName(cursor));
       }
-      var starts = new ArrayList<>(cursor.starts.keySet());
-      if (more != null && offsets.getOrDefault(cursor.partitionId, 0L) > cursor.readOffset) {
+      starts.addAll(cursor.starts.keySet());
+      if (more != null
+          && (!cursor.isLive || offsets.getOrDefault(cursor.partitionId, 0L) > cursor.readOffset)) {
         starts.add(more.text());
       }
-      heapBytes += (long) START_BYTES * starts.size();
-      savedBytes += starts.stream().mapToLong(Reading::savedBytes).sum();
     }
+    if (more == null) {
+      partitions.forEach((id, stream) -> newerThan(id, stream).forEach(starts::add));
+    }
+    heapBytes += (long) START_BYTES * starts.size();
+    savedBytes += starts.stream().mapToLong(Reading::savedBytes).sum();
     Function<String, List<TopicFilter>> filtersOf = byStream(filters);
     for (String stream : streams.values()) {
       heapBytes += CURSOR_BYTES + treeBytes(filtersOf.apply(stream));
@@ -241,6 +289,17 @@ final class Reading {
   private String presentName(Cursor cursor) {
     Topic stream = sources.cluster().metadata().topicOf(cursor.partitionId);
     return stream == null ? cursor.stream : stream.name();
+  }
+
+  /** The subscriptions that a stream's messages may match. */
+  private Stream<String> matching(String stream) {
+    return interests.values().stream()
+        .filter(each -> sources.topics().mayMatch(each.filter(), stream))
+        .map(Interest::text);
+  }
+
+  private Stream<String> newerThan(long partitionId, String stream) {
+    return matching(stream).filter(text -> !requireNonNull(since.get(text)).precedes(partitionId));
   }
 
   Stream<Interest> interestsIn(String topic) {
@@ -281,7 +340,39 @@ final class Reading {
     }
   }
 
-  /** Makes room. After a restore, those partitions are read from their start. */
+  /** Has each subscription begin with what a partition has stored since it was made. */
+  void beginSince(long partitionId, String stream) {
+    Cursor cursor = cursorAt(partitionId, stream, 0);
+    newerThan(partitionId, stream).forEach(text -> cursor.starts.put(text, UNPLACED));
+  }
+
+  /** Adds a subscription, or replaces the one with its filter. Returns whether it is new. */
+  boolean put(Interest interest, Since now) {
+    if (interests.put(interest.text(), interest) != null) {
+      return false;
+    }
+    since.put(interest.text(), now);
+    // The end of a partition that is hidden or lost can be found only once it is back.
+    for (Cursor cursor : cursors.values()) {
+      if (!cursor.isLive && sources.topics().mayMatch(interest.filter(), cursor.stream)) {
+        cursor.starts.put(interest.text(), UNPLACED);
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether there was such a subscription. */
+  boolean remove(String text) {
+    since.remove(text);
+    for (Cursor cursor : cursors.values()) {
+      if (cursor.starts.remove(text, UNPLACED) && cursor.isPlaced()) {
+        cursor.open();
+      }
+    }
+    return interests.remove(text) != null;
+  }
+
+  /** Makes room. A restore then brings again what those partitions have brought before. */
   void forgetHidden() {
     for (Cursor cursor : List.copyOf(cursors.values())) {
       if (sources.cluster().metadata().isHidden(cursor.partitionId)) {
@@ -339,33 +430,12 @@ final class Reading {
                     start -> out.text(start.getKey()).number(start.getValue().longValue())));
   }
 
-  private record SavedCursor(
-      long partitionId,
-      String stream,
-      long offset,
-      long historyId,
-      List<Map.Entry<String, Long>> starts) {
-    static List<SavedCursor> allIn(Decoder in) {
-      return in.list(
-          () ->
-              new SavedCursor(
-                  in.number(),
-                  in.text(),
-                  in.number(),
-                  in.number(),
-                  in.list(() -> Map.entry(in.text(), in.number()))));
-    }
-  }
-
   void readCursors(Decoder in) {
-    for (SavedCursor saved : SavedCursor.allIn(in)) {
-      Cursor cursor = cursorAt(saved.partitionId, saved.stream, saved.offset);
-      cursor.historyId = saved.historyId;
-      saved.starts.forEach(start -> cursor.starts.put(start.getKey(), start.getValue()));
+    for (int left = in.integer(); left > 0; left--) {
+      Cursor cursor = cursorAt(in.number(), in.text(), in.number());
+      cursor.historyId = in.number();
+      in.list(() -> Map.entry(in.text(), in.number()))
+          .forEach(start -> cursor.starts.put(start.getKey(), start.getValue()));
     }
-  }
-
-  static Set<Long> partitionIdsIn(Decoder in) {
-    return SavedCursor.allIn(in).stream().map(SavedCursor::partitionId).collect(Collectors.toSet());
   }
 }

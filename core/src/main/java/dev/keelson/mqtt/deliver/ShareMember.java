@@ -11,9 +11,7 @@ import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** A session's part in a shared subscription: it reads the partitions that it is told to. */
 final class ShareMember {
@@ -23,9 +21,6 @@ final class ShareMember {
   private static final int POSITION_BYTES = 32;
 
   final Reading reading;
-
-  /** The partitions, with their streams, for which a session of an earlier release needs an end. */
-  final Map<Long, String> unplaced = new TreeMap<>();
 
   private final Sources sources;
   private final Recipient client;
@@ -65,17 +60,6 @@ final class ShareMember {
   ShareMember read(Decoder in) {
     reading.readCursors(in);
     return this;
-  }
-
-  Stream<Long> unplacedIds() {
-    return unplaced.keySet().stream().filter(id -> !reading.cursors.containsKey(id));
-  }
-
-  void place(long partitionId, long end) {
-    String stream = unplaced.remove(partitionId);
-    if (stream != null) {
-      reading.cursorAt(partitionId, stream, end);
-    }
   }
 
   void tick() {
@@ -131,6 +115,9 @@ final class ShareMember {
     reading.catchUp();
     var positions = new ArrayList<SharePosition>();
     for (Reading.Cursor cursor : reading.cursors.values()) {
+      if (!cursor.isPlaced()) {
+        continue;
+      }
       long doneBelow = unacknowledged.doneBelow(cursor);
       positions.add(
           new SharePosition(

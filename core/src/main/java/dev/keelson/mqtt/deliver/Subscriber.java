@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.deliver;
 
+import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.access.Rights;
@@ -7,9 +8,11 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.logging.BoundedLog;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.position.Since;
 import dev.keelson.mqtt.state.MqttState;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.state.SettledMetadata;
+import dev.keelson.mqtt.state.StartSearch;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.ReasonCode;
 import dev.keelson.mqtt.topic.TopicFilter;
@@ -18,13 +21,13 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,10 @@ import org.slf4j.LoggerFactory;
  * A session's subscriptions. Each begins where its partitions ended when it was made, and the
  * session keeps an offset for each partition. So what a client misses while it is away waits in the
  * streams, and costs nothing.
+ *
+ * <p>A partition can come to a subscription later: it is new, restored or merged, or a topic rule
+ * maps it, or it was granted under 0.5.0. The subscription then gets what was stored there {@link
+ * Since since} it was made.
  */
 public final class Subscriber {
   public static final int MAX_SUBSCRIPTIONS = 256;
@@ -82,13 +89,12 @@ public final class Subscriber {
   private final Outflow outflow;
   private final Reading own;
   private final Bookmarks bookmarks = new Bookmarks();
-  private final EndSearch keyEnds;
-  private final EndSearch shareEnds;
+  private final StartSearch startSearch;
+  private final OffsetSearch<PartitionEnd> keyEnds;
+  private final OffsetSearch<Map<Since, Long>> starts;
   private final Map<String, ShareMember> shares = new TreeMap<>();
 
-  /**
-   * A partition from this id on is newer than every subscription, and so is read from its start.
-   */
+  /** A partition from this id on has appeared since the last review. */
   private long nextPartitionId;
 
   /** A node with older metadata could lack a right that the client has, and pass over messages. */
@@ -100,10 +106,9 @@ public final class Subscriber {
   private boolean hasNews;
   private boolean isWide;
 
-  /** An earlier release has saved the session, and with it no offsets of its shares. */
-  private boolean lacksShareOffsets;
+  /** An earlier release has saved the session, and it has yet to be reviewed. */
+  private boolean isUnjudged;
 
-  private boolean hasFoundShareOffsets;
   private boolean isClosed;
 
   /**
@@ -118,25 +123,25 @@ public final class Subscriber {
     outflow = new Outflow(sources, client, rights, name, window);
     own = outflow.own;
     keyEnds =
-        new EndSearch(
+        new OffsetSearch<>(
             sources,
             client,
             outflow.keyOrder::unknownEnds,
+            () -> (id, answer) -> PartitionEnd.find(sources, id, answer),
             (id, end) -> {
               outflow.keyOrder.onEnd(id, end);
               hasNews = true;
             },
             outflow::sendMore);
-    shareEnds =
-        new EndSearch(
+    startSearch = new StartSearch(sources.partitions(), sources.settled());
+    starts =
+        new OffsetSearch<>(
             sources,
             client,
-            () -> shares.values().stream().flatMap(ShareMember::unplacedIds).distinct(),
-            (id, end) -> {
-              shares.values().forEach(each -> each.place(id, end.offset()));
-              hasFoundShareOffsets = true;
-            },
-            () -> client.execute(this::review));
+            () -> unplacedCursors().map(each -> each.partitionId).distinct(),
+            this::questionForStarts,
+            this::place,
+            outflow::sendMore);
     savedNanos = sources.loops().nanos();
   }
 
@@ -197,21 +202,17 @@ public final class Subscriber {
             client.close(RIGHTS_UNKNOWN);
           }
         };
-    long firstNewId = sources.settled().mark().nextPartitionId();
+    Since now = startSearch.now();
     Coverage.Reach reach = reachOf(interest);
     Map<Long, String> partitions = beginningsOf(interest, reach);
     ReasonCode code = judge(interest, reach.isWhole(), partitions, Map.of());
-    var surveyed = new TreeSet<>(partitions.keySet());
-    if (!has(interest.text())) {
-      surveyed.addAll(coverage.hiddenPartitionsOf(interest.filter()).keySet());
-    }
     findEnds(
-        code.isFailure() ? Set.of() : surveyed,
+        code.isFailure() ? Set.of() : partitions.keySet(),
         ends -> {
           if (code.isFailure()) {
             next.accept(code);
           } else {
-            add(interest, ends, firstNewId, next, () -> subscribeNext(asked, codes, done));
+            add(interest, ends, now, next, () -> subscribeNext(asked, codes, done));
           }
         });
   }
@@ -269,7 +270,7 @@ public final class Subscriber {
   private void add(
       Interest interest,
       Map<Long, Long> ends,
-      long firstNewId,
+      Since now,
       Consumer<ReasonCode> then,
       Runnable startOver) {
     // The earlier subscriptions must come first to a new partition, to begin at its start.
@@ -288,7 +289,7 @@ public final class Subscriber {
       then.accept(code);
       return;
     } else if (partitions.keySet().stream()
-        .anyMatch(id -> id < firstNewId && !ends.containsKey(id))) {
+        .anyMatch(id -> !now.precedes(id) && !ends.containsKey(id))) {
       startOver.run(); // An old stream has been opened or restored since the ends were asked for.
       return;
     }
@@ -296,14 +297,11 @@ public final class Subscriber {
       bookmarks.clear();
     }
     Reading reading = readingOf(interest);
-    boolean isNew = reading.interests.put(interest.text(), interest) == null;
+    boolean isNew = reading.put(interest, now);
     coverage.onSubscribed(interest, reach, isNew);
     // A partition that has appeared since the ends were asked for is newer than the subscription.
     partitions.forEach(
         (id, stream) -> reading.begin(interest, id, stream, ends.getOrDefault(id, 0L)));
-    if (isNew) {
-      beginInHidden(reading, interest, ends);
-    }
     reading.retune();
     recount();
     if (interest.wantsRetained(isNew)) {
@@ -314,27 +312,6 @@ public final class Subscriber {
     } else {
       then.accept(code);
     }
-  }
-
-  /** Otherwise a restore would bring the subscription all that those streams had before it. */
-  private void beginInHidden(Reading reading, Interest interest, Map<Long, Long> ends) {
-    Map<Long, String> hidden = coverage.hiddenPartitionsOf(interest.filter());
-    hidden.keySet().retainAll(ends.keySet());
-    Weight weight = weight().plus(reading.weightWith(interest, hidden, ends));
-    if (weight.savedBytes() > MAX_SAVED_BYTES || !hasRoomFor(weight)) {
-      return;
-    }
-    var owedToOthers = new HashSet<>(hidden.values());
-    owedToOthers.removeIf(
-        stream ->
-            reading.interests.values().stream()
-                .noneMatch(each -> !each.equals(interest) && coverage.followsWholly(each, stream)));
-    hidden.forEach(
-        (id, stream) -> {
-          long end = requireNonNull(ends.get(id));
-          addCursor(reading, id, stream, owedToOthers.contains(stream) ? 0 : end);
-          reading.begin(interest, id, stream, end);
-        });
   }
 
   private Reading readingOf(Interest interest) {
@@ -398,7 +375,7 @@ public final class Subscriber {
       codes.add(has(text) ? ReasonCode.SUCCESS : NO_SUCH_SUBSCRIPTION);
 
       coverage.onUnsubscribed(text);
-      if (own.interests.remove(text) != null) {
+      if (own.remove(text)) {
         outflow.retained.cancel(text);
         if (outflow.unacknowledged.mayNeed(text)) {
           own.endedFilters.add(text);
@@ -422,7 +399,7 @@ public final class Subscriber {
    */
   private void review() {
     SettledMetadata.Mark metadata = sources.settled().mark();
-    boolean isDue = metadata.contentVersion() != reviewedVersion || hasFoundShareOffsets;
+    boolean isDue = metadata.contentVersion() != reviewedVersion;
     if (isClosed || metadata.version() < metadataVersion || !isDue || !widenCoverage()) {
       return;
     }
@@ -442,13 +419,11 @@ public final class Subscriber {
       }
     }
     keyEnds.reset();
+    starts.reset();
     own.catchUp();
     List.copyOf(own.cursors.values()).forEach(this::noteFateOf);
 
     missing.forEach(this::extend);
-    if (metadata.nextPartitionId() > nextPartitionId) {
-      markNewHiddenPartitions();
-    }
 
     reviewedVersion = metadata.contentVersion();
     metadataVersion = metadata.version();
@@ -456,15 +431,11 @@ public final class Subscriber {
     outflow.unacknowledged.enter(sources.state().historyOf(name));
     recount();
     keyEnds.goOn();
-    shareEnds.goOn();
+    starts.goOn();
   }
 
   /** Returns whether the review can go on. */
   private boolean widenCoverage() {
-    if (lacksShareOffsets) {
-      shareEnds.reset();
-      shares.values().forEach(this::noteUnplaced);
-    }
     Coverage.Growth growth = coverage.growthOf(interests(), this::hasPlace);
     if (!client.areRightsKnown()) {
       return false;
@@ -473,41 +444,67 @@ public final class Subscriber {
       return false;
     }
     coverage.apply(growth);
-    hasNews |= lacksShareOffsets;
-    hasFoundShareOffsets = false;
-    lacksShareOffsets &=
-        shares.values().stream().flatMap(ShareMember::unplacedIds).findAny().isPresent();
+    hasNews |= isUnjudged;
+    isUnjudged = false;
     return true;
   }
 
   private boolean hasPlace(Interest interest, long partitionId) {
-    return partitionId >= nextPartitionId
+    return isUnjudged
+        || partitionId >= nextPartitionId
         || bookmarks.has(partitionId)
         || readingOf(interest).cursors.containsKey(partitionId);
   }
 
-  /**
-   * Only the keeper knows in which old partitions the share has a place. So the member proposes
-   * their ends, as a SUBSCRIBE does, and the keeper uses those only where it has none.
-   */
-  private void noteUnplaced(ShareMember member) {
-    for (Interest each : member.reading.interests.values()) {
-      member.unplaced.clear();
-      member.unplaced.putAll(reachOf(each).partitions());
-      member.unplaced.putAll(coverage.hiddenPartitionsOf(each.filter()));
-      member.unplaced.keySet().removeIf(id -> id >= nextPartitionId);
-    }
+  private Stream<Reading.Cursor> unplacedCursors() {
+    return readings().stream()
+        .flatMap(each -> each.cursors.values().stream())
+        .filter(each -> each.isLive() && !each.isPlaced());
   }
 
-  /**
-   * These came and were hidden since the last review. By the time of a restore, their ids would no
-   * longer show that they are newer than the subscriptions.
-   */
-  private void markNewHiddenPartitions() {
-    for (Interest each : interests()) {
-      coverage
-          .hiddenPartitionsFrom(nextPartitionId, each.filter())
-          .forEach(id -> bookmarks.put(id, 0));
+  /** The question may be asked on another loop, so it has its own copy of what is lacking. */
+  private PartitionSurvey.Question<Map<Since, Long>> questionForStarts() {
+    var lacking = new HashMap<Long, List<Since>>();
+    unplacedCursors()
+        .forEach(
+            cursor ->
+                lacking
+                    .computeIfAbsent(cursor.partitionId, _ -> new ArrayList<>())
+                    .addAll(cursor.unplaced().values()));
+    return (id, answer) ->
+        findStarts(id, requireNonNull(lacking.get(id)), new HashMap<>(), answer);
+  }
+
+  private void findStarts(
+      long partitionId,
+      List<Since> moments,
+      Map<Since, Long> found,
+      Consumer<Optional<Map<Since, Long>>> answer) {
+    Since next = moments.stream().filter(each -> !found.containsKey(each)).findFirst().orElse(null);
+    if (next == null) {
+      answer.accept(Optional.of(found));
+      return;
+    }
+    startSearch.find(
+        partitionId,
+        next,
+        start -> {
+          if (start.isPresent()) {
+            found.put(next, start.get());
+            findStarts(partitionId, moments, found, answer);
+          } else {
+            answer.accept(Optional.empty());
+          }
+        });
+  }
+
+  private void place(long partitionId, Map<Since, Long> found) {
+    for (Reading reading : readings()) {
+      Reading.Cursor cursor = reading.cursors.get(partitionId);
+      if (cursor != null && !isClosed) {
+        cursor.place(found);
+        hasNews = true;
+      }
     }
   }
 
@@ -525,19 +522,17 @@ public final class Subscriber {
   private void extend(Reading reading, Map<Long, String> partitions) {
     partitions.forEach(
         (id, stream) -> {
-          long backAt = sources.settled().offsetOfRestore(id);
-          addCursor(reading, id, stream, id >= nextPartitionId ? 0 : backAt);
+          // The keeper of a shared subscription has its places, so it takes no bookmark.
+          if (reading.equals(own) && bookmarks.has(id)) {
+            reading.cursorAt(id, stream, bookmarks.take(id));
+          } else {
+            reading.beginSince(id, stream);
+          }
         });
     if (reading.equals(own)) {
       outflow.keyOrder.onAdded(List.copyOf(partitions.keySet()));
     }
     reading.retune();
-  }
-
-  /** The keeper of a shared subscription has its places, so it takes no bookmark. */
-  private void addCursor(Reading reading, long partitionId, String stream, long otherwise) {
-    long offset = reading.equals(own) ? bookmarks.take(partitionId, otherwise) : otherwise;
-    reading.cursorAt(partitionId, stream, offset);
   }
 
   private List<Interest> interests() {
@@ -576,7 +571,7 @@ public final class Subscriber {
       return;
     }
     keyEnds.goOn();
-    shareEnds.goOn();
+    starts.goOn();
     if (own.endedFilters.removeIf(each -> !outflow.unacknowledged.mayNeed(each))) {
       own.retune();
       recount();
@@ -664,12 +659,17 @@ public final class Subscriber {
             4, unacknowledged.isOfFirstHistory(), true, _ -> unacknowledged.writeHistory(out))
         .ignorable(6, bookmarks.isEmpty(), true, _ -> bookmarks.write(out))
         .ignorable(8, shares.isEmpty(), true, _ -> shares.values().forEach(each -> each.write(out)))
+        .ignorable(9, true, false, _ -> out.list(interests(), each -> sinceOf(each).write(out)))
         .end();
+  }
+
+  private Since sinceOf(Interest interest) {
+    return requireNonNull(readingOf(interest).since.get(interest.text()));
   }
 
   /** Null while the session must still be read as one that an earlier release has saved. */
   public @Nullable Consumer<Encoder> coverageWriter() {
-    return lacksShareOffsets ? null : coverage::write;
+    return isUnjudged ? null : coverage::write;
   }
 
   /**
@@ -677,7 +677,8 @@ public final class Subscriber {
    */
   public void setCoverage(@Nullable Map<String, List<String>> narrowed) {
     if (narrowed == null) {
-      lacksShareOffsets = coverage.narrowAll(interests());
+      isUnjudged = true;
+      coverage.narrowAll(interests());
     } else {
       coverage.resume(narrowed);
     }
@@ -697,34 +698,18 @@ public final class Subscriber {
     return outflow.retained.read(in, List.copyOf(own.interests.values()));
   }
 
-  /**
-   * The beginning of what a subscriber has written.
-   *
-   * @param ownPartitions those in which the subscriptions that are not shared have an offset
-   */
-  public record Outline(List<Interest> interests, long nextPartitionId, Set<Long> ownPartitions) {
-    public static Outline read(Decoder in) {
-      long nextPartitionId = in.number();
-      in.number();
-      List<Interest> interests = in.list(() -> Interest.read(in));
-      List<String> _ = in.list(in::text);
-      return new Outline(interests, nextPartitionId, Reading.partitionIdsIn(in));
-    }
-
-    /** A share's keeper always has one. */
-    public boolean hasPlace(Interest interest, long partitionId) {
-      return interest.isShared()
-          || partitionId >= nextPartitionId
-          || ownPartitions.contains(partitionId);
-    }
+  /** Reads only the subscriptions of what a subscriber has written. */
+  public static List<Interest> interestsIn(Decoder in) {
+    in.number();
+    in.number();
+    return in.list(() -> Interest.read(in));
   }
 
   public Subscriber read(Decoder in) {
     nextPartitionId = in.number();
     metadataVersion = in.number();
-    for (Interest each : in.list(() -> Interest.read(in))) {
-      readingOf(each).interests.put(each.text(), each);
-    }
+    List<Interest> saved = in.list(() -> Interest.read(in));
+    saved.forEach(each -> readingOf(each).interests.put(each.text(), each));
     List<String> owed = in.list(in::text);
     own.readCursors(in);
     outflow.unacknowledged.read(in, own);
@@ -734,8 +719,15 @@ public final class Subscriber {
     var _ = in.tagged(2, () -> outflow.keyOrder.read(in));
     own.endedFilters.addAll(in.tagged(3, () -> in.list(in::text), List.of()));
     var _ = in.tagged(4, () -> outflow.unacknowledged.readHistory(in));
+    long leftMillis = in.tagged(5, in::number, Since.UNKNOWN);
     var _ = in.tagged(6, () -> bookmarks.read(in));
+    var left = new Since(nextPartitionId, leftMillis, in.tagged(7, in::number, metadataVersion));
     var _ = in.tagged(8, () -> shares.values().stream().map(each -> each.read(in)).toList());
+    List<Since> moments =
+        in.tagged(9, () -> in.list(() -> Since.read(in)), nCopies(saved.size(), left));
+    for (int i = 0; i < saved.size(); i++) {
+      readingOf(saved.get(i)).since.put(saved.get(i).text(), moments.get(i));
+    }
     return in.end(this);
   }
 
@@ -754,7 +746,7 @@ public final class Subscriber {
   public void close() {
     isClosed = true;
     keyEnds.reset();
-    shareEnds.reset();
+    starts.reset();
     if (client.expirySeconds() > 0 && charged.savedBytes() > SMALL_SAVED_BYTES) {
       long bytes = charged.bytesWhileSaving();
       MemoryAccount.Share memory = sources.memory();

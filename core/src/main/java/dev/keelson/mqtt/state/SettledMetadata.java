@@ -1,11 +1,9 @@
 package dev.keelson.mqtt.state;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
-import java.util.stream.Stream;
 
 /**
  * How far the metadata had got when it was last whole. It changes in place, so a shard could
@@ -40,28 +38,16 @@ public final class SettledMetadata {
   }
 
   /**
-   * Where a subscription begins in an older partition in which it has no place. If the partition
-   * has been restored from the bucket, it was deleted when the subscription was made, so that is
-   * where it went on. In any doubt it is earlier, so that messages are repeated and not skipped.
+   * Where the partition went on, if it may have been restored from the bucket after this version,
+   * and else the highest offset. A move since looks the same.
    */
-  public long offsetOfRestore(long partitionId) {
+  long offsetOfRestore(long partitionId, long version) {
     Placement placement = cluster.metadata().placement(partitionId);
-    return placement == null || placement.recovery().restoredTerm() == 0
-        ? 0
-        : placement.recovery().knownCuts().getFirst().resumeOffset();
-  }
-
-  /**
-   * Whether an older partition may have been absent when {@code thenNextId} was the next id: it has
-   * been restored from the bucket, or a recovery between the two ids may have lacked it.
-   */
-  boolean mayHaveBeenAbsent(long partitionId, long thenNextId) {
-    Metadata metadata = cluster.metadata();
-    Placement placement = metadata.placement(partitionId);
     return placement == null
-        || placement.recovery().restoredTerm() != 0
-        || Stream.concat(History.lineageOf(metadata).stream(), Stream.of(History.idOf(metadata)))
-            .anyMatch(history -> partitionId < history && history <= thenNextId);
+            || placement.recovery().restoredTerm() == 0
+            || placement.version() <= version
+        ? Long.MAX_VALUE
+        : placement.recovery().knownCuts().getFirst().resumeOffset();
   }
 
   /** Whether what is remembered about the partition may be dropped. */

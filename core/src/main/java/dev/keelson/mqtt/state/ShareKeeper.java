@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.mqtt.position.SharePosition;
+import dev.keelson.mqtt.position.Since;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,18 +36,16 @@ final class ShareKeeper {
   private static final int OVERHEAD_BYTES = 2_000;
   private static final int ENTRY_BYTES = 200;
   private static final int MAX_ENDED_AT_ONCE = 1_024;
+  private static final int MAX_SEARCHES = 64;
 
   private static final class Share {
     // These are saved.
     final Map<Long, Long> endMillisByMember = new TreeMap<>();
     final Map<Long, Long> offsetByPartition = new TreeMap<>();
+    Since since = new Since(0, Since.UNKNOWN, Since.UNKNOWN);
 
-    /**
-     * Saved too. Partitions from this id on are newer than the share, and are read from their
-     * start.
-     */
-    long nextPartitionId;
-
+    final Set<Long> searching = new HashSet<>();
+    final Map<Long, Long> foundByPartition = new HashMap<>();
     final NavigableMap<Long, Long> heardMillisByMember = new TreeMap<>();
     final Map<Long, Long> readerByPartition = new HashMap<>();
     final NavigableMap<Long, Long> namedMillisByPartition = new TreeMap<>();
@@ -55,12 +55,12 @@ final class ShareKeeper {
   private final StateClock clock;
   private final ChangeLog log;
   private final StateRoom room;
-  private final SettledMetadata metadata;
+  private final StartSearch starts;
   private final NavigableMap<SessionName, Share> shares = new TreeMap<>();
   private @Nullable SessionName sweptTo;
 
-  ShareKeeper(StateClock clock, ChangeLog log, StateRoom room, SettledMetadata metadata) {
-    this.metadata = metadata;
+  ShareKeeper(StateClock clock, ChangeLog log, StateRoom room, StartSearch starts) {
+    this.starts = starts;
     this.clock = clock;
     this.log = log;
     this.room = room;
@@ -85,7 +85,7 @@ final class ShareKeeper {
 
   private void load(SessionName name, @Nullable Decoder value) {
     Share share = shares.computeIfAbsent(name, _ -> new Share());
-    share.nextPartitionId = value == null ? 0 : value.number();
+    long nextPartitionId = value == null ? 0 : value.number();
     for (Map<Long, Long> saved : List.of(share.endMillisByMember, share.offsetByPartition)) {
       saved.clear();
       if (value != null) {
@@ -94,6 +94,8 @@ final class ShareKeeper {
             .forEach(each -> saved.put(each.getKey(), each.getValue()));
       }
     }
+    var untimed = new Since(nextPartitionId, Since.UNKNOWN, Since.UNKNOWN);
+    share.since = value == null ? untimed : value.tagged(1, () -> Since.read(value), untimed);
     recount(name, share);
   }
 
@@ -114,14 +116,18 @@ final class ShareKeeper {
     }
     boolean isCreation = shares.put(name, share) == null;
     if (isCreation) {
-      share.nextPartitionId = report.nextPartitionId();
+      Since now = starts.now();
+      share.since = new Since(report.nextPartitionId(), now.millis(), now.version());
     }
     int placed = share.offsetByPartition.size();
-    List<SharePosition> positions = report.progress().positions();
-    boolean joinsOthers = !isCreation && report.progress().isJoining();
-    for (SharePosition each : positions) {
-      share.offsetByPartition.computeIfAbsent(
-          each.partitionId(), _ -> startOf(share, each, joinsOthers));
+    var positions = new ArrayList<SharePosition>();
+    for (SharePosition each : report.progress().positions()) {
+      Long offset =
+          share.offsetByPartition.computeIfAbsent(
+              each.partitionId(), _ -> startOf(share, each, isCreation));
+      if (offset != null) {
+        positions.add(each);
+      }
     }
     boolean hasChanged = note(share, member, positions) || share.offsetByPartition.size() > placed;
     long endMillis = clock.millis() + report.expirySeconds() * 1_000;
@@ -144,20 +150,32 @@ final class ShareKeeper {
   }
 
   /**
-   * Where the share begins in a partition that is new to it. A member that joins proposes the end,
-   * and would pass over what has waited for the others since the partition came back. But one that
-   * was there all along was closed to a narrowed share, which is owed nothing of it.
+   * Where the share begins in a partition that is new to it, or null until that has been found. A
+   * member's proposal can be too late, since its own subscription may be newer than the share.
    */
-  private long startOf(Share share, SharePosition proposed, boolean joinsOthers) {
+  private @Nullable Long startOf(Share share, SharePosition proposed, boolean isCreation) {
     long id = proposed.partitionId();
     if (proposed.isProgress()) {
       return proposed.offset();
-    } else if (id >= share.nextPartitionId) {
-      return 0;
+    } else if (share.since.precedes(id)) {
+      return 0L;
+    } else if (isCreation) {
+      return proposed.offset();
     }
-    return joinsOthers && metadata.mayHaveBeenAbsent(id, share.nextPartitionId)
-        ? metadata.offsetOfRestore(id)
-        : proposed.offset();
+    Long found = share.foundByPartition.remove(id);
+    if (found != null) {
+      return Math.min(found, proposed.offset());
+    }
+    if (share.searching.size() < MAX_SEARCHES && share.searching.add(id)) {
+      starts.find(
+          id,
+          share.since,
+          start -> {
+            share.searching.remove(id);
+            start.ifPresent(offset -> share.foundByPartition.put(id, offset));
+          });
+    }
+    return null;
   }
 
   /** Returns whether an offset has moved. */
@@ -237,12 +255,13 @@ final class ShareKeeper {
   }
 
   private void save(SessionName name, Share share) {
-    var out = new Encoder().number(clock.millis()).number(share.nextPartitionId);
+    var out = new Encoder().number(clock.millis()).number(share.since.nextPartitionId());
     for (Map<Long, Long> saved : List.of(share.endMillisByMember, share.offsetByPartition)) {
       out.list(
           saved.entrySet(),
           each -> out.number(each.getKey().longValue()).number(each.getValue().longValue()));
     }
+    out.ignorable(1, share.since, null, each -> each.write(out));
     log.add(
         name.write(new Encoder().number(RECORD_KIND)).toArray(),
         share.endMillisByMember.isEmpty() ? null : out.end().toArray());

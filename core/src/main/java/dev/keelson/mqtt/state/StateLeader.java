@@ -64,7 +64,7 @@ final class StateLeader implements HostedCoordinator {
     retained = new RetainedKeeper(clock, log, room, streams, metadata);
     this.isRevoked = isRevoked;
     narrowed = new NarrowedSessions(sessions.all(), narrowing);
-    shares = new ShareKeeper(clock, log, room, metadata);
+    shares = new ShareKeeper(clock, log, room, new StartSearch(runtime.partitions, metadata));
   }
 
   @Override

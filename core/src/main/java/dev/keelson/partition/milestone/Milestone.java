@@ -6,18 +6,18 @@ import dev.keelson.schema.Encoder;
 /**
  * What a partition's leader knows of its stream.
  *
+ * @param version of the metadata, if the stream may just have been opened to saved subscriptions,
+ *     and else 0. A restore does that. Release 0.5.0 also notes each change of the access rules.
  * @param partitions how many the stream has, or 0 if its keys have never moved between them
  */
-public record Milestone(int partitions) {
-  public static final Milestone NONE = new Milestone(0);
+public record Milestone(long version, int partitions) {
+  public static final Milestone NONE = new Milestone(0, 0);
 
-  /** The first number is not used. Release 0.5.0 puts the version of the access rules there. */
   public Encoder write(Encoder out) {
-    return out.number(0).number(partitions).end();
+    return out.number(version).number(partitions).end();
   }
 
   public static Milestone read(Decoder in) {
-    in.number();
-    return in.end(new Milestone(in.integer()));
+    return in.end(new Milestone(in.number(), in.integer()));
   }
 }

@@ -2,15 +2,20 @@ package dev.keelson.partition.milestone;
 
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The offsets from which a partition's leaders knew each {@link Milestone}, the oldest first.
  * Timestamps cannot tell that, since producers choose them.
  */
-public record Milestones(List<Growth> growths) {
-  public static final Milestones NONE = new Milestones(List.of());
+public record Milestones(List<Opening> openings, List<Growth> growths) {
+  public static final Milestones NONE = new Milestones(List.of(), List.of());
+
+  private static final int MAX_OPENINGS = 16;
+
+  /** All from this offset on was stored after this version of the metadata. */
+  public record Opening(long offset, long version) {}
 
   public record Growth(long offset, int partitions) {}
 
@@ -19,18 +24,44 @@ public record Milestones(List<Growth> growths) {
   }
 
   public Milestones with(Milestone milestone, long offset) {
-    var added = new Growth(offset, milestone.partitions());
-    return lack(milestone)
-        ? new Milestones(Stream.concat(growths.stream(), Stream.of(added)).toList())
-        : this;
+    var allOpenings = new ArrayList<>(openings);
+    var allGrowths = new ArrayList<>(growths);
+    if (milestone.version() > (openings.isEmpty() ? 0 : openings.getLast().version)) {
+      allOpenings.add(new Opening(offset, milestone.version()));
+    }
+    if (allOpenings.size() > MAX_OPENINGS) {
+      allOpenings.removeFirst();
+    }
+    if (lack(milestone)) {
+      allGrowths.add(new Growth(offset, milestone.partitions()));
+    }
+    return new Milestones(List.copyOf(allOpenings), List.copyOf(allGrowths));
   }
 
   /** For a log that a recovery or a restore has cut back to this end. */
   public Milestones cutAt(long endOffset) {
     return new Milestones(
+        openings.stream()
+            .map(each -> new Opening(Math.min(each.offset, endOffset), each.version))
+            .toList(),
         growths.stream()
             .map(each -> new Growth(Math.min(each.offset, endOffset), each.partitions))
             .toList());
+  }
+
+  /**
+   * Corrects a guess at the first offset that was stored after this version of the metadata. That
+   * is no later than the next opening, and exactly there if the one before has the same offset.
+   */
+  public long offsetAfter(long version, long guess) {
+    long previous = -1;
+    for (Opening each : openings) {
+      if (each.version > version) {
+        return each.offset == previous ? previous : Math.min(guess, each.offset);
+      }
+      previous = each.offset;
+    }
+    return guess;
   }
 
   /** The stream had at least so many partitions when this offset was stored. It may be 0. */
@@ -42,15 +73,23 @@ public record Milestones(List<Growth> growths) {
     return partitions;
   }
 
-  /** It begins with an empty list, in which release 0.5.0 has the changes of access rules. */
+  /** An opening's third number is the last of several versions that release 0.5.0 has joined. */
   public Encoder write(Encoder out) {
-    return out.number(0)
+    return out.list(
+            openings, each -> out.number(each.offset).number(each.version).number(each.version))
         .list(growths, each -> out.number(each.offset).number(each.partitions))
         .end();
   }
 
   public static Milestones read(Decoder in) {
-    var _ = in.list(() -> List.of(in.number(), in.number(), in.number()));
-    return in.end(new Milestones(in.list(() -> new Growth(in.number(), in.integer()))));
+    return in.end(
+        new Milestones(
+            in.list(() -> readOpening(in)), in.list(() -> new Growth(in.number(), in.integer()))));
+  }
+
+  private static Opening readOpening(Decoder in) {
+    var opening = new Opening(in.number(), in.number());
+    in.number();
+    return opening;
   }
 }

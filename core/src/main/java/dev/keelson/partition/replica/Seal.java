@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.partition.state.GateCommand;
+import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Raft;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Has a leader seal its log when its stream is hidden, and lift the seal when it is restored. A
@@ -61,8 +65,17 @@ public final class Seal {
   private void propose() {
     Raft raft = replica.raft();
     Assignment assignment = replica.assignment();
-    if (assignment != null && raft.isAccepting()) {
-      raft.propose(Entry.Kind.COMMAND, 0, 0, new GateCommand.Seal(assignment.hiddenAt()).encode());
+    if (assignment == null || !raft.isAccepting()) {
+      return;
     }
+    var commands = new ArrayList<PartitionCommand>();
+    if (assignment.hiddenAt() == 0) {
+      // A subscription that was made between these two versions begins here.
+      for (long version : List.of(replica.state().logGates().sealedAt(), directory.version())) {
+        commands.add(new PartitionCommand.Passed(new Milestone(version, 0)));
+      }
+    }
+    commands.add(new GateCommand.Seal(assignment.hiddenAt()));
+    commands.forEach(each -> raft.propose(Entry.Kind.COMMAND, 0, 0, each.encode()));
   }
 }

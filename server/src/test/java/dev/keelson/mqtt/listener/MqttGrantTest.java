@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
@@ -24,6 +23,10 @@ import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.state.SessionTerms;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.mqtt.topic.TopicRule;
+import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.partition.milestone.Milestone;
+import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.raft.Entry;
 import dev.keelson.schema.Encoder;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -36,6 +39,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What subscriptions bring when rules change, and what becomes of those that 0.5.0 has saved. */
@@ -329,6 +333,17 @@ class MqttGrantTest {
     cluster.runFor(Nanos.seconds(1));
   }
 
+  /** A leader of 0.5.0 notes in its log where it has heard of new rules. */
+  private void grantAsOldRelease(String stream) {
+    change(StoredAccounts.put(reading(stream)));
+    SimNode leader = cluster.leaderOf(stream);
+    long id = cluster.partitionOf(stream);
+    var replica = requireNonNull(((ReplicaHost) leader.core().replicaManager()).replica(id));
+    var passed = new PartitionCommand.Passed(new Milestone(cluster.metadata().version(), 0));
+    leader.loop().loops().shardOf(id).execute(() -> replica.raft().propose(Entry.Kind.COMMAND, 0, 0, passed.encode()));
+    cluster.runFor(Nanos.millis(100));
+  }
+
   private List<String> notices() {
     cluster.runFor(Nanos.seconds(7));
     return cluster.nodes().stream()
@@ -341,12 +356,14 @@ class MqttGrantTest {
   @ParameterizedTest
   @ValueSource(strings = {"+/7", "$share/g/+/7"})
   void aSavedSubscriptionIsNarrowedToWhatItsUserMayReadAndSkipsNothingThere(String filter) {
-    produce("payroll", "old", 0);
+    cluster.withStream("granted");
+    Stream.of("payroll", "granted").forEach(each -> produce(each, "old", 0));
     change(StoredAccounts.put(reading("created")));
     change(StoredAccounts.put(reading("created-later")));
-    saveAsOldRelease(filter); // As if it had left before those grants.
+    saveAsOldRelease(filter);
+    grantAsOldRelease("granted");
     cluster.withStream("created");
-    Stream.of("orders", "created").forEach(each -> produce(each, "m", -60_000));
+    Stream.of("orders", "granted", "created").forEach(each -> produce(each, "m", -60_000));
     assertThat(notices())
         .singleElement()
         .asString()
@@ -354,14 +371,14 @@ class MqttGrantTest {
 
     SimMqttClient truck = truck(2);
     assertThat(truck.takeAll())
-        .containsExactlyInAnyOrder("PUBLISH orders/7 m", "PUBLISH created/7 m");
+        .containsExactlyInAnyOrder("PUBLISH orders/7 m", "PUBLISH granted/7 m", "PUBLISH created/7 m");
     truck.leave();
     change(StoredAccounts.put(reading("payroll")));
     cluster.withStream("created-later");
-    Stream.of("created", "created-later", "payroll").forEach(each -> produce(each, "n", 0));
+    Stream.of("granted", "created", "created-later", "payroll").forEach(each -> produce(each, "n", 0));
 
     assertThat(truck(3).takeAll())
-        .containsExactlyInAnyOrder("PUBLISH created/7 n", "PUBLISH created-later/7 n");
+        .containsExactlyInAnyOrder("PUBLISH granted/7 n", "PUBLISH created/7 n", "PUBLISH created-later/7 n");
     assertThat(notices()).hasSize(1);
   }
 
@@ -381,36 +398,41 @@ class MqttGrantTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"payroll", "*/7"})
-  void aStreamThatWasGrantedWhileASavedSessionWasAwayWaitsForItsNextSubscribe(String granted) {
+  @CsvSource({"+/7,payroll,1", "+/7,*/7,0", "$share/g/+/7,payroll,1", "$share/g/+/7,*/7,0"})
+  void aStreamThatIsGrantedWhileASavedSessionIsAwayBringsWhatFollowedAndNothingOld(
+      String filter, String granted, int narrowed) {
     produce("payroll", "old", 0);
+    saveAsOldRelease(filter);
     change(StoredAccounts.put(reading(granted)));
-    saveAsOldRelease("+/7"); // As if it had left before that grant.
-    produce("orders", "owed", 0);
-    assertThat(notices()).hasSize(1);
+    Stream.of("orders", "payroll").forEach(each -> produce(each, "owed", 0));
+    cluster.runFor(Nanos.seconds(7));
 
     SimMqttClient truck = truck(2);
-    assertThat(truck.takeAll()).containsExactly("PUBLISH orders/7 owed");
-    assertThat(notices()).hasSize(1);
-
-    truck.subscribe(1, "+/7");
+    assertThat(truck.takeAll())
+        .containsExactlyInAnyOrder("PUBLISH orders/7 owed", "PUBLISH payroll/7 owed");
     produce("payroll", "new", 0);
     assertThat(truck.takeAll()).containsExactly("PUBLISH payroll/7 new");
+    assertThat(notices()).hasSize(narrowed);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"payroll", "*/7"})
-  void aSavedShareBeginsAtTheEndOfAStreamThatWasGrantedWhileItsWorkersWereAway(String granted) {
+  @ValueSource(strings = {"+/7", "$share/g/+/7"})
+  void aGrantedStreamThatIsDownWhenTheSessionFirstReturnsIsNotSkipped(String filter) {
+    movePayroll(List.of(3));
     produce("payroll", "old", 0);
-    change(StoredAccounts.put(reading(granted)));
-    saveAsOldRelease("$share/g/+/7");
-    produce("orders", "owed", 0);
-    cluster.runFor(Nanos.seconds(7));
+    saveAsOldRelease(filter);
+    grantAsOldRelease("payroll");
+    Stream.of("orders", "payroll").forEach(each -> produce(each, "owed", -60_000));
+    cluster.node(3).crash();
+    cluster.runFor(Nanos.seconds(12));
+    SimMqttClient first = truck(2);
+    assertThat(first.takeAll()).containsExactly("PUBLISH orders/7 owed");
+    first.leave();
 
-    SimMqttClient worker = truck(2);
-    assertThat(worker.takeAll()).containsExactly("PUBLISH orders/7 owed");
-    produce("payroll", "new", 0);
-    assertThat(worker.takeAll()).containsExactly("PUBLISH payroll/7 new");
+    cluster.node(3).start();
+    cluster.runFor(Nanos.seconds(12));
+
+    assertThat(truck(1).takeAll()).containsExactly("PUBLISH payroll/7 owed");
   }
 
   @Test
@@ -441,7 +463,6 @@ class MqttGrantTest {
   }
 
   @Test
-  @KnownBug(id = "MT2", failsWith = "payroll/7 old")
   void aWorkerThatJoinsANarrowedShareThatIsNewerThanARecoveryGetsNoOldJobs() {
     recoverOnNode3();
     joinANarrowedShare(false);
@@ -487,23 +508,40 @@ class MqttGrantTest {
   }
 
   @Test
-  @KnownBug(id = "MT1", failsWith = "old command")
   void aNewTopicRuleReplaysNoOldCommands() {
     change(StoredAccounts.put(reading("*")));
     produce("orders", "old command", 0);
     truck(2).subscribe(1, "fleet/7/orders").leave();
 
-    var rules = new TopicMap(List.of(TopicRule.parse("fleet/{key}/orders=orders")));
-    mqtt.settings = new MqttSettings(rules, 1);
-    cluster.nodes().forEach(SimNode::restart);
-    cluster.runFor(Nanos.seconds(10));
+    mapOrders();
     produce("orders", "new", 0);
 
     assertThat(truck(3).takeAll()).containsExactly("PUBLISH fleet/7/orders new");
   }
 
+  private void mapOrders() {
+    var rules = new TopicMap(List.of(TopicRule.parse("fleet/{key}/orders=orders")));
+    mqtt.settings = new MqttSettings(rules, 1);
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.runFor(Nanos.seconds(12));
+  }
+
   @Test
-  void aSavedSubscriptionIsNarrowedWhileItsClientIsAwaySoThatALaterGrantReplaysNothing() {
+  void aNewWorkerGetsTheJobsThatANewTopicRuleHasBroughtItsShare() {
+    change(StoredAccounts.put(reading("*")));
+    produce("orders", "old", 0);
+    truck(2).subscribe(1, "$share/g/fleet/7/orders").leave();
+    mapOrders();
+    produce("orders", "owed", 0);
+
+    SimMqttClient van = mqtt.connect(2, as("seven").clientId("van").build());
+
+    assertThat(van.subscribe(1, "$share/g/fleet/7/orders").takeAll())
+        .containsExactly("PUBLISH fleet/7/orders owed");
+  }
+
+  @Test
+  void aGrantThatAnswersTheStatusReplaysNothingAndEndsTheNotice() {
     produce("payroll", "old", 0);
     saveAsOldRelease("+/7");
     assertThat(notices()).hasSize(1);
@@ -512,7 +550,7 @@ class MqttGrantTest {
     produce("orders", "m", 0);
 
     assertThat(truck(2).takeAll()).containsExactly("PUBLISH orders/7 m");
-    assertThat(notices()).hasSize(1);
+    assertThat(notices()).isEmpty();
   }
 
   @Test

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
@@ -356,7 +355,6 @@ class MqttLostStreamsTest {
   }
 
   @Test
-  @KnownBug(id = "MT3", failsWith = "orders/7 m")
   void aSubscriptionBringsNothingOldFromALargeStreamThatWasNotTheLastToBeDeleted() {
     SimMqtt mqtt = withBackup();
     deleteOrders(mqtt.cluster);
@@ -370,6 +368,23 @@ class MqttLostStreamsTest {
     restoreOrders(mqtt.cluster, "orders");
 
     assertThat(truck.takeAll()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"orders/7", "$share/g/orders/7"})
+  void aSubscriptionToADeletedStreamBeginsAtItsRestoreHoweverTheMessagesAreDated(String filter) {
+    SimMqtt mqtt = withBackup();
+    long nowMillis = mqtt.cluster.wallMillis();
+    byte[] key = "7".getBytes(UTF_8);
+    mqtt.produce("orders", new SimpleRecord(nowMillis + 86_400_000, key, "old".getBytes(UTF_8)));
+    deleteOrders(mqtt.cluster);
+    truck(mqtt, 1).subscribe(1, filter).leave();
+    restoreOrders(mqtt.cluster, "orders");
+    mqtt.produce("orders", new SimpleRecord(nowMillis - 86_400_000, key, "new".getBytes(UTF_8)));
+    mqtt.cluster.nodes().forEach(SimNode::restart);
+    mqtt.cluster.runFor(seconds(12));
+
+    assertThat(truck(mqtt, 2).takeAll()).containsExactly("PUBLISH orders/7 new");
   }
 
   @Test

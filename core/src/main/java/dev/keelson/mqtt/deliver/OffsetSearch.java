@@ -7,27 +7,30 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps searching for the ends of partitions that a session lacks. A partition that is down is
+ * Keeps searching for offsets of one kind that a session lacks. A partition that is down is
  * asked again at each call, and holds up no other.
  */
-final class EndSearch {
+final class OffsetSearch<T> {
   private final Sources sources;
   private final Recipient client;
   private final Supplier<Stream<Long>> partitionIds;
-  private final BiConsumer<Long, PartitionEnd> onFound;
+  private final Supplier<PartitionSurvey.Question<T>> question;
+  private final BiConsumer<Long, T> onFound;
   private final Runnable onOver;
-  private @Nullable PartitionSurvey<PartitionEnd> search;
+  private @Nullable PartitionSurvey<T> search;
   private boolean mayLackSome;
 
-  EndSearch(
+  OffsetSearch(
       Sources sources,
       Recipient client,
       Supplier<Stream<Long>> partitionIds,
-      BiConsumer<Long, PartitionEnd> onFound,
+      Supplier<PartitionSurvey.Question<T>> question,
+      BiConsumer<Long, T> onFound,
       Runnable onOver) {
     this.sources = sources;
     this.client = client;
     this.partitionIds = partitionIds;
+    this.question = question;
     this.onFound = onFound;
     this.onOver = onOver;
   }
@@ -42,7 +45,7 @@ final class EndSearch {
             PartitionSurvey.run(
                 sources,
                 ids,
-                (id, answer) -> PartitionEnd.find(sources, id, answer),
+                question.get(),
                 0,
                 client,
                 this::onSearched);
@@ -50,7 +53,7 @@ final class EndSearch {
     }
   }
 
-  /** Ends the search that is under way. To be called before more ends come to be lacking. */
+  /** Ends the search that is under way. To be called before more offsets come to be lacking. */
   void reset() {
     takeFound();
     if (search != null) {
@@ -60,7 +63,7 @@ final class EndSearch {
     mayLackSome = true;
   }
 
-  private void onSearched(PartitionSurvey<PartitionEnd> over) {
+  private void onSearched(PartitionSurvey<T> over) {
     if (over.equals(search)) {
       reset();
       onOver.run();
