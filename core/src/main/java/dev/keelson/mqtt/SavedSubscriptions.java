@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param coverage see {@link Subscriber#setCoverage}
  */
-record SavedSubscriptions(
-    List<Interest> interests, @Nullable Map<String, List<String>> coverage) {
+record SavedSubscriptions(List<Interest> interests, @Nullable Map<String, List<String>> coverage) {
   static final int COVERAGE_TAG = 3;
 
   static SavedSubscriptions in(ByteBuffer contents) {
@@ -34,9 +33,6 @@ record SavedSubscriptions(
 
   /** The filters of the shared subscriptions. */
   static List<String> sharesIn(ByteBuffer contents) {
-    return in(contents).interests.stream()
-        .filter(Interest::isShared)
-        .map(Interest::text)
-        .toList();
+    return in(contents).interests.stream().filter(Interest::isShared).map(Interest::text).toList();
   }
 }

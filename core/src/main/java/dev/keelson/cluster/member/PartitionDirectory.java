@@ -143,7 +143,8 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   public Milestone latestMilestoneOf(long partitionId) {
     Metadata metadata = cluster.metadata();
     Topic topic = metadata.topicOf(partitionId);
-    return new Milestone(0, topic == null || topic.earlierCounts().isEmpty() ? 0 : topic.partitions());
+    return new Milestone(
+        0, topic == null || topic.earlierCounts().isEmpty() ? 0 : topic.partitions());
   }
 
   @Override

@@ -275,7 +275,9 @@ public final class Coverage {
     saved.forEach(this::follow);
   }
 
-  /** For subscriptions that an earlier release has saved, which then {@linkplain #growthOf grow}. */
+  /**
+   * For subscriptions that an earlier release has saved, which then {@linkplain #growthOf grow}.
+   */
   void narrowAll(Collection<Interest> interests) {
     interests.forEach(each -> follow(each.text(), List.of()));
   }

@@ -7,8 +7,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps searching for offsets of one kind that a session lacks. A partition that is down is
- * asked again at each call, and holds up no other.
+ * Keeps searching for offsets of one kind that a session lacks. A partition that is down is asked
+ * again at each call, and holds up no other.
  */
 final class OffsetSearch<T> {
   private final Sources sources;
@@ -41,14 +41,7 @@ final class OffsetSearch<T> {
       List<Long> ids = partitionIds.get().toList();
       mayLackSome = !ids.isEmpty();
       if (mayLackSome) {
-        search =
-            PartitionSurvey.run(
-                sources,
-                ids,
-                question.get(),
-                0,
-                client,
-                this::onSearched);
+        search = PartitionSurvey.run(sources, ids, question.get(), 0, client, this::onSearched);
       }
     }
   }

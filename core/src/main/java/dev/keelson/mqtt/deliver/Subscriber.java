@@ -471,8 +471,7 @@ public final class Subscriber {
                 lacking
                     .computeIfAbsent(cursor.partitionId, _ -> new ArrayList<>())
                     .addAll(cursor.unplaced().values()));
-    return (id, answer) ->
-        findStarts(id, requireNonNull(lacking.get(id)), new HashMap<>(), answer);
+    return (id, answer) -> findStarts(id, requireNonNull(lacking.get(id)), new HashMap<>(), answer);
   }
 
   private void findStarts(

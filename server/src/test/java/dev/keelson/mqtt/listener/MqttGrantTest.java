@@ -340,7 +340,11 @@ class MqttGrantTest {
     long id = cluster.partitionOf(stream);
     var replica = requireNonNull(((ReplicaHost) leader.core().replicaManager()).replica(id));
     var passed = new PartitionCommand.Passed(new Milestone(cluster.metadata().version(), 0));
-    leader.loop().loops().shardOf(id).execute(() -> replica.raft().propose(Entry.Kind.COMMAND, 0, 0, passed.encode()));
+    leader
+        .loop()
+        .loops()
+        .shardOf(id)
+        .execute(() -> replica.raft().propose(Entry.Kind.COMMAND, 0, 0, passed.encode()));
     cluster.runFor(Nanos.millis(100));
   }
 
@@ -371,14 +375,17 @@ class MqttGrantTest {
 
     SimMqttClient truck = truck(2);
     assertThat(truck.takeAll())
-        .containsExactlyInAnyOrder("PUBLISH orders/7 m", "PUBLISH granted/7 m", "PUBLISH created/7 m");
+        .containsExactlyInAnyOrder(
+            "PUBLISH orders/7 m", "PUBLISH granted/7 m", "PUBLISH created/7 m");
     truck.leave();
     change(StoredAccounts.put(reading("payroll")));
     cluster.withStream("created-later");
-    Stream.of("granted", "created", "created-later", "payroll").forEach(each -> produce(each, "n", 0));
+    Stream.of("granted", "created", "created-later", "payroll")
+        .forEach(each -> produce(each, "n", 0));
 
     assertThat(truck(3).takeAll())
-        .containsExactlyInAnyOrder("PUBLISH granted/7 n", "PUBLISH created/7 n", "PUBLISH created-later/7 n");
+        .containsExactlyInAnyOrder(
+            "PUBLISH granted/7 n", "PUBLISH created/7 n", "PUBLISH created-later/7 n");
     assertThat(notices()).hasSize(1);
   }
 
