@@ -1,5 +1,6 @@
 package dev.keelson.status;
 
+import dev.keelson.peer.health.Trial;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.Migration;
@@ -267,6 +268,11 @@ public final class NodeMonitor {
               true,
               "replicas wait to move to node %d, which has no room for their producers"
                   .formatted(cluster.self())));
+    }
+    Trial trial = replicaManager.disk().trial();
+    if (trial != null) {
+      String state = trial.handBacks() > 0 ? "gets its partitions back a few at a time" : "waits for a trial before it leads again";
+      all.add(new Notice(false, "node %d has been sick, and %s".formatted(cluster.self(), state)));
     }
     for (int peer : replicaManager.unsteadyPeers()) {
       all.add(

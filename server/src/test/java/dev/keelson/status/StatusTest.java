@@ -34,7 +34,7 @@ class StatusTest {
 
     assertThat(verdict())
         .startsWith(
-            "healthy: node 2 is further away than its peers, or has narrower links; its 2 partitions moved");
+            "healthy: node 2 answers late on most links: its host is busy, its links are narrow, or it is far away; its 2 partitions moved");
   }
 
   @Test
@@ -273,7 +273,7 @@ class StatusTest {
 
     assertThat(verdict(cluster.node(1)))
         .startsWith(
-            "healthy: node 1 is further away than its peers, or has narrower links; its 2 partitions moved");
+            "healthy: node 1 answers late on most links: its host is busy, its links are narrow, or it is far away; its 2 partitions moved");
     assertThat(http.connect(cluster.node(1)).get("/readyz").status()).isEqualTo(503);
     assertThat(http.connect(cluster.node(1)).get("/healthz").status()).isEqualTo(200);
     assertThat(http.metric(cluster.node(1), "disk_fitness{fitness=\"sick\"}")).isEqualTo(1);

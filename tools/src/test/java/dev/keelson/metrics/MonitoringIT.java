@@ -25,7 +25,7 @@ class MonitoringIT {
   private static final Pattern METRIC = Pattern.compile("(?<![:\\w])keelson_\\w+");
   private static final Pattern LOST_LINK = Pattern.compile("gone silent|too sick");
   private static final Pattern LATE =
-      Pattern.compile("too few of its peers|standing still|losing packets|further away");
+      Pattern.compile("too few of its peers|standing still|losing packets|answers late");
 
   @Test
   void aNodeWithAFrozenDiskServesEveryMetricThatIsUsed() throws IOException {

@@ -17,6 +17,7 @@ import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
+import dev.keelson.peer.health.Trial;
 import dev.keelson.peer.node.Links;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Membership;
@@ -43,10 +44,29 @@ public final class LeaderBalancer {
     private final Map<Integer, Long> unsteadyUntilNanos = new ConcurrentHashMap<>();
     private final AtomicLong nextTurnNanos = new AtomicLong(Long.MIN_VALUE);
 
+    /** For each peer on trial, its latest step, and how many partitions it has had in that. */
+    private final Map<Integer, Trial> handedOnTrial = new ConcurrentHashMap<>();
+
     /** The peers that keep dropping out. */
     public List<Integer> unsteadyPeers(long nowNanos) {
       unsteadyUntilNanos.values().removeIf(untilNanos -> untilNanos <= nowNanos);
       return unsteadyUntilNanos.keySet().stream().sorted().toList();
+    }
+
+    private boolean hasHandBackLeft(int peer, Trial asked) {
+      return handedIn(handedOnTrial.get(peer), asked) < asked.handBacks();
+    }
+
+    /** False if another shard has just taken the last of this step. */
+    private boolean takeHandBack(int peer, Trial asked) {
+      return handedOnTrial
+              .compute(peer, (_, last) -> new Trial(asked.step(), handedIn(last, asked) + 1))
+              .handBacks()
+          <= asked.handBacks();
+    }
+
+    private static int handedIn(@Nullable Trial last, Trial asked) {
+      return last != null && last.step() == asked.step() ? last.handBacks() : 0;
     }
 
     /** True for the first shard that asks in each tick. */
@@ -70,10 +90,10 @@ public final class LeaderBalancer {
   private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
   private static final long FEWEST_TICKS_TO_HAND_OFF = 8;
 
-  // How long a sick leader waits for a successor, before it withdraws instead. Over good links a
-  // hand-off is only late, and disturbs the clients less.
-  private static final long PATIENCE_OVER_BAD_LINKS_NANOS = Nanos.millis(75);
-  private static final long PATIENCE_WHILE_STALLING_NANOS = Nanos.millis(400);
+  // How long a sick leader waits for a successor, before it withdraws instead. Unless packets are
+  // lost a hand-off is only late, and disturbs the clients less.
+  private static final long PATIENCE_WHILE_LOSING_NANOS = Nanos.millis(75);
+  private static final long PATIENCE_WHILE_LATE_NANOS = Nanos.millis(400);
 
   /**
    * Each tick, one partition goes back to its preferred leader, and one more for each this many
@@ -127,6 +147,7 @@ public final class LeaderBalancer {
   }
 
   public void onLinkUp(int peer) {
+    shared.handedOnTrial.remove(peer); // A new process counts its steps afresh.
     LinkHistory history = historyOf(peer);
     history.onLinkUp(loop.nanos(), handBacks.remove(peer) != null);
     if (history.hasRelapsed()) {
@@ -291,11 +312,20 @@ public final class LeaderBalancer {
     Raft raft = replica.raft();
     Long retryAtNanos = handOffAfterNanos.get(replica.partitionId());
     long sinceNanos = retryAtNanos == null ? couldLeadAtNanos : retryAtNanos - RETRY_HAND_OFF_NANOS;
-    boolean isStalling = links.sickness() == Sickness.STALLING;
+    boolean isLosing = links.sickness() == Sickness.LOSING_PACKETS;
     return loop.nanos() - sinceNanos
-            >= (isStalling ? PATIENCE_WHILE_STALLING_NANOS : PATIENCE_OVER_BAD_LINKS_NANOS)
+            >= (isLosing ? PATIENCE_WHILE_LOSING_NANOS : PATIENCE_WHILE_LATE_NANOS)
         && (retryAtNanos != null || bestSuccessor(replica, Fitness.SICK) == null)
-        && raft.membership().isMajority(m -> m != raft.self() && mayRelieveSickNode(nodeOf(m)));
+        && raft.followers().stream()
+            .anyMatch(f -> f.isVoter() && mayRelieveSickNode(nodeOf(f.member())))
+        && raft.membership().isMajority(m -> m != raft.self() && mayElectSuccessor(nodeOf(m)));
+  }
+
+  /** A vote needs no disk, and the sick node is back as a follower after half a second. */
+  private boolean mayElectSuccessor(int node) {
+    DiskReport disk = links.diskOf(node);
+    return mayRelieveSickNode(node)
+        || (disk != null && disk.fitness() == Fitness.SLOW && isWell(disk));
   }
 
   /** If leading is what makes nodes sick, the partition must not go round and round among them. */
@@ -304,7 +334,9 @@ public final class LeaderBalancer {
     if (disk == null) {
       return directory.isUp(node);
     }
-    return links.hasRelapsed() ? disk.fitness() == Fitness.FIT : disk.fitness().canLead();
+    return links.hasRelapsed()
+        ? disk.fitness() == Fitness.FIT || disk.trial() != null
+        : disk.fitness().canLead();
   }
 
   /**
@@ -373,7 +405,9 @@ public final class LeaderBalancer {
           handBacks.computeIfAbsent(
               nodeOf(preferred.member()),
               _ -> new HandBackThrottle(loop.index(), loop.loops().shards().size(), loop.nanos()));
+      Trial trial = trialOf(nodeOf(preferred.member()));
       return throttle.tryStep(loop.nanos())
+          && (trial == null || shared.takeHandBack(nodeOf(preferred.member()), trial))
           && handOff(replica, preferred, Kind.HANDED_BACK, RETRY_HAND_BACK_NANOS);
     }
     return Reconfiguration.awaitsOnlyLeader(replica, links)
@@ -391,11 +425,17 @@ public final class LeaderBalancer {
     return true;
   }
 
+  private @Nullable Trial trialOf(int node) {
+    DiskReport disk = links.diskOf(node);
+    return disk == null ? null : disk.trial();
+  }
+
   private @Nullable Progress preferred(Replica replica, List<ReplicaSlot> slots) {
     int first = slots.getFirst().node();
     DiskReport disk = links.diskOf(first);
+    Trial trial = trialOf(first);
     if (disk == null
-        || disk.fitness() != Fitness.FIT
+        || (trial == null ? disk.fitness() != Fitness.FIT : !shared.hasHandBackLeft(first, trial))
         || links.health().isFarBehindPeers(disk.pendingNanos())
         || !historyOf(first).isSteady(loop.nanos())) {
       return null;

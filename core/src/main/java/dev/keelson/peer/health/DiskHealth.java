@@ -24,7 +24,6 @@ public final class DiskHealth {
   private static final int SPEED_UP_WHEN_MEMORY_IS_SHORT = 4;
   private static final long LONGEST_BURST_NANOS = Nanos.millis(500);
   private static final long TOLERATED_WAIT_NANOS = Nanos.millis(3);
-  private static final long LONGEST_READ_NANOS = Nanos.seconds(2);
 
   /** A disk that is far behind this is slow, however slow all the others are. */
   private static final long SLOWEST_STANDARD_NANOS = Nanos.millis(50);
@@ -39,6 +38,7 @@ public final class DiskHealth {
   /** Decides what is reported, which a second slow disk must not change. */
   private final SlowDiskDetector inItself = new SlowDiskDetector(true);
 
+  private final SlowReads reads = new SlowReads();
   private final SickNodeDetector sickNode;
   private Fitness announced;
   private Fitness logged;
@@ -80,7 +80,9 @@ public final class DiskHealth {
         isFull ? store.bytesForMessages() : DiskReport.NO_LIMIT,
         isFull ? store.bytesForLastMessages() : DiskReport.NO_LIMIT,
         isFull ? store.bytesForState() : DiskReport.NO_LIMIT,
-        inItself.fitness() == Fitness.SLOW);
+        inItself.fitness() == Fitness.SLOW,
+        detector.fitness() == Fitness.FIT && fitness().canLead() ? sickNode.trial() : null,
+        reads.endedNanos());
   }
 
   /** The whole node's: the worse of what its disk shows and what {@link SickNodeDetector} finds. */
@@ -129,7 +131,8 @@ public final class DiskHealth {
 
     int speedUp = isMemoryShort() ? SPEED_UP_WHEN_MEMORY_IS_SHORT : 1;
     long outOfMemoryNanos = outOfMemoryNanos();
-    long waitNanos = Math.max(latencyNanos, Math.max(outOfMemoryNanos, hungReadNanos()));
+    long hungReadNanos = reads.hungNanos(loop.nanos(), store.stalledReadNanos(), peers);
+    long waitNanos = Math.max(latencyNanos, Math.max(outOfMemoryNanos, hungReadNanos));
     // A leader with no memory to write into holds up its streams, so the past is no excuse.
     long excusedNanos = outOfMemoryNanos > 0 ? 0 : sharedLatencyNanos;
     boolean behind = now().isFarBehindPeers(waitNanos);
@@ -168,12 +171,6 @@ public final class DiskHealth {
     ticksWithoutRoom = store.roomBytes() > 0 ? 0 : ticksWithoutRoom + 1;
     long nanos = ticksWithoutRoom * tickNanos;
     return nanos < LONGEST_BURST_NANOS ? 0 : nanos;
-  }
-
-  /** A disk can sync quickly while its reads hang. Consumers and followers then get nothing old. */
-  private long hungReadNanos() {
-    long nanos = store.stalledReadNanos();
-    return nanos < LONGEST_READ_NANOS ? 0 : nanos;
   }
 
   private boolean announce(long latencyNanos) {

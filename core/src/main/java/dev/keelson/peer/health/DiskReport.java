@@ -2,6 +2,7 @@ package dev.keelson.peer.health;
 
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node says of its disk in each heartbeat.
@@ -15,6 +16,8 @@ import dev.keelson.schema.Encoder;
  * @param bytesForState the same, for MQTT's and transactions' state
  * @param isSlow whether the disk is slow in itself, even if too few others are quick for it to give
  *     up its partitions
+ * @param trial null unless the node is recovering only because it has yet to pass a trial
+ * @param slowReadNanos how long a read has lately held up the others, if that was for seconds
  */
 public record DiskReport(
     long typicalSyncNanos,
@@ -23,7 +26,9 @@ public record DiskReport(
     long bytesForMessages,
     long bytesForLastMessages,
     long bytesForState,
-    boolean isSlow) {
+    boolean isSlow,
+    @Nullable Trial trial,
+    long slowReadNanos) {
   public static final long NO_LIMIT = Long.MAX_VALUE;
 
   /** The ordinal is sent. */
@@ -53,7 +58,9 @@ public record DiskReport(
     out.ignorable(1, bytesForMessages, NO_LIMIT, out::number);
     out.ignorable(2, bytesForLastMessages, NO_LIMIT, out::number);
     out.ignorable(3, bytesForState, NO_LIMIT, out::number);
-    out.ignorable(4, isSlow, false, out::flag).end();
+    out.ignorable(4, isSlow, false, out::flag);
+    out.ignorable(5, trial, null, some -> some.write(out));
+    out.ignorable(6, slowReadNanos, 0L, out::number).end();
   }
 
   public static DiskReport read(Decoder in) {
@@ -65,7 +72,9 @@ public record DiskReport(
             in.tagged(1, in::number, NO_LIMIT),
             in.tagged(2, in::number, NO_LIMIT),
             in.tagged(3, in::number, NO_LIMIT),
-            in.tagged(4, in::flag, false)));
+            in.tagged(4, in::flag, false),
+            in.tagged(5, () -> Trial.read(in)),
+            in.tagged(6, in::number, 0L)));
   }
 
   /** What an operator is told. {@link #fitness} decides only whether partitions should move. */

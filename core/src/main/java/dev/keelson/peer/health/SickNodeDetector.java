@@ -62,11 +62,13 @@ public final class SickNodeDetector {
   private final LoopWatch loops;
   private final long periodNanos;
   private final HoldDown holdDown = new HoldDown(false);
+  private final Probation probation = new Probation();
   private final Window late = new Window();
   private Symptoms noise = Symptoms.NONE;
   private @Nullable Sickness sickness;
   private boolean isNoiseShared;
   private boolean relapsed;
+  private boolean hasMargin;
   private long lostNowPerMillion;
   private int mostPeers;
   private int replicas;
@@ -112,6 +114,9 @@ public final class SickNodeDetector {
       wellAtNanos = nowNanos;
       holdDown.onWell(periodNanos);
     }
+    if (!holdDown.holds()) {
+      probation.onPeriod(nowNanos, periodNanos, hasMargin && wellForNanos > 0);
+    }
   }
 
   /**
@@ -129,13 +134,28 @@ public final class SickNodeDetector {
 
   /** Returns what it finds, even if that is excused. */
   private @Nullable Sickness judge(long nowNanos, List<LinkWatch> links) {
+    hasMargin = true;
     Sickness found = links.size() < 2 ? null : diagnose(links);
     if (found != null && sickness == null && !isExcused(found, nowNanos)) {
       sickness = found;
       relapsed = holdDown.holds();
       holdDown.onUnwell();
+      probation.onSick(nowNanos);
+    }
+    if (found != null && sickness == Sickness.FAR_AWAY && stallsMoreThan(links)) {
+      sickness = Sickness.STALLING;
     }
     return found;
+  }
+
+  /**
+   * A starved host delays packets too, and that can pass its limit before the stalls do. Stalls
+   * beyond the peers' then show that distance is not the cause.
+   */
+  private boolean stallsMoreThan(List<LinkWatch> links) {
+    return Window.withoutWorstStall(List.of(loops.stalled, loops.nearlyStalled))
+        > Math.max(
+            LIMITS.stalledNanos() / 2, ofAMajority(links, link -> link.noise().stalledNanos()));
   }
 
   /** A node that joins through this one is a new peer too, though it opens no link. */
@@ -190,8 +210,10 @@ public final class SickNodeDetector {
 
     for (Sickness kind : Sickness.values()) {
       long usual = ofAMajority(links, link -> link.noise().of(kind));
-      if (own.of(kind) > LIMITS.of(kind) + FAR_WORSE * usual
-          && usual < HOPELESS * LIMITS.of(kind)) {
+      long limit =
+          usual < HOPELESS * LIMITS.of(kind) ? LIMITS.of(kind) + FAR_WORSE * usual : Long.MAX_VALUE;
+      hasMargin &= own.of(kind) <= limit / 2;
+      if (own.of(kind) > limit) {
         return kind;
       }
     }
@@ -295,6 +317,11 @@ public final class SickNodeDetector {
   }
 
   Fitness fitness() {
-    return sickness != null ? Fitness.SICK : holdDown.holds() ? Fitness.RECOVERING : Fitness.FIT;
+    return sickness != null ? Fitness.SICK : probation.isOn() ? Fitness.RECOVERING : Fitness.FIT;
+  }
+
+  /** Null unless the node has served its hold-down, and has yet to pass a trial. */
+  @Nullable Trial trial() {
+    return probation.isOn() && !holdDown.holds() ? probation.trial() : null;
   }
 }

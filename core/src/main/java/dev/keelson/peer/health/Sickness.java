@@ -4,7 +4,7 @@ package dev.keelson.peer.health;
 public enum Sickness {
   STALLING("keeps standing still, or is short of CPU"),
   LOSING_PACKETS("seems to be losing packets"),
-  FAR_AWAY("is further away than its peers, or has narrower links");
+  FAR_AWAY("answers late on most links: its host is busy, its links are narrow, or it is far away");
 
   private final String words;
 

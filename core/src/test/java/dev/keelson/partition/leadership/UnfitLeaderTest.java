@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Operator;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.peer.transport.PeerRpc;
@@ -71,9 +70,8 @@ class UnfitLeaderTest {
     assertOldMessagesArrive(seconds(1));
   }
 
-  /** Each leader in turn is found slow, and its hand-off ends the read. */
+  /** A leader that is found slow hands off, which ends the read. */
   @Test
-  @KnownBug(id = "VK4", failsWith = "the reader gets messages")
   void oldMessagesArriveThoughEveryReplicasReadsTakeSeconds() {
     assertOldMessagesArrive(seconds(5));
   }
@@ -112,6 +110,21 @@ class UnfitLeaderTest {
 
     narrow.host().setBytesPerSecond(30_000);
     load.runFor(seconds(20));
+
+    assertThat(load.partitionsLedBy(narrow)).as("led by the narrow node").isEmpty();
+  }
+
+  /** It cannot catch its successor up, so it must withdraw. */
+  @Test
+  void leaderWhoseConnectionsAreTooNarrowIsReplacedThoughAFollowerIsCalledSlow() {
+    OpenLoad load = OpenLoad.on(Simulation.setup(3), 3, 900);
+    load.runFor(seconds(12));
+    load.cluster.node(3).disk().setSyncNanos(millis(100));
+    load.runFor(seconds(4));
+    SimNode narrow = load.cluster.node(2);
+
+    narrow.host().setBytesPerSecond(30_000);
+    load.runFor(seconds(5));
 
     assertThat(load.partitionsLedBy(narrow)).as("led by the narrow node").isEmpty();
   }
