@@ -596,6 +596,8 @@ Models found all of these.
 - [SC2: Devices were falsely told that their sessions were taken over](sc2-false-takeover.md)
 - [A smaller Maximum Packet Size stranded exchanges at QoS 2](smaller-packets-strand-qos2.md)
 - [A sync can miss a failed write](sync-misses-an-error.md)
+- [SC1: The status said "all is well" while a replica was far behind](sc1-all-is-well-while-behind.md)
+- [UF3: A sick leader did not withdraw beside a disk that was called slow](uf3-sick-leader-beside-a-slow-label.md)
 - [US1: A burst of small messages over TLS was cut off, in silence](us1-small-burst-is-cut-off.md)
 - [US2: A read with `?key=` gets another key's message](us2-unknown-parameters.md)
 - [US3: Two slow disks of three are both `fit`](us3-two-slow-disks-are-fit.md)
