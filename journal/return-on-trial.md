@@ -1,0 +1,41 @@
+# A sick node returns on trial
+
+**The problem.** On 120 machines whose hosts took up to 58% of their time, 721 leaders moved on streams with no injected fault. One node was sick seven times in four minutes.
+A starved node is well while it leads nothing. After its hold-down of 10, 20 and then 40 s it took all its partitions back, and was sick again two seconds later.
+
+| option | |
+|---|---|
+| A longer first hold-down | Not built. Every passing fault would leave the cluster unbalanced for minutes, and the return would still risk everything. |
+| A new fitness, "on trial" | A node of 0.5.0 could not read it. The node stays `recovering` instead, and its heartbeats ask for partitions. An earlier release ignores that, and hands back when the node is `fit`. |
+| The node names the partitions that it wants | Not built. It bounds the trial exactly, but the links would have to know of partitions. |
+| **Each peer hands back one, its quietest** | Chosen. That is two partitions on three nodes, and about six in a large cluster. |
+
+A first trial is one step of 8 s. Sickness during a trial, or within five minutes of its end, is a failure. The next trial then waits five minutes, doubling up to 21, and has seven steps: each peer gives one partition, and after 24 s one, two, four and eight more.
+A step passes only while every symptom is under half of its limit. So a node near the line keeps what it has, and gets no more.
+
+The hold-down is unchanged, and a node that has served it may still relieve a peer that is sick for the second time. Otherwise two nodes that wait for trials would leave a third leading while sick.
+
+## Measured
+
+In the simulator (`TrialTest`), one of three nodes stalls for 40 ms at a time whenever it leads more than so many of its 20 partitions. Each cell is a sickness: its second, and the partitions then led.
+
+| it can lead | the fault | first trial | second | third |
+|---|---|---|---|---|
+| none | 19: 20 | 37: 2 | 338: 2 | 940: 2 |
+| three | 19: 20 | 44: **14** | 370: 4 | 996: 4 |
+
+So a node that can bear a few partitions passes its first trial, and fails once with most of them.
+
+## Two smaller changes
+
+**Distance was blamed for a starved host.** A host that lacks CPU delays packets outside the process too, and the links can pass their limit before the stalls do. A node with late links and more stalls than its peers is now called short of CPU.
+With 25 ms of delay, stalls of 12 ms get that name in 8 runs of 8, and stalls of 6 ms in none. So the message for late links now names all three causes, a busy host first.
+
+**A late node closed its links after 75 ms,** though its hand-offs were on their way. Only a node that loses packets now does so; the others wait 400 ms.
+
+| in the simulator, 8 seeds | closed its links, before | after | a run's longest wait on average, before | after |
+|---|---|---|---|---|
+| 60 ms of delay | 8 | 0 | 272 ms | 240 ms |
+| 120 ms of delay | 8 | 0 | 453 ms | **530 ms** |
+
+The cost is that a leader whose links are too narrow leaves 400 ms after the verdict, and not 75.
