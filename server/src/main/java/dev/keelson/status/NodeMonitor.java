@@ -1,6 +1,5 @@
 package dev.keelson.status;
 
-import dev.keelson.peer.health.Trial;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.Migration;
@@ -22,6 +21,7 @@ import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.Sickness;
+import dev.keelson.peer.health.Trial;
 import dev.keelson.security.CertificateWatcher;
 import dev.keelson.status.NodeStatus.Notice;
 import dev.keelson.status.history.NodeHistory;
@@ -271,7 +271,10 @@ public final class NodeMonitor {
     }
     Trial trial = replicaManager.disk().trial();
     if (trial != null) {
-      String state = trial.handBacks() > 0 ? "gets its partitions back a few at a time" : "waits for a trial before it leads again";
+      String state =
+          trial.handBacks() > 0
+              ? "gets its partitions back a few at a time"
+              : "waits for a trial before it leads again";
       all.add(new Notice(false, "node %d has been sick, and %s".formatted(cluster.self(), state)));
     }
     for (int peer : replicaManager.unsteadyPeers()) {
