@@ -13,6 +13,7 @@ import dev.keelson.cluster.Recoveries.Vouched;
 import dev.keelson.cluster.controller.OutRecords;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.raft.Raft;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.store.disk.SimDisk;
@@ -214,6 +215,39 @@ class WitnessTest extends OnePartition {
 
     assertWritesWithin(seconds(5));
     cluster.await("the rebuild", () -> cluster.metadata().partitionsOn(stale.id()) == 0);
+  }
+
+  /**
+   * Node 7 has rebooted since node 6 went out, and so does not shut it out. The two elect node 7
+   * with the first leader's vote, of which the witness knows nothing.
+   */
+  @Test
+  void diskThatWentBackToBeforeASwapWaitsForTheNewcomer() {
+    formAwayFromTheController(7, () -> cluster.node(7).cutPower());
+    SimNode newcomer = cluster.node(7);
+    newcomer.start();
+    cluster.runFor(seconds(3));
+    cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(partitionId(), List.of(4, 5, 7)))));
+    suspect.host().setLagNanos(millis(5));
+    cluster.await("the learner", () -> raftOf(leader).committedMembership().members().size() == 4);
+    SimDisk.Backup beforeTheSwap = leader.disk().backup();
+    controllers().forEach(node -> node.host().isolate());
+    cluster.await("the swap", () -> isSwapping(leader));
+    suspect.crash();
+    cluster.await("the newcomer to have the swap", () -> isSwapping(newcomer));
+    stale.cutFrom(leader);
+    stale.start();
+    leader.restart();
+    cluster.runFor(seconds(5));
+    saveParcelVia(newcomer);
+    List.of(leader, stale, newcomer).forEach(SimNode::crash);
+
+    controllers().forEach(node -> node.host().rejoin());
+    leader.restartOnSnapshot(beforeTheSwap);
+    suspect.start();
+
+    assertNoLeaderUntilTheStartOf(newcomer);
   }
 
   @Test
@@ -438,11 +472,17 @@ class WitnessTest extends OnePartition {
 
   /** The stream is on nodes 4 to 6, and node 6 has been down for two seconds. */
   private void formAwayFromTheController() {
-    cluster = Simulation.ofNodes(6).withTopics(List.of(topicOn("scans", List.of(4, 5, 6))));
+    formAwayFromTheController(6, () -> {});
+  }
+
+  private void formAwayFromTheController(int nodes, Runnable beforeTheAbsence) {
+    cluster = Simulation.setup(nodes).smallController().start();
+    cluster.withTopics(List.of(topicOn("scans", List.of(4, 5, 6))));
     leader = cluster.node(4);
     suspect = cluster.node(5);
     stale = cluster.node(6);
     cluster.runFor(seconds(3));
+    beforeTheAbsence.run();
     stale.crash();
     cluster.runFor(seconds(2));
     assertThat(OutRecords.in(cluster.metadata())).hasSize(1);
@@ -483,7 +523,10 @@ class WitnessTest extends OnePartition {
   }
 
   private boolean isSwapping(SimNode node) {
-    var replicas = (ReplicaHost) node.core().replicaManager();
-    return requireNonNull(replicas.replica(partitionId())).raft().membership().swapping();
+    return raftOf(node).membership().swapping();
+  }
+
+  private Raft raftOf(SimNode node) {
+    return requireNonNull(node.core().raftOf(partitionId()));
   }
 }

@@ -17,6 +17,7 @@ import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.node.LoopLinks.Meeting;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Membership;
+import dev.keelson.raft.Raft;
 import dev.keelson.store.StoredLog;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -102,9 +103,15 @@ public final class LogComparison {
   }
 
   private void ask(int node) {
+    Raft raft = replica.raft();
     Context context =
         contextFor(
-            node, replica.partitionId(), links.meetings(), links, replica.raft().membership());
+            node,
+            replica.partitionId(),
+            links.meetings(),
+            links,
+            raft.membership(),
+            raft.committedMembership());
     send(links, node, reportOn(replica, true, versionsOf(assignment()), context));
   }
 
@@ -116,9 +123,12 @@ public final class LogComparison {
             .filter(node -> node != receiver && node != links.self())
             .distinct()
             .toList();
+    // A dead replica whose vote a spare has taken needs no witness, and so does not count here.
     boolean shutsAnyOut =
         partitionId != ReplicaManager.CONTROLLER_PARTITION
-            && others.stream().anyMatch(node -> !links.absencesOf(node).isEmpty());
+            && Stream.of(known)
+                .flatMapToInt(membership -> nodesOf(membership.voters()))
+                .anyMatch(node -> others.contains(node) && !links.absencesOf(node).isEmpty());
     return new Context(
         meetings,
         shutsAnyOut ? links.metadataVersion() : Long.MAX_VALUE,
@@ -159,7 +169,8 @@ public final class LogComparison {
               asked.context().meetings(),
               links,
               asked.membership(),
-              replica.raft().membership());
+              replica.raft().membership(),
+              replica.raft().committedMembership());
       send(links, asker, reportOn(replica, false, versions, context));
     }
   }
@@ -382,29 +393,34 @@ public final class LogComparison {
   private boolean haveWitnessesStoodIn(List<Long> others, List<Long> silent) {
     LogReport best = best();
     StoredLog log = replica.log();
+    List<Integer> absent =
+        Stream.concat(nodesOf(silent).boxed(), unaccountedNonVoters(best)).toList();
     return !silent.isEmpty()
         && log.lastIndex() > 0
-        && haveSparesReported(silent)
         && best.membership().index() <= best.end().index()
         && best.membership().isMajority(voter -> !silent.contains(voter))
         && others.stream()
             .filter(voter -> !silent.contains(voter))
             .filter(voter -> !isTrustedSuccessor(voter, best.membership(), silent))
-            .allMatch(witness -> silent.stream().allMatch(absent -> standsInFor(witness, absent)));
+            .allMatch(witness -> absent.stream().allMatch(node -> standsInFor(witness, node)));
   }
 
   /**
-   * A witness does not speak for a spare, which may have got a vote that only this disk and the
-   * silent node knew of. The metadata that lets a witness count names every spare.
+   * The other nodes with a slot that have not reported, or have an entry of a term that no voter's
+   * log has. Such a node need not shut the absent voter out. So the two may have elected it with
+   * this replica's vote, in a swap of which no witness knows.
    */
-  private boolean haveSparesReported(List<Long> silent) {
-    Versions newest = directory.versionsOf(replica.partitionId());
-    return newest != null
-        && newest.assignment() <= assignment().version()
-        && assignment().spares().stream()
-            .map(spare -> spare.slot().node())
-            .filter(node -> node != links.self() && nodesOf(silent).noneMatch(id -> id == node))
-            .allMatch(node -> reportFrom(node) != null);
+  private Stream<Integer> unaccountedNonVoters(LogReport best) {
+    List<Integer> voters = nodesOf(best.membership().voters()).boxed().toList();
+    return Stream.concat(
+            assignedAndBystanders().boxed(), directory.replicasOf(replica.partitionId()).stream())
+        .filter(node -> node != links.self() && !voters.contains(node))
+        .filter(
+            node -> {
+              LogReport report = reportFrom(node);
+              return report == null
+                  || (isComparable(report) && report.end().term() > best.end().term());
+            });
   }
 
   /**
@@ -419,7 +435,7 @@ public final class LogComparison {
         && onPresentLink.contains(nodeOf(voter));
   }
 
-  private boolean standsInFor(long witness, long absent) {
+  private boolean standsInFor(long witness, int absentNode) {
     int node = nodeOf(witness);
     long generation =
         assignment()
@@ -430,7 +446,7 @@ public final class LogComparison {
             .orElse(Long.MAX_VALUE);
     return hasReportedWithoutDoubt(witness)
         && onPresentLink.contains(node)
-        && links.absencesOf(nodeOf(absent)).stream()
+        && links.absencesOf(absentNode).stream()
             .anyMatch(
                 absence ->
                     links
