@@ -12,7 +12,6 @@ import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Vouched;
 import dev.keelson.cluster.controller.OutRecords;
 import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.raft.Raft;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
