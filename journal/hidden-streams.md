@@ -40,6 +40,12 @@ None of these was built. They lost on paper.
 - A leaving replica first mended holes whenever its assignment said that it was leaving. One that had been cut off then uploaded deleted records. It now hurries only while it has a leader.
 - The simulator's transactional clients read "no offset" while their stream was hidden, and began again from step 1. A real consumer that is assigned its partitions by hand can do the same, as it could before. The guide says so.
 
+## Before the bucket is first reached
+
+A stream was at first hidden only once the metadata named the bucket's marker. So a deletion in a new cluster with wrong keys was final, and nothing said so.
+To refuse it would have stopped plain use for as long as the bucket failed. But hiding needs nothing of the bucket: the grace is counted in time in service, and a restore is one change of the metadata.
+So the controller now hides a stream if its own node was started with `--archive`. A full disk treats it as any stream whose bucket fails. `DeletedStreamTest.itCanBeRestoredThoughTheClusterHadNeverReachedItsBucket` has the story.
+
 ## Costs
 
 - Each publish reads two more fields of its replica.

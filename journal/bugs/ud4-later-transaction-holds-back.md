@@ -8,6 +8,12 @@
 
 **Not tried.** To end the wait at the growth's milestone would break the order of a Kafka producer that keeps to the old partitions.
 
-**Looked at again for 0.6.0, and left.** To end the wait at the open transaction is wrong too: an older message of the same key may lie behind it, and nothing orders two partitions' offsets.
+**Also wrong.** To end the wait at the open transaction is wrong too: an older message of the same key may lie behind it, and nothing orders two partitions' offsets.
 
-**Test.** `MqttDeliveryTest.aTransactionHoldsBackNoEarlierMessageAfterPartitionsAreAdded`, expected to fail.
+**Fix.** The session looks. Where an old partition's stable offset is short of its end, it reads what lies between, once, as stored. If no key there has moved away, the wait ends at the stable offset.
+
+**What is left.** If one has, or if more than one read of 256 KB lies there, messages wait for the transaction as before. That costs time only, and the guide says so.
+
+**Cost.** One more question to each old partition, when a session learns of new ones.
+
+**Tests.** In `MqttDeliveryTest`, `aTransactionHoldsBackNoEarlierMessageAfterPartitionsAreAdded` failed before. `aKeyThatHasMovedStillWaitsForItsOlderMessageBehindATransaction` keeps the order.

@@ -1,12 +1,21 @@
 # VH2: A loss of the bucket is known to one node only
 
-**Found by** a tester, which is a model, before 0.6.0. It is open, and is not new.
+**Found by** a tester, which is a model, before 0.6.0. It was not new.
 
 **How it showed.** A folder was emptied. Node 3 said so 8 s later, and the marker was put back at once. A second later the status was healthy, but a restore from a copy found "no backup of a cluster".
 
 **Cause.** Each node finds a loss at its own next check or upload, and counts its own losses. Node 3 uploaded its part again. The controller's leader had yet to look, so the metadata was still missing.
 
-**Why it is open.** Any check that is made now and then leaves such a time after a loss, here 30 s at most. To tell the other nodes would only keep a degraded status from turning healthy too early.
-That needs a marker which is back within those 30 s, and an operator is seldom so quick. The guarantee now names the limit.
+**Fix.** From level 7 the finder asks every node that is up, once a second, whether it has checked since. One that has not does so at once. Until all have, the finder counts its own backup as overdue (`LossChecks`).
+The question carries the loss's age, so nobody keeps state for it and no clocks are compared. In the simulator that takes 2 s.
 
-**Tests.** In `SoundBackupTest`: `aLossThatOneNodeHasFoundIsNotOverOnceThatNodeHasUploadedAgain` shows it, and `allNodesMendALossWithinTheTimeOfOneCheck` its bound.
+| option | why not |
+|---|---|
+| Stay degraded for one period of checks, and tell nobody | A false alarm, from an object that was rightly deleted, would degrade the status for 30 s in plain use. |
+| Have every node count it as a loss | Each false alarm would have all nodes write every point again. |
+
+**A wrong guess.** The first build asked all neighbours, and each question then waited 3 s for a dead one.
+
+**What is left.** A loss that no node has found yet, for 30 s at most. Any check that is made now and then leaves such a time.
+
+**Tests.** In `SoundBackupTest`: `aLossThatOneNodeHasFoundIsNotOverOnceThatNodeHasUploadedAgain` failed before the fix. `aFalseAlarmIsSoonOverThoughANodeIsDown` has its cost.

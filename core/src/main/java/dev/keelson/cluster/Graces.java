@@ -28,6 +28,11 @@ public interface Graces {
         }
       };
 
+  /** Whether this node was started with an archive, though it may have yet to reach it. */
+  default boolean hasBucket() {
+    return !equals(WITHOUT_BUCKET);
+  }
+
   boolean isOver(Topic hidden);
 
   /** Whether the bucket is known to have the whole stream. The first call begins to look. */

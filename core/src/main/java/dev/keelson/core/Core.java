@@ -9,6 +9,7 @@ import dev.keelson.cluster.archive.ConsistentCuts;
 import dev.keelson.cluster.archive.CutSteps;
 import dev.keelson.cluster.archive.DeletedPartitions;
 import dev.keelson.cluster.archive.GraceWatch;
+import dev.keelson.cluster.archive.LossChecks;
 import dev.keelson.cluster.archive.MetadataBackup;
 import dev.keelson.cluster.archive.Restores;
 import dev.keelson.cluster.archive.StoredBackup;
@@ -99,8 +100,10 @@ public final class Core {
     new LostPartitions(loop, cluster, replicas).watch();
     new WrongArchiveMark(loop, cluster, archive);
     cutSteps = new CutSteps(loop, links, cluster, replicas, archive);
+    BucketWatch watch = archive == null ? null : new BucketWatch(loop, cluster, archive.client());
+    var lossChecks = new LossChecks(loop, links, cluster, watch);
     if (archive != null) {
-      new BucketWatch(loop, cluster, archive.client());
+      lossChecks.start(archive);
       member.setBackup(new StoredBackup(loop, cluster, archive));
       new ReturningNodes(loop, cluster, archive);
       var backup = new MetadataBackup(loop, cluster, replicas, archive, member::merge);

@@ -9,6 +9,7 @@ public enum Feature {
   FORWARDED_TRIMS(7, "kafkajs deletes records through any node"),
   LATE_WRITES(7, "a late write of kafkajs cannot be committed, and an abort hangs no older client"),
   HIDDEN_STREAMS(7, "with an archive, a deleted stream keeps its replicas until its grace ends"),
+  SHARED_LOSSES(7, "a node that finds that the bucket has lost objects has all nodes check theirs"),
   REQUIRED_IF_MATCH(7, "an HTTP change that deletes or replaces something needs If-Match"),
   SPARES(7, "a bad replica has a spare within seconds"),
   RECOVERED_PARTICIPANTS(

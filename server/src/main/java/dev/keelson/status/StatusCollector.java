@@ -118,7 +118,7 @@ public final class StatusCollector {
                   cluster.self(),
                   monitor.whyOutOfTouch(),
                   faults,
-                  ValueFamily.ARCHIVE.has(cluster.metadata(), ValueFamily.ONLY));
+                  cluster.backup().restorableMillis() > 0 || ValueFamily.ARCHIVE.has(cluster.metadata(), ValueFamily.ONLY));
           List<NodeSummary> members = members();
           Map<Placement, Integer> all = cluster.metadata().shapes();
           var ofTopics = new HashMap<>(all);

@@ -14,7 +14,7 @@ public record ArchiveHealth(Loop loop, Cluster cluster, @Nullable Archive archiv
   static final long DAMAGE_SHOWN_NANOS = Nanos.seconds(600);
 
   /** A single failed request is soon made good, and is not worth a degraded status. */
-  private static final int RETRIES_BEFORE_REPORT = 5;
+  static final int RETRIES_BEFORE_REPORT = 5;
 
   private static final String UNCHECKED = "it has yet to see there the backup of all that it leads";
 

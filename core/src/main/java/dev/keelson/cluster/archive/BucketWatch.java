@@ -87,6 +87,10 @@ public final class BucketWatch {
   private boolean isCalling;
   private long calledAtTick;
   private long checkAtTick;
+
+  /** When the last check began that has ended. */
+  private long checkedSinceNanos = Long.MIN_VALUE;
+
   private long trustAtTick;
   private long currentUntilMillis;
   private long refreshedAtTick;
@@ -110,6 +114,20 @@ public final class BucketWatch {
   public static @Nullable String urlIn(Metadata metadata) {
     Marker marker = MARKER.get(metadata, ValueFamily.ONLY);
     return marker == null ? null : marker.url;
+  }
+
+  /**
+   * Whether this node has looked for its objects since then, or reports that it cannot. If not, it
+   * soon does.
+   */
+  boolean requireCheckSince(long sinceNanos) {
+    long patienceNanos = ArchiveHealth.RETRIES_BEFORE_REPORT * client.settings().retryNanos();
+    if (checkedSinceNanos >= sinceNanos || client.isDistrustedFor(patienceNanos)) {
+      return true;
+    }
+    checkAtTick = ticks;
+    step();
+    return false;
   }
 
   private void noteCluster() {
@@ -170,7 +188,8 @@ public final class BucketWatch {
       return;
     }
     boolean expectsOwn = hasSigned;
-    long damageSinceNanos = loop.nanos() - ArchiveHealth.DAMAGE_SHOWN_NANOS;
+    long beganNanos = loop.nanos();
+    long damageSinceNanos = beganNanos - ArchiveHealth.DAMAGE_SHOWN_NANOS;
     run(
         bucket -> {
           client.requireMarker(bucket);
@@ -189,7 +208,10 @@ public final class BucketWatch {
                 newest.version(), untilMillis, signer, String.valueOf(e.getMessage()));
           }
         },
-        this::onChecked);
+        finding -> {
+          checkedSinceNanos = beganNanos;
+          onChecked(finding);
+        });
   }
 
   /** Peers may have yet to register or to be heard from, so a doubtful case must last a while. */

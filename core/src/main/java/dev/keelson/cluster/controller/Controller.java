@@ -227,6 +227,7 @@ public final class Controller {
         delta,
         placer,
         hidden::makeRoom,
+        hidden.hasBucket(),
         health::isUp,
         announcedEpoch,
         loop.random(),

@@ -89,6 +89,7 @@ final class ControllerLogic {
       MetadataDelta delta,
       Placer placer,
       RoomMaker hidden,
+      boolean hasBucket,
       IntPredicate isUp,
       LongToIntFunction announcedEpoch,
       RandomGenerator random,
@@ -105,7 +106,7 @@ final class ControllerLogic {
     deletedTopics = new RefusedTopics(delta, ValueFamily.DELETED_TOPICS);
     this.random = random;
     featureLevels = new FeatureLevelRules(delta, isUp);
-    deletions = new DeletionRules(delta, isUp);
+    deletions = new DeletionRules(delta, isUp, hasBucket);
   }
 
   /** Adds what is due without a request. Call this before anything is decided. */

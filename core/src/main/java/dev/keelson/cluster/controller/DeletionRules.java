@@ -36,12 +36,15 @@ final class DeletionRules {
 
   private final MetadataDelta delta;
   private final IntPredicate isUp;
+  private final boolean hasBucket;
   private final List<PendingDeletion> added = new ArrayList<>();
   private final List<Integer> retired = new ArrayList<>();
   private final List<Integer> released = new ArrayList<>();
   private boolean accountsAreAwaited;
 
-  DeletionRules(MetadataDelta delta, IntPredicate isUp) {
+  /** With {@code hasBucket}, streams are hidden even before the cluster has first reached it. */
+  DeletionRules(MetadataDelta delta, IntPredicate isUp, boolean hasBucket) {
+    this.hasBucket = hasBucket;
     this.delta = delta;
     this.isUp = isUp;
   }
@@ -71,7 +74,7 @@ final class DeletionRules {
     }
     if (erases) {
       erase(topic, delta);
-    } else if (ARCHIVE.has(delta, ONLY) && delta.committed().isOn(Feature.HIDDEN_STREAMS)) {
+    } else if ((hasBucket || ARCHIVE.has(delta, ONLY)) && delta.committed().isOn(Feature.HIDDEN_STREAMS)) {
       var deletion =
           new Topic.Deletion(
               delta.version(), wallMillis, UsedName.firstEpochFor(topic.name(), delta));

@@ -58,6 +58,10 @@ final class HiddenStreams {
     dropAtNanos = loop.nanos() + FREEING_NANOS;
   }
 
+  boolean hasBucket() {
+    return graces.hasBucket();
+  }
+
   /** Adds to the delta what is due without a request. */
   void contribute(MetadataDelta delta) {
     if (loop.nanos() < checkAtNanos) {

@@ -367,7 +367,7 @@ public final class ClusterMember implements Cluster {
     boolean cannotHide =
         command instanceof Command.DeleteTopics delete
             && !delete.erases()
-            && ValueFamily.ARCHIVE.has(metadata(), ValueFamily.ONLY)
+            && (graces.hasBucket() || ValueFamily.ARCHIVE.has(metadata(), ValueFamily.ONLY))
             && !metadata().isOn(Feature.HIDDEN_STREAMS);
     return cannotHide ? Verdict.ONLY_ERASURE : null;
   }

@@ -9,6 +9,9 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.mqtt.topic.StoredMessage;
+import dev.keelson.partition.PartitionReader.Isolation;
+import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.record.Home;
 import dev.keelson.schema.Decoder;
@@ -18,8 +21,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +98,60 @@ final class KeyOrder {
     return backlogs.entrySet().stream()
         .filter(each -> each.getValue().milestones == null)
         .map(Map.Entry::getKey);
+  }
+
+  /**
+   * Finds how far a partition must be read. An open transaction would keep it from its end, so it
+   * need not be read beyond that if no key there has moved away. Any loop may call.
+   */
+  void findEnd(long partitionId, Consumer<Optional<PartitionEnd>> answer) {
+    PartitionEnd.find(
+        sources,
+        partitionId,
+        found ->
+            found.ifPresentOrElse(
+                end ->
+                    sources
+                        .partitions()
+                        .read(
+                            partitionId,
+Long.MAX_VALUE,
+                            1,
+                            0,
+                            result -> stopAtTransaction(partitionId, end, result, answer)),
+                () -> answer.accept(found)));
+  }
+
+  private void stopAtTransaction(
+      long partitionId, PartitionEnd end, ReadResult atEnd, Consumer<Optional<PartitionEnd>> answer) {
+    Topic stream = metadata().topicOf(partitionId);
+    long stable = atEnd instanceof ReadResult.OutOfRange beyond ? beyond.endOffset() : end.offset();
+    if (stream == null || stable >= end.offset()) {
+      answer.accept(Optional.of(end));
+      return;
+    }
+    sources
+        .feeds()
+        .reads()
+        .read(
+            stream.name(),
+            partitionId,
+            stable,
+            Isolation.STORED,
+            (behind, next) -> {
+              boolean isNeeded =
+                  next < end.offset() || behind.stream().anyMatch(each -> hasMovedAway(stream, each));
+              answer.accept(Optional.of(isNeeded ? end : new PartitionEnd(stable, end.milestones())));
+            });
+  }
+
+  /** Whether one spread has the message's key in its partition, and a later one has not. */
+  private boolean hasMovedAway(Topic stream, StoredMessage stored) {
+    byte[] key = Utils.toNullableArray(stored.place().keyBytes());
+    return spreadsOf(stream).stream()
+        .map(spread -> stream.partitionId(Home.of(key, spread).partition()))
+        .dropWhile(id -> id != stored.partitionId())
+        .anyMatch(id -> id != stored.partitionId());
   }
 
   void onEnd(long partitionId, PartitionEnd end) {

@@ -127,7 +127,7 @@ public final class Subscriber {
             sources,
             client,
             outflow.keyOrder::unknownEnds,
-            () -> (id, answer) -> PartitionEnd.find(sources, id, answer),
+            () -> outflow.keyOrder::findEnd,
             (id, end) -> {
               outflow.keyOrder.onEnd(id, end);
               hasNews = true;

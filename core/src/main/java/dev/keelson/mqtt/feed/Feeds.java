@@ -41,6 +41,11 @@ public final class Feeds {
     feeds = loops.each(_ -> new HashMap<>());
   }
 
+  /** For reads outside any feed, on the caller's loop. */
+  public StreamReads reads() {
+    return new StreamReads(loops.current(), partitions, pages);
+  }
+
   public Inbox newInbox(Executor home, Runnable onItems) {
     return new Inbox(memory, home, onItems);
   }

@@ -2,6 +2,7 @@ package dev.keelson.mqtt.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.loop.Nanos;
@@ -94,6 +95,7 @@ final class Announcements {
             stream,
             partitionId,
             from,
+ Isolation.MESSAGES,
             (messages, next) -> {
               messages.forEach(each -> onFound.accept(each.asPublished()));
               for (Announcement each : open) {

@@ -34,6 +34,9 @@ public final class Archive {
   /** Stands in place of a partition, for the backlog of consistent cuts. */
   public static final long CUTS = -1;
 
+  /** Stands in place of a partition, for what the other nodes have stored. */
+  public static final long OTHER_NODES = -2;
+
   /** See {@link #setSeenAfter}. */
   public static final long NOT_SEEN = -1;
 
@@ -116,6 +119,12 @@ public final class Archive {
   public <T> void transfer(
       long bytes, BucketClient.Job<T> job, BiConsumer<@Nullable T, Runnable> done) {
     uploads.await(turn -> run(turn, bytes, job, done));
+  }
+
+  /** As {@link #transfer}, but ahead of all that wait, since the status waits for the answer. */
+  public <T> void lookUp(
+      long bytes, BucketClient.Job<T> job, BiConsumer<@Nullable T, Runnable> done) {
+    uploads.awaitNextTurn(turn -> run(turn, bytes, job, done));
   }
 
   /** As {@link #transfer}, for a small job that only reads, and so runs in a full bucket too. */

@@ -59,19 +59,23 @@ final class UploadQueue {
 
   /** {@code begin} runs on the caller's loop. */
   void await(Consumer<Turn> begin) {
-    await(waiting, begin);
+    await(waiting::addLast, begin);
+  }
+
+  void awaitNextTurn(Consumer<Turn> begin) {
+    await(waiting::addFirst, begin);
   }
 
   /** For work that can wait. It leaves room, so that the bucket does not fall behind meanwhile. */
   void awaitSpareTurn(Consumer<Turn> begin) {
-    await(patient, begin);
+    await(patient::addLast, begin);
   }
 
-  private void await(ArrayDeque<Consumer<Turn>> queue, Consumer<Turn> begin) {
+  private void await(Consumer<Consumer<Turn>> queue, Consumer<Turn> begin) {
     Consumer<Turn> onCallersLoop = loop.loops().replyHere(begin);
     loop.execute(
         () -> {
-          queue.addLast(onCallersLoop);
+          queue.accept(onCallersLoop);
           beginNext();
         });
   }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -355,10 +356,11 @@ final class PointWriter implements CutMember {
 
   /** A copy of the cluster may have left a chain with other messages, even in the same terms. */
   private void lookUpLastPoint() {
-    run(
+    isBusy = true;
+    archive.lookUp(
         Math.min(settings.copyBytes(), replica.log().sizeBytes()),
         this::findChain,
-        found -> {
+        endingStep(found -> {
           hasLookedUp = true;
           dateBacklogFrom(Math.max(found.chain.endOffset(), recovery.resumeOffset()));
           FoundChain own = archive.client().wasUsedByCopy() ? FoundChain.NONE : found;
@@ -366,7 +368,7 @@ final class PointWriter implements CutMember {
             mendedLosses = bucketLosses;
           }
           goOnFrom(own);
-        });
+        }));
   }
 
   private void goOnFrom(FoundChain found) {
@@ -601,16 +603,17 @@ final class PointWriter implements CutMember {
 
   private <T> void run(long bytes, BucketClient.Job<T> job, Consumer<T> ifDone) {
     isBusy = true;
-    archive.transfer(
-        bytes,
-        job,
-        (result, release) -> {
+    archive.transfer(bytes, job, endingStep(ifDone));
+  }
+
+  private <T> BiConsumer<@Nullable T, Runnable> endingStep(Consumer<T> ifDone) {
+    return (result, release) -> {
           release.run();
           if (result != null) {
             ifDone.accept(result);
           }
           endStep(result != null);
-        });
+        };
   }
 
   /** A log cannot date all its messages, so an inherited backlog that stays counts as overdue. */

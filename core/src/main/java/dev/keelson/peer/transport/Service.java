@@ -55,7 +55,9 @@ public enum Service {
   /** Tells a new voter of the other voters' runs. It takes wire version 6. */
   INTRODUCTION,
   /** Asks a leader to move its partition's start. Only feature level 7 sends it. */
-  TRIM(0);
+  TRIM(0),
+  /** Has every node check the bucket, after one has found a loss. It takes feature level 7. */
+  LOSS_CHECK;
 
   private final int partitionIdAt;
 

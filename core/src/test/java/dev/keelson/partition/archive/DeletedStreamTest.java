@@ -11,6 +11,7 @@ import static dev.keelson.partition.archive.TieredStream.NAME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.archive.BucketWatch;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
@@ -77,6 +78,53 @@ class DeletedStreamTest {
     stream.cluster.runFor(seconds(60));
     assertThat(SoundBackupTest.isHealthy(stream.cluster)).isTrue();
     assertThat(restored(stream.cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void itCanBeRestoredThoughTheClusterHadNeverReachedItsBucket(boolean isReachedMeanwhile) {
+    Simulation cluster = withUnreachedBucket(600);
+    cluster.publish(NAME, "kept");
+    UUID id = requireNonNull(cluster.metadata().topic(NAME)).id();
+    cluster.submit(new Command.DeleteTopics(List.of(id)));
+    cluster.bucket().isFull = !isReachedMeanwhile;
+    cluster.runFor(seconds(20));
+
+    assertThat(
+            cluster.restore(
+                (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, NAME, NAME, reply)))
+        .isInstanceOf(RestoreResult.Done.class);
+    cluster.bucket().isFull = false;
+    cluster.runFor(seconds(20));
+
+    assertThat(restored(cluster).readAll(NAME)).containsExactly("kept");
+  }
+
+  @Test
+  void itsGraceEndsThoughTheClusterNeverReachesItsBucket() {
+    Simulation cluster = withUnreachedBucket(10);
+    UUID id = requireNonNull(cluster.metadata().topic(NAME)).id();
+    cluster.submit(new Command.DeleteTopics(List.of(id)));
+    assertThat(cluster.metadata().topicEvenIfHidden(id)).isNotNull();
+
+    cluster.runFor(seconds(15));
+
+    assertThat(cluster.metadata().topicEvenIfHidden(id)).isNull();
+  }
+
+  private static Simulation withUnreachedBucket(int graceSeconds) {
+    Simulation cluster =
+        Simulation.setup(3)
+            .archive(
+                bucket -> {
+                  bucket.isFull = true;
+                  bucket.graceNanos = seconds(graceSeconds);
+                })
+            .archive(true)
+            .start()
+            .withStream(NAME);
+    assertThat(BucketWatch.urlIn(cluster.metadata())).isNull();
+    return cluster;
   }
 
   @Test

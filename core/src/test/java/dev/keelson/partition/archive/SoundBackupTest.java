@@ -430,12 +430,24 @@ class SoundBackupTest {
   }
 
   @Test
-  @KnownBug(id = "VH2", failsWith = "no backup of a cluster")
   void aLossThatOneNodeHasFoundIsNotOverOnceThatNodeHasUploadedAgain() {
     Simulation cluster = bucketLostButFoundByOneNode();
     awaitHealthy(cluster);
 
-    restored(cluster);
+    assertThat(restored(cluster).readAll(NAME)).hasSize(1);
+  }
+
+  @Test
+  void aFalseAlarmIsSoonOverThoughANodeIsDown() {
+    Simulation cluster = atProductionPace().cluster;
+    cluster.runFor(seconds(70));
+    cluster.node(3).crash();
+    cluster.runFor(seconds(10));
+    int follower = 3 - cluster.leaderOf(Cluster.CONTROLLER_PARTITION).id();
+    clientOf(cluster.node(follower)).noteLoss();
+    assertThat(isHealthy(cluster)).isFalse();
+
+    assertThat(cluster.runUntil(() -> isHealthy(cluster), seconds(5))).isTrue();
   }
 
   @Test

@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.record.Home;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -184,7 +185,6 @@ class MqttDeliveryTest {
   }
 
   @Test
-  @KnownBug(id = "UD4", failsWith = "the earlier messages")
   void aTransactionHoldsBackNoEarlierMessageAfterPartitionsAreAdded() {
     cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
     truck(1).subscribe(1, "doors/#").leave();
@@ -199,6 +199,31 @@ class MqttDeliveryTest {
     cluster.runFor(seconds(1));
 
     assertThat(truck(2).takeAll()).as("the earlier messages").hasSize(20);
+  }
+
+  @Test
+  void aKeyThatHasMovedStillWaitsForItsOlderMessageBehindATransaction() {
+    cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
+    truck(1).subscribe(1, "doors/#").leave();
+    var doors = requireNonNull(cluster.metadata().topic("doors"));
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "k" + i)
+            .filter(each -> Home.of(each.getBytes(UTF_8), 2).partition() == 0)
+            .filter(each -> Home.of(each.getBytes(UTF_8), 3).partition() == 2)
+            .findFirst()
+            .orElseThrow();
+    ByteBuffer open = SimBatches.transactional(7, (short) 0, 0, cluster.wallMillis(), "open");
+    SimNode node = cluster.node(1);
+    node.loop()
+        .execute(() -> node.core().partitions().publish(doors.partitionId(0), 0, open, _ -> {}));
+    cluster.runFor(seconds(1));
+    mqtt.publish("doors/" + key, "older");
+    cluster.submit(new Command.AddPartitions(doors.id(), 3));
+    cluster.runFor(seconds(3));
+    mqtt.publish("doors/" + key, "newer");
+
+    assertThat(truck(2).takeAll()).isEmpty();
   }
 
   @Test
@@ -410,5 +435,32 @@ class MqttDeliveryTest {
         mqtt.connect(2, Packets.resume(MQTT_5, "small").properties(asked).build());
 
     assertThat(second.soon()).containsExactly("PUBREL 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,20", "false,2", "true,20", "true,2"})
+  void aWholeWindowAtQos2ThatNoLongerFitsIsReleasedAndDeliveryGoesOn(
+      boolean areRetained, int window) {
+    SimMqttClient first = mqtt.resume(1, "small", 10);
+    if (!areRetained) {
+      first.subscribe(2, "doors/#");
+    }
+    IntStream.range(0, 12).forEach(i -> mqtt.retainAtQos2("doors/" + i, "m".repeat(500)));
+    if (areRetained) {
+      first.subscribe(2, "doors/#");
+    }
+    var heldIds = new HashSet<Integer>();
+    IntStream.rangeClosed(1, first.soon().size()).forEach(heldIds::add);
+    assertThat(heldIds).hasSize(10);
+    first.hangUp();
+    mqtt.retainAtQos2("doors/last", "fits");
+
+    MqttProperties asked = Packets.number(MqttProperties.MAXIMUM_PACKET_SIZE, 200);
+    asked.add(new MqttProperties.IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, window));
+    SimMqttClient second =
+        mqtt.connect(2, Packets.resume(MQTT_5, "small").properties(asked).build());
+
+    assertThat(second.take(Integer.MAX_VALUE, heldIds)).singleElement().asString().contains("fits");
+    assertThat(heldIds).isEmpty();
   }
 }
