@@ -118,7 +118,8 @@ public final class StatusCollector {
                   cluster.self(),
                   monitor.whyOutOfTouch(),
                   faults,
-                  cluster.backup().restorableMillis() > 0 || ValueFamily.ARCHIVE.has(cluster.metadata(), ValueFamily.ONLY));
+                  cluster.backup().restorableMillis() > 0
+                      || ValueFamily.ARCHIVE.has(cluster.metadata(), ValueFamily.ONLY));
           List<NodeSummary> members = members();
           Map<Placement, Integer> all = cluster.metadata().shapes();
           var ofTopics = new HashMap<>(all);

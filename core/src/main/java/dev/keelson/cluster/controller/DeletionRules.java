@@ -74,7 +74,8 @@ final class DeletionRules {
     }
     if (erases) {
       erase(topic, delta);
-    } else if ((hasBucket || ARCHIVE.has(delta, ONLY)) && delta.committed().isOn(Feature.HIDDEN_STREAMS)) {
+    } else if ((hasBucket || ARCHIVE.has(delta, ONLY))
+        && delta.committed().isOn(Feature.HIDDEN_STREAMS)) {
       var deletion =
           new Topic.Deletion(
               delta.version(), wallMillis, UsedName.firstEpochFor(topic.name(), delta));

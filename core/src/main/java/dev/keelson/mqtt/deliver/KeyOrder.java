@@ -8,8 +8,8 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.mqtt.topic.Destination;
-import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.mqtt.topic.StoredMessage;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.milestone.Milestones;
@@ -115,7 +115,7 @@ final class KeyOrder {
                         .partitions()
                         .read(
                             partitionId,
-Long.MAX_VALUE,
+                            Long.MAX_VALUE,
                             1,
                             0,
                             result -> stopAtTransaction(partitionId, end, result, answer)),
@@ -123,7 +123,10 @@ Long.MAX_VALUE,
   }
 
   private void stopAtTransaction(
-      long partitionId, PartitionEnd end, ReadResult atEnd, Consumer<Optional<PartitionEnd>> answer) {
+      long partitionId,
+      PartitionEnd end,
+      ReadResult atEnd,
+      Consumer<Optional<PartitionEnd>> answer) {
     Topic stream = metadata().topicOf(partitionId);
     long stable = atEnd instanceof ReadResult.OutOfRange beyond ? beyond.endOffset() : end.offset();
     if (stream == null || stable >= end.offset()) {
@@ -140,8 +143,10 @@ Long.MAX_VALUE,
             Isolation.STORED,
             (behind, next) -> {
               boolean isNeeded =
-                  next < end.offset() || behind.stream().anyMatch(each -> hasMovedAway(stream, each));
-              answer.accept(Optional.of(isNeeded ? end : new PartitionEnd(stable, end.milestones())));
+                  next < end.offset()
+                      || behind.stream().anyMatch(each -> hasMovedAway(stream, each));
+              answer.accept(
+                  Optional.of(isNeeded ? end : new PartitionEnd(stable, end.milestones())));
             });
   }
 

@@ -29,7 +29,11 @@ public record StreamReads(Loop loop, Partitions partitions, PageMaker pages) {
 
   /** Gives some messages, and the offset after them. That is {@code offset} if the read failed. */
   public void read(
-      String stream, long partitionId, long offset, Isolation isolation, ObjLongConsumer<List<StoredMessage>> done) {
+      String stream,
+      long partitionId,
+      long offset,
+      Isolation isolation,
+      ObjLongConsumer<List<StoredMessage>> done) {
     partitions.readEvenIfHidden(
         partitionId,
         offset,

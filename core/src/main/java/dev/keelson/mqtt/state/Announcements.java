@@ -2,13 +2,13 @@ package dev.keelson.mqtt.state;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.feed.StreamReads;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
+import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -95,7 +95,7 @@ final class Announcements {
             stream,
             partitionId,
             from,
- Isolation.MESSAGES,
+            Isolation.MESSAGES,
             (messages, next) -> {
               messages.forEach(each -> onFound.accept(each.asPublished()));
               for (Announcement each : open) {

@@ -360,15 +360,16 @@ final class PointWriter implements CutMember {
     archive.lookUp(
         Math.min(settings.copyBytes(), replica.log().sizeBytes()),
         this::findChain,
-        endingStep(found -> {
-          hasLookedUp = true;
-          dateBacklogFrom(Math.max(found.chain.endOffset(), recovery.resumeOffset()));
-          FoundChain own = archive.client().wasUsedByCopy() ? FoundChain.NONE : found;
-          if (own.chain.endOffset() > 0) {
-            mendedLosses = bucketLosses;
-          }
-          goOnFrom(own);
-        }));
+        endingStep(
+            found -> {
+              hasLookedUp = true;
+              dateBacklogFrom(Math.max(found.chain.endOffset(), recovery.resumeOffset()));
+              FoundChain own = archive.client().wasUsedByCopy() ? FoundChain.NONE : found;
+              if (own.chain.endOffset() > 0) {
+                mendedLosses = bucketLosses;
+              }
+              goOnFrom(own);
+            }));
   }
 
   private void goOnFrom(FoundChain found) {
@@ -608,12 +609,12 @@ final class PointWriter implements CutMember {
 
   private <T> BiConsumer<@Nullable T, Runnable> endingStep(Consumer<T> ifDone) {
     return (result, release) -> {
-          release.run();
-          if (result != null) {
-            ifDone.accept(result);
-          }
-          endStep(result != null);
-        };
+      release.run();
+      if (result != null) {
+        ifDone.accept(result);
+      }
+      endStep(result != null);
+    };
   }
 
   /** A log cannot date all its messages, so an inherited backlog that stays counts as overdue. */

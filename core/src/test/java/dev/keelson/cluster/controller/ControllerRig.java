@@ -85,7 +85,8 @@ public final class ControllerRig {
   /** Decides the requests in one delta. */
   public List<ControllerReply> decide(ControllerRequest... requests) {
     var delta = new MetadataDelta(metadata(), cache.version() + 1);
-    var decider = new ControllerLogic(delta, placer, (_, _) -> false, false, _ -> true, _ -> 1, random, 0);
+    var decider =
+        new ControllerLogic(delta, placer, (_, _) -> false, false, _ -> true, _ -> 1, random, 0);
     decider.begin(_ -> true);
     List<ControllerReply> replies =
         Stream.of(requests)

@@ -11,10 +11,10 @@ import static dev.keelson.partition.archive.TieredStream.NAME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.cluster.archive.BucketWatch;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.archive.BucketWatch;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.sim.SimNode;

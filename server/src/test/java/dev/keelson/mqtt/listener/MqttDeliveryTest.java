@@ -9,13 +9,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
-import dev.keelson.record.Home;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
+import dev.keelson.record.Home;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimBatches;
