@@ -18,6 +18,8 @@ import dev.keelson.schema.Release;
  *     The value that counts is that of the node which leads the controller.
  * @param growsController whether the controller may have five replicas. It is false only in the
  *     simulator, for stories that need nodes which hold none.
+ * @param makesSpares false only in the simulator, for stories that need a bad replica to keep its
+ *     vote, as it does where no node is free
  */
 public record ClusterSettings(
     String rack,
@@ -28,6 +30,7 @@ public record ClusterSettings(
     int capacity,
     long rebuildAfterNanos,
     boolean growsController,
+    boolean makesSpares,
     Release release) {
 
   public static final long DEFAULT_REBUILD_AFTER_NANOS = Nanos.seconds(600);

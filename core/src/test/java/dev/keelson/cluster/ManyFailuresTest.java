@@ -115,7 +115,8 @@ class ManyFailuresTest {
     assertThat(led).isNotEmpty().allMatch(id -> fault.leaderChanges(id) == 1);
     assertThat(fault.leaderChanges(load.partitionsOtherThan(led))).isZero();
     assertThat(fault.acks(withMajority).p99Nanos()).isLessThan(millis(20));
-    assertThat(cluster.metadata().placements()).isEqualTo(placements);
+    assertThat(cluster.metadata().placements().stream().map(Placement::slots))
+        .isEqualTo(placements.stream().map(Placement::slots).toList());
   }
 
   private static void report(String when, OpenLoad.Span span, List<Long> partitions) {

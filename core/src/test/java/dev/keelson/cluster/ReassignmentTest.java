@@ -29,7 +29,7 @@ class ReassignmentTest {
   void aBalancedHealthyClusterMovesNothingThroughARollingRestart() {
     var cluster = Simulation.ofNodes(6).withStreams("s", 50);
     awaitNoMoves(cluster);
-    List<Placement> before = cluster.metadata().placements();
+    var before = cluster.metadata().placements().stream().map(Placement::allSlots).toList();
 
     for (SimNode node : cluster.nodes()) {
       node.crash();
@@ -39,7 +39,7 @@ class ReassignmentTest {
     }
     awaitNoMoves(cluster);
 
-    assertThat(cluster.metadata().placements()).isEqualTo(before);
+    assertThat(cluster.metadata().placements().stream().map(Placement::allSlots)).isEqualTo(before);
   }
 
   @Test
@@ -114,7 +114,7 @@ class ReassignmentTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void partitionsWithNoLeaderDoNotHoldUpTheRepairOfOthers(boolean hasRepairBegun) {
-    var cluster = Simulation.setup(5).rebuildAfterNanos(seconds(8)).start().withStreams("s", 160);
+    var cluster = Simulation.setup(5).withoutSpares().rebuildAfterNanos(seconds(8)).start().withStreams("s", 160);
     Metadata before = cluster.metadata();
     List<Integer> controllers =
         requireNonNull(before.placement(Cluster.CONTROLLER_PARTITION)).replicas();

@@ -373,6 +373,7 @@ class CleanupThroughTheLogTest {
 
   @Test
   void tombstoneOutlivesTheValueOnAReplicaThatWasDown() {
+    cluster = Simulation.setup(6).withoutSpares().start();
     createCompacted();
     saveValueAndTombstone();
     cluster.node(4).crash();

@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import dev.keelson.cluster.Cover;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
@@ -86,6 +87,7 @@ class CompactedTopicTest {
         .endsWith(keyed(0));
 
     absent.start();
+    new Cover(cluster).awaitNoSpares();
     cluster.runFor(seconds(10));
     assertThat(cluster.readAll("parcels")).isEqualTo(all("loaded").subList(1, KEYS));
     makeLeader(absent);

@@ -98,7 +98,7 @@ final class PeerRig {
       store = DiskStore.open(loop, disk, disk.queues(), SimDisk.settings(id, 256 << 10), _ -> {});
       var cluster =
           new ClusterSettings(
-              "", at, at, at, 1_000, 0, seconds(600), true, Release.ofThisBuild("test"));
+              "", at, at, at, 1_000, 0, seconds(600), true, true, Release.ofThisBuild("test"));
       core =
           new Core(
               loop,

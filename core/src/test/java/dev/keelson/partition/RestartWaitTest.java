@@ -337,7 +337,7 @@ class RestartWaitTest extends OnePartition {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void diskFromBeforeAMoveWaitsForThePeerThatItsOwnAssignmentDoesNotName(boolean isCopy) {
-    form(Simulation.setup(4));
+    form(Simulation.setup(4).withoutSpares());
     cluster.runFor(seconds(5));
     List<SimNode> old = List.of(leader, stale);
     SimNode informedPeer =

@@ -28,6 +28,7 @@ public final class Setup {
   int firstSeed = 1;
   boolean founds = true;
   private boolean growsController = true;
+  private boolean makesSpares = true;
   IntFunction<String> rackOf = _ -> "";
   public IntFunction<StoreSettings> store = node -> SimDisk.settings(node, 1 << 20);
   long unansweredBytes = 1 << 20;
@@ -63,6 +64,12 @@ public final class Setup {
   /** Keeps the controller at three replicas, so that a story can tell its nodes from the others. */
   public Setup smallController() {
     growsController = false;
+    return this;
+  }
+
+  /** For a story in which a bad replica keeps its vote, as it does where no node is free. */
+  public Setup withoutSpares() {
+    makesSpares = false;
     return this;
   }
 
@@ -240,6 +247,7 @@ public final class Setup {
             capacity,
             rebuildAfterNanos,
             growsController,
+makesSpares,
             releaseOf.apply(id));
     return new Core.Settings(
         id,

@@ -36,6 +36,7 @@ public final class ScriptedCluster implements Cluster {
   public final Set<Integer> down = new HashSet<>();
   public final Set<Integer> full = new HashSet<>();
   public final List<Integer> behind = new ArrayList<>();
+  public final List<Integer> votingSpares = new ArrayList<>();
   public final List<AuditRecord.Item> reported = new ArrayList<>();
   public boolean auditHasRoom = true;
   public boolean ready = true;
@@ -144,7 +145,7 @@ public final class ScriptedCluster implements Cluster {
 
   @Override
   public Roster rosterOf(long partitionId) {
-    return new Roster(behind, List.of(), List.of());
+    return new Roster(behind, List.of(), votingSpares);
   }
 
   @Override

@@ -1,5 +1,11 @@
 package dev.keelson.kafka;
 
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.Assignment.Spare;
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import static java.util.Objects.requireNonNull;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.fetch;
@@ -286,8 +292,7 @@ class UnconfirmedAnswersTest {
   }
 
   private int leaderOfScans() {
-    var scans = ask(12, metadata("scans"), MetadataResponseData.class).topics().find("scans");
-    return scans.partitions().getFirst().leaderId();
+    return scansPartition().leaderId();
   }
 
   @Test
@@ -295,9 +300,32 @@ class UnconfirmedAnswersTest {
     node.lead("scans");
     node.cluster.behind.add(3);
 
-    var scans = ask(12, metadata("scans"), MetadataResponseData.class).topics().find("scans");
+    assertThat(scansPartition().isrNodes()).containsExactly(1, 2);
+  }
 
-    assertThat(scans.partitions().getFirst().isrNodes()).containsExactly(1, 2);
+  @Test
+  void spareIsAReplicaAndIsInSyncWhileItVotes() {
+    node.lead("scans");
+    Topic topic = requireNonNull(node.cluster.metadata().topic("scans"));
+    Placement whole = requireNonNull(node.cluster.metadata().placement(topic.partitionId(0)));
+    var spare = new Spare(new ReplicaSlot(3, 9), 4, true);
+    node.cluster.apply(
+        new Change.Placed(whole.movedTo(List.of(1, 2, 4), 8).settled().withSpares(List.of(spare), 9)));
+    node.cluster.down.add(4);
+
+    assertThat(scansPartition().replicaNodes()).containsExactly(1, 2, 4, 3);
+    assertThat(scansPartition().isrNodes()).containsExactly(1, 2);
+
+    node.cluster.votingSpares.add(3);
+    assertThat(scansPartition().isrNodes()).containsExactly(1, 2, 3);
+
+    node.cluster.down.add(2);
+    assertThat(scansPartition().leaderId()).isOne();
+  }
+
+  private MetadataResponsePartition scansPartition() {
+    var scans = ask(12, metadata("scans"), MetadataResponseData.class).topics().find("scans");
+    return scans.partitions().getFirst();
   }
 
   private <T extends ApiMessage> T ask(int version, ApiMessage request, Class<T> type) {

@@ -11,6 +11,7 @@ import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.audit.AuditArchiver;
 import dev.keelson.cluster.balance.LoadSurvey;
 import dev.keelson.cluster.balance.TrafficBalancer;
+import dev.keelson.cluster.gossip.LeaderGossip;
 import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataDelta;
@@ -106,6 +107,8 @@ public final class Controller {
   private final ControllerLog log;
   private final Placer placer;
   private final ReplicaMover mover;
+  private final SparePolicy spares;
+  private final boolean makesSpares;
   private final HiddenStreams hidden;
   private final TrafficBalancer balancer;
   private final CreationThrottle creations;
@@ -129,6 +132,7 @@ public final class Controller {
       Partitions partitions,
       MetadataCache cache,
       NodeHealth health,
+      LeaderGossip gossip,
       IdClaims idClaims,
       RollCall rollCall,
       LoadSurvey survey,
@@ -152,6 +156,8 @@ public final class Controller {
     log = new ControllerLog(loop, leadership, cache);
     placer = new Placer(node -> health.canTakeReplicas(node) && rollCall.isPresent(node));
     mover = new ReplicaMover(loop, health, placer, leaders, settings);
+    spares = new SparePolicy(loop, health, gossip);
+    makesSpares = settings.makesSpares();
     balancer =
         new TrafficBalancer(loop, cache::metadata, survey::ask, health::canBePreferred, mover);
     this.announcedEpoch = announcedEpoch;
@@ -389,6 +395,9 @@ public final class Controller {
     if (!Migration.isGathering(cache.metadata())) {
       if (!isRestoring()) {
         hidden.contribute(delta);
+      }
+      if (makesSpares && spares.contribute(delta)) {
+        mover.replanSoon();
       }
       mover.contribute(delta);
       balancer.contribute(delta);

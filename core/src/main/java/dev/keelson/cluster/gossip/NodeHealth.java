@@ -48,6 +48,9 @@ public final class NodeHealth {
    */
   private static final long AFTER_START_NANOS = Nanos.seconds(8);
 
+  /** The last machines of a large cluster may take this long to follow the first. */
+  private static final long MASS_START_NANOS = Nanos.seconds(30);
+
   /**
    * A node that has refuted a suspicion is alive, though this node cannot reach it. It may die
    * later, so it is suspected again after this long.
@@ -104,6 +107,7 @@ public final class NodeHealth {
   private final Map<Integer, Long> suspectedSinceNanos = new ConcurrentSkipListMap<>();
   private final Map<Integer, Long> suspectAtNanos = new HashMap<>();
   private final Map<Integer, Long> firstLinkedAtNanos = new HashMap<>();
+  private final Set<Integer> everLinked = new TreeSet<>();
   private final Set<Integer> unsent = new TreeSet<>();
   private volatile AwakeClock awakeClock = new AwakeClock(0, 0);
   private long refusesClientsUntilNanos;
@@ -135,6 +139,26 @@ public final class NodeHealth {
     return id == peers.self()
         || peers.isUp(id)
         || (wouldBeSuspected && isUp(id) && !isSuspectedFor(id, 0));
+  }
+
+  /** Whether the node is down, or has yet to refute a suspicion. */
+  public boolean isInDoubt(int id) {
+    return !isUp(id) || (!peers.isUp(id) && isSuspectedFor(id, 0));
+  }
+
+  /**
+   * Whether this node has lately restarted, and has had no sign of that one since. A node that
+   * restarts is recovering at first, and so raises its sequence number.
+   */
+  public boolean mayYetStart(int id) {
+    return awakeNanos() < MASS_START_NANOS && statusOf(peers.self()).sequence() > 0
+        && statusOf(id).sequence() == 0
+        && !everLinked.contains(id);
+  }
+
+  /** Whether both this node and that one have lately started, with data to recover. */
+  public boolean hasJustStarted(int id) {
+    return awakeNanos() < MASS_START_NANOS && fitnessOf(id) == Fitness.RECOVERING;
   }
 
   /** The nodes that are believed down and have been suspected this long, in ascending order. */
@@ -251,6 +275,7 @@ public final class NodeHealth {
    * that {@link #FIRST_CONTACT_NANOS} allows.
    */
   void linkUp(int node) {
+    everLinked.add(node);
     long nowNanos = awakeNanos();
     long usualNanos =
         nowNanos

@@ -539,6 +539,7 @@ public final class ClusterMember implements Cluster {
               partitions,
               cache,
               gossip.health(),
+              gossip.leaders(),
               idClaims,
               new RollCall(loop, peers, cache, gossip.health()),
               survey,

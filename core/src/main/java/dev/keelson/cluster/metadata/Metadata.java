@@ -12,6 +12,7 @@ import dev.keelson.cluster.table.PartitionTable;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Slices;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.Assignment.Spare;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
@@ -97,6 +98,8 @@ public final class Metadata implements ValueFamily.Values {
   private final PartitionTable<Placement> placements = new PartitionTable<>();
   private final Census<List<?>> shapes = new Census<>();
   private final Int2IntCounterMap replicasByNode = new Int2IntCounterMap(0);
+  private final Map<Integer, Integer> wantedSparesByNode = new TreeMap<>();
+  private int spareCount;
   private final NavigableMap<String, ByteBuffer> values = new ConcurrentSkipListMap<>();
   private final Map<Integer, Copysets> copysets = new TreeMap<>();
 
@@ -310,6 +313,24 @@ public final class Metadata implements ValueFamily.Values {
     return counts;
   }
 
+  /** The ids of the partitions whose {@linkplain #shapes shape} passes the test. */
+  public List<Long> partitionsShaped(Predicate<Placement> test) {
+    return shapes.idsOfKinds(id -> test.test(Objects.requireNonNull(placements.get(id))));
+  }
+
+  public int spareCount() {
+    return spareCount;
+  }
+
+  public boolean hasSpares() {
+    return spareCount > 0;
+  }
+
+  /** The nodes for which a spare is wanted, in ascending order. */
+  public List<Integer> coveredNodes() {
+    return List.copyOf(wantedSparesByNode.keySet());
+  }
+
   public boolean isSampledWhole() {
     return placements.size() <= SAMPLED_PARTITIONS;
   }
@@ -340,8 +361,8 @@ public final class Metadata implements ValueFamily.Values {
   }
 
   /**
-   * How many replicas the node has, including the controller partition's and those that are being
-   * moved away.
+   * How many replicas the node has, including the controller partition's, spares, and those that
+   * are being moved away.
    */
   public int partitionsOn(int node) {
     return replicasByNode.get(node);
@@ -759,6 +780,13 @@ public final class Metadata implements ValueFamily.Values {
       }
       for (ReplicaSlot slot : placement.allSlots()) {
         replicasByNode.addAndGet(slot.node(), sign);
+      }
+      for (Spare spare : placement.spares()) {
+        spareCount += sign;
+        if (spare.isWanted()) {
+          wantedSparesByNode.merge(
+              spare.forNode(), sign, (had, more) -> had + more == 0 ? null : had + more);
+        }
       }
     }
   }

@@ -140,6 +140,10 @@ public final class Capacity {
     return List.copyOf(result);
   }
 
+  public boolean hasRoomOn(int id) {
+    return roomOn(id) > 0;
+  }
+
   private int roomOn(int id) {
     int usable = (int) ((long) node(id).maxReplicas() * usablePercent / 100);
     return Math.max(0, usable - displaced - partitionsOn(id) - reserved.get(id));

@@ -87,7 +87,7 @@ public final class StalledRepairs {
     ReplicaSlot slot = placement.slotOf(node);
     return slot == null
         || placement.joining().contains(node)
-        || placement.allSlots().stream().filter(old -> old.generation() < slot.generation()).count()
+        || placement.slotsAndLeaving().stream().filter(old -> old.generation() < slot.generation()).count()
             >= placement.slots().size();
   }
 
@@ -114,12 +114,12 @@ public final class StalledRepairs {
   }
 
   private boolean canJoin(Node node, Placement placement) {
-    return placement.slotOf(node.id()) == null && replicasOn(node.id()) < node.maxReplicas();
+    return placement.hasSpareOn(node.id()) || (placement.slotOf(node.id()) == null && replicasOn(node.id()) < node.maxReplicas());
   }
 
   /** Whether the partition has a slot on a node that is out of service. */
   public static boolean isRepair(Placement placement, Metadata metadata) {
-    return placement.allSlots().stream()
+    return placement.slotsAndLeaving().stream()
         .map(slot -> metadata.node(slot.node()))
         .anyMatch(node -> node == null || node.state() != Node.State.ACTIVE);
   }

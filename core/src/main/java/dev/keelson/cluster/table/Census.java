@@ -30,6 +30,14 @@ public final class Census<K> {
     }
   }
 
+  /** All ids of the kinds for which {@code isWanted} holds of one id. */
+  public List<Long> idsOfKinds(LongPredicate isWanted) {
+    return idsByKind.values().stream()
+        .filter(ids -> isWanted.test(ids.iterator().nextValue()))
+        .flatMap(LongHashSet::stream)
+        .toList();
+  }
+
   /** Gives one id of each kind, and how many there are of that kind. */
   public void forEachKind(BiConsumer<Long, Integer> visit) {
     idsByKind.values().forEach(ids -> visit.accept(ids.iterator().nextValue(), ids.size()));

@@ -136,10 +136,10 @@ final class Lineup {
         .sorted(Comparator.comparing(this::rankOf).thenComparing(learner -> !hasSlot(learner)));
   }
 
-  /** A spare stands in for a bad voter, and never for one that is only being moved. */
+  /** A spare stands in for a bad voter or another spare, never for one that is only being moved. */
   private boolean outranks(long learner, long voter) {
     return rankOf(learner).compareTo(rankOf(voter)) < 0
-        && (hasSlot(learner) || rankOf(voter) != Rank.UNWANTED);
+        && (hasSlot(learner) || rankOf(voter) != Rank.UNWANTED || assignment.hasSpareOn(nodeOf(voter)));
   }
 
   /**

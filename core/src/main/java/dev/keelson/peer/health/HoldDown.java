@@ -7,7 +7,7 @@ import dev.keelson.loop.Nanos;
  * time doubles with each relapse, so a node that fails again and again moves each partition only a
  * few times.
  */
-final class HoldDown {
+public final class HoldDown {
   private static final long FIRST_NANOS = Nanos.seconds(10);
   private static final long LONGEST_NANOS = Nanos.seconds(1_280);
   private static final long RESET_AFTER_NANOS = Nanos.seconds(3_600);
@@ -16,15 +16,15 @@ final class HoldDown {
   private long wellForNanos;
   private boolean holds;
 
-  HoldDown(boolean holds) {
+  public HoldDown(boolean holds) {
     this.holds = holds;
   }
 
-  boolean holds() {
+  public boolean holds() {
     return holds;
   }
 
-  void onUnwell() {
+  public void onUnwell() {
     if (!holds) {
       lengthNanos = wellForNanos > RESET_AFTER_NANOS ? 0 : lengthNanos;
       lengthNanos = Math.clamp(2 * lengthNanos, FIRST_NANOS, LONGEST_NANOS);
@@ -33,7 +33,7 @@ final class HoldDown {
     wellForNanos = 0;
   }
 
-  void onWell(long elapsedNanos) {
+  public void onWell(long elapsedNanos) {
     wellForNanos += elapsedNanos;
     holds &= wellForNanos < Math.max(lengthNanos, FIRST_NANOS);
   }

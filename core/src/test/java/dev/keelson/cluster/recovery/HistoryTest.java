@@ -1,5 +1,6 @@
 package dev.keelson.cluster.recovery;
 
+import dev.keelson.cluster.Cover;
 import static dev.keelson.cluster.Operator.setAsideOn;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
@@ -344,6 +345,32 @@ class HistoryTest {
 
     assertThat(cluster.metadata().value(EVE)).isNull();
     assertThat(reported()).contains("taken: DeleteValue " + EVE, "listed: PutValue " + EVE);
+  }
+
+  /** Node 8 recovers the controller, and has not heard of the spare. */
+  @Test
+  void aSpareThatOnlyTheReturningNodesKnowOfGoesOnVoting() {
+    ofNodes(8);
+    create("scans", List.of(4, 5, 6));
+    cluster.runFor(seconds(5));
+    crash(6, 8);
+    var cover = new Cover(cluster);
+    cover.awaitVotersOff(cluster.node(6));
+    List<Integer> spares = cover.placementOf("scans").spareNodes();
+    operator.save("scans", "parcel 1");
+    crash(1, 2, 3, 4, 5, 7);
+    start(8);
+    resumesAtOnce = false;
+    recover(8);
+
+    start(1, 2, 3, 4, 5, 7);
+    cluster.runFor(seconds(30));
+
+    assertThat(cover.placementOf("scans").spareNodes()).isEqualTo(spares);
+    crash(4);
+    cluster.runFor(seconds(3));
+    operator.save("scans", "parcel 2");
+    assertThat(cluster.readAll("scans")).containsExactly("parcel 1", "parcel 2");
   }
 
   /** Node 4 has a log of the partition because of its creation, which says nothing of the move. */

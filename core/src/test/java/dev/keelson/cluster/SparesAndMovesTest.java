@@ -1,0 +1,162 @@
+package dev.keelson.cluster;
+
+import static dev.keelson.cluster.Stories.DONE;
+import static dev.keelson.cluster.Stories.awaitNoMoves;
+import static dev.keelson.cluster.Stories.load;
+import static dev.keelson.cluster.Stories.stopAndExpectAllSaved;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.sim.Setup;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rebuilds, drains, moves and deletions of a partition whose spare votes. */
+@Tag("long")
+class SparesAndMovesTest {
+  /** A stream with history, one of whose followers has died and is covered. */
+  private static final class Scene {
+    final Simulation cluster;
+    final Cover cover;
+    final List<SimProducer> producers;
+    final SimNode leader;
+    final SimNode other;
+    final SimNode dead;
+    final SimNode spare;
+
+    Scene(Setup setup) {
+      cluster = setup.start().withStream("scans");
+      cover = new Cover(cluster);
+      new Operator(cluster).save("scans", "the first");
+      producers = load(cluster, 20);
+      cluster.runFor(seconds(10));
+      leader = cluster.leaderOf("scans");
+      other = cluster.followersOf("scans").getFirst();
+      dead = cluster.followersOf("scans").getLast();
+      dead.cutPower();
+      cover.awaitVotersOff(dead);
+      spare = cover.spareOf("scans");
+    }
+
+    CommandResult moveTo(SimNode... nodes) {
+      List<Integer> ids = List.of(nodes).stream().map(SimNode::id).toList();
+      return cluster.submit(
+          new Command.Reassign(
+              List.of(new Command.Reassignment(cluster.partitionOf("scans"), ids))));
+    }
+
+    SimNode freeNode() {
+      return cluster.nodes().stream()
+          .filter(node -> cover.placementOf("scans").slotOf(node.id()) == null)
+          .findFirst()
+          .orElseThrow();
+    }
+
+    void expectWholeReplicas() {
+      cover.awaitNoSpares();
+      awaitNoMoves(cluster);
+      stopAndExpectAllSaved(cluster, producers);
+      assertThat(cluster.replicasOf("scans"))
+          .hasSize(3)
+          .allMatch(
+              node -> requireNonNull(node.log(cluster.partitionOf("scans"))).startOffset() == 0);
+      assertThat(cluster.readAll("scans")).startsWith("the first");
+    }
+  }
+
+  /** With four nodes, the whole replica can only be on the spare's node. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 7})
+  void rebuildLeavesThreeLiveVotersThroughout(int nodes) {
+    var scene = new Scene(Simulation.setup(nodes).rebuildAfterNanos(seconds(20)));
+    Simulation cluster = scene.cluster;
+    long partitionId = cluster.partitionOf("scans");
+
+    cluster.await(
+        "the rebuild",
+        () -> {
+          assertThat(cluster.votersOf(partitionId))
+              .allMatch(voters -> voters.size() >= 3 && !voters.contains(scene.dead.id()));
+          return scene.cover.placementOf("scans").slotOf(scene.dead.id()) == null;
+        });
+
+    scene.expectWholeReplicas();
+  }
+
+  @Test
+  void deadNodeIsDrainedAndRemoved() {
+    var scene = new Scene(Simulation.setup(6));
+
+    assertThat(scene.cluster.submit(new Command.DrainNode(scene.dead.id()))).isEqualTo(DONE);
+
+    scene.expectWholeReplicas();
+    assertThat(scene.cluster.submit(new Command.RemoveNode(scene.dead.id()))).isEqualTo(DONE);
+  }
+
+  @Test
+  void sparesNodeIsRemovedOnlyOnceAnotherSpareVotes() {
+    var scene = new Scene(Simulation.setup(7));
+    Simulation cluster = scene.cluster;
+
+    assertThat(cluster.submit(new Command.DrainNode(scene.spare.id()))).isEqualTo(DONE);
+    assertThat(cluster.submit(new Command.RemoveNode(scene.spare.id())))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.NOT_DRAINED)));
+    assertThat(scene.moveTo(scene.leader, scene.other, scene.spare))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.INVALID_ASSIGNMENT)));
+
+    scene.cover.awaitVotersOff(scene.dead, scene.spare);
+    cluster.await("the drain", () -> cluster.metadata().partitionsOn(scene.spare.id()) == 0);
+    assertThat(cluster.submit(new Command.RemoveNode(scene.spare.id()))).isEqualTo(DONE);
+    stopAndExpectAllSaved(cluster, scene.producers);
+  }
+
+  @Test
+  void moveByHandToTheSparesNodeMakesItWhole() {
+    var scene = new Scene(Simulation.setup(6));
+
+    assertThat(scene.moveTo(scene.spare, scene.leader, scene.other)).isEqualTo(DONE);
+
+    scene.expectWholeReplicas();
+    assertThat(scene.cluster.replicasOf("scans")).contains(scene.spare);
+  }
+
+  @Test
+  void noWholeLogIsDeletedWhileASpareVotes() {
+    var scene = new Scene(Simulation.setup(6));
+    Simulation cluster = scene.cluster;
+
+    assertThat(scene.moveTo(scene.leader, scene.freeNode(), scene.dead)).isEqualTo(DONE);
+    cluster.runFor(seconds(30));
+    assertThat(scene.other.log(cluster.partitionOf("scans"))).isNotNull();
+    assertThat(scene.cover.placementOf("scans").slotOf(scene.other.id())).isNotNull();
+
+    scene.dead.start();
+    scene.expectWholeReplicas();
+    assertThat(scene.cover.placementOf("scans").slotOf(scene.other.id())).isNull();
+  }
+
+  @Test
+  void deletionWaitsForTheSpare() {
+    var scene = new Scene(Simulation.setup(7));
+    Simulation cluster = scene.cluster;
+    stopAndExpectAllSaved(cluster, scene.producers);
+    var topic = requireNonNull(cluster.metadata().topic("scans"));
+    scene.spare.pause();
+
+    Stories.submitAndCarryOn(scene.leader, new Command.DeleteTopics(List.of(topic.id()), true));
+    cluster.runFor(seconds(5));
+
+    assertThat(cluster.metadata().pendingDeletions().awaitedFor("scans", Long.MAX_VALUE))
+        .containsExactlyInAnyOrder(scene.dead.id(), scene.spare.id());
+    assertThat(cluster.metadata().hasSpares()).isFalse();
+    assertThat(cluster.metadata().coveredNodes()).isEmpty();
+  }
+}

@@ -1,0 +1,88 @@
+package dev.keelson.cluster.recovery;
+
+import static dev.keelson.cluster.Operator.partOf;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Cover;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.RecoveryPlan;
+import dev.keelson.cluster.RecoveryPlan.Loss;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The old replica has only the first message, and its spare only the last. */
+class SparesInRecoveryTest {
+  private final Simulation cluster = Simulation.ofNodes(7).withStream("scans");
+  private final Operator operator = new Operator(cluster);
+  private final Cover cover = new Cover(cluster);
+  private final SimNode old = cluster.followersOf("scans").getFirst();
+  private final List<SimNode> whole =
+      cluster.replicasOf("scans").stream().filter(node -> !node.equals(old)).toList();
+
+  @BeforeEach
+  void coverTheOldReplica() {
+    operator.save("scans", "on the three whole replicas");
+    cluster.runFor(seconds(10));
+    old.crash();
+    operator.save("scans", "on two");
+    cover.awaitVotersOff(old);
+    operator.save("scans", "on two and the spare");
+    cluster.runFor(seconds(2));
+  }
+
+  @Test
+  void spareAloneIsNoSurvivorButItsMessagesComeBack() {
+    SimNode spare = cover.spareOf("scans");
+    whole.forEach(SimNode::wipe);
+    cluster.runFor(seconds(10));
+
+    RecoveryPlan plan = operator.recover(spare);
+
+    assertThat(partOf(plan, "scans").endOffset()).isZero();
+    assertThat(partOf(plan, "scans").loss()).isEqualTo(Loss.CERTAIN);
+    operator.save("scans", "after");
+    assertThat(cluster.readAll("scans")).containsExactly("after");
+    assertThat(operator.returnedOf("scans")).contains("on two and the spare");
+  }
+
+  @Test
+  void oldReplicaSurvivesAndWhatOnlyTheSpareHasComesBack() {
+    SimNode spare = cover.spareOf("scans");
+    whole.forEach(SimNode::wipe);
+    old.start();
+    cluster.runFor(seconds(10));
+
+    RecoveryPlan plan = operator.recover(spare);
+
+    assertThat(partOf(plan, "scans").survivor()).isEqualTo(old.id());
+    assertThat(partOf(plan, "scans").loss()).isEqualTo(Loss.CERTAIN);
+    operator.save("scans", "after");
+    assertThat(cluster.readAll("scans")).containsExactly("on the three whole replicas", "after");
+    assertThat(operator.returnedOf("scans")).containsExactly("on two and the spare");
+  }
+
+  @Test
+  void absentSpareIsNamedThoughTheSurvivorNeverHeardOfIt() {
+    SimNode spare = cover.spareOf("scans");
+    spare.crash();
+    whole.forEach(SimNode::wipe);
+    old.start();
+    cluster.runFor(seconds(10));
+
+    assertThat(partOf(operator.plan(old), "scans").unreachable()).contains(spare.id());
+  }
+
+  @Test
+  void oneWholeVoterAndTheSpareNeedNoRecovery() {
+    whole.getFirst().cutPower();
+    cluster.runFor(seconds(3));
+
+    operator.save("scans", "after");
+
+    assertThat(cluster.readAll("scans")).hasSize(4);
+  }
+}
