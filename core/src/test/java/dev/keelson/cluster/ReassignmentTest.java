@@ -114,7 +114,12 @@ class ReassignmentTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void partitionsWithNoLeaderDoNotHoldUpTheRepairOfOthers(boolean hasRepairBegun) {
-    var cluster = Simulation.setup(5).withoutSpares().rebuildAfterNanos(seconds(8)).start().withStreams("s", 160);
+    var cluster =
+        Simulation.setup(5)
+            .withoutSpares()
+            .rebuildAfterNanos(seconds(8))
+            .start()
+            .withStreams("s", 160);
     Metadata before = cluster.metadata();
     List<Integer> controllers =
         requireNonNull(before.placement(Cluster.CONTROLLER_PARTITION)).replicas();

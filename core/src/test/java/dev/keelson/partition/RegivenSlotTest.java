@@ -26,7 +26,11 @@ class RegivenSlotTest {
 
   private final SplittableRandom random = new SplittableRandom(SEED);
   private final Simulation cluster =
-      Simulation.setup(5 + random.nextInt(3)).seed(SEED).withoutSpares().start().withStreams("s", 14);
+      Simulation.setup(5 + random.nextInt(3))
+          .seed(SEED)
+          .withoutSpares()
+          .start()
+          .withStreams("s", 14);
   private final String name = "s" + random.nextInt(14);
   private final long partitionId = cluster.partitionOf(name);
 

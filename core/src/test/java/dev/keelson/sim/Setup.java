@@ -247,7 +247,7 @@ public final class Setup {
             capacity,
             rebuildAfterNanos,
             growsController,
-makesSpares,
+            makesSpares,
             releaseOf.apply(id));
     return new Core.Settings(
         id,

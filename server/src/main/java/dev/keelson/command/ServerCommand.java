@@ -313,7 +313,7 @@ public final class ServerCommand implements Callable<Integer> {
             capacity,
             Nanos.seconds(Math.min(rebuildAfterSeconds, Integer.MAX_VALUE)),
             /* growsController= */ true,
-/* makesSpares= */ true,
+            /* makesSpares= */ true,
             Release.ofThisBuild(Version.current()).limitedTo(maxFeatureLevel)),
         new BrokerSettings(autoCreateTopics, defaultPartitions),
         new MqttSettings(topicMap(), autoCreateTopics ? defaultPartitions : 0),

@@ -1,25 +1,25 @@
 package dev.keelson.kafka;
 
-import dev.keelson.partition.Assignment.ReplicaSlot;
-import dev.keelson.partition.Assignment.Spare;
-import dev.keelson.cluster.metadata.Change;
-import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.Topic;
-import static java.util.Objects.requireNonNull;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.fetch;
 import static dev.keelson.kafka.KafkaRequests.listOffsets;
 import static dev.keelson.kafka.KafkaRequests.metadata;
 import static dev.keelson.kafka.KafkaRequests.produce;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.TestKafkaListener.Wire;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.Assignment.Spare;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
@@ -310,7 +310,8 @@ class UnconfirmedAnswersTest {
     Placement whole = requireNonNull(node.cluster.metadata().placement(topic.partitionId(0)));
     var spare = new Spare(new ReplicaSlot(3, 9), 4, true);
     node.cluster.apply(
-        new Change.Placed(whole.movedTo(List.of(1, 2, 4), 8).settled().withSpares(List.of(spare), 9)));
+        new Change.Placed(
+            whole.movedTo(List.of(1, 2, 4), 8).settled().withSpares(List.of(spare), 9)));
     node.cluster.down.add(4);
 
     assertThat(scansPartition().replicaNodes()).containsExactly(1, 2, 4, 3);

@@ -284,7 +284,8 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     if (from.replicas().stream().allMatch(id -> health.keepsUp(id) || move.to().contains(id))) {
       return Long.MAX_VALUE;
     }
-    long sound = from.slotsAndLeaving().stream().filter(slot -> health.keepsUp(slot.node())).count();
+    long sound =
+        from.slotsAndLeaving().stream().filter(slot -> health.keepsUp(slot.node())).count();
     return sound - (from.slots().size() / 2 + 1);
   }
 

@@ -151,7 +151,8 @@ public final class NodeHealth {
    * restarts is recovering at first, and so raises its sequence number.
    */
   public boolean mayYetStart(int id) {
-    return awakeNanos() < MASS_START_NANOS && statusOf(peers.self()).sequence() > 0
+    return awakeNanos() < MASS_START_NANOS
+        && statusOf(peers.self()).sequence() > 0
         && statusOf(id).sequence() == 0
         && !everLinked.contains(id);
   }

@@ -97,7 +97,9 @@ public final class Rebalance {
       List<Integer> outOfService = nodes.stream().filter(n -> layout.setsOf(n).isEmpty()).toList();
       if (outOfService.isEmpty()) {
         // No replica is deleted while a spare votes, so such a move could not end.
- if (!placement.isMoving() && placement.spares().isEmpty() && nodes.stream().allMatch(isUp::test)) {
+        if (!placement.isMoving()
+            && placement.spares().isEmpty()
+            && nodes.stream().allMatch(isUp::test)) {
           (layout.racks.couldSpreadBetter(nodes) ? badlySpread : others)
               .add(new Movable(placement, layout.countedAt(placement)));
         }

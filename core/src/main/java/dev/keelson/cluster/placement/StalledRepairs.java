@@ -87,7 +87,9 @@ public final class StalledRepairs {
     ReplicaSlot slot = placement.slotOf(node);
     return slot == null
         || placement.joining().contains(node)
-        || placement.slotsAndLeaving().stream().filter(old -> old.generation() < slot.generation()).count()
+        || placement.slotsAndLeaving().stream()
+                .filter(old -> old.generation() < slot.generation())
+                .count()
             >= placement.slots().size();
   }
 
@@ -114,7 +116,8 @@ public final class StalledRepairs {
   }
 
   private boolean canJoin(Node node, Placement placement) {
-    return placement.hasSpareOn(node.id()) || (placement.slotOf(node.id()) == null && replicasOn(node.id()) < node.maxReplicas());
+    return placement.hasSpareOn(node.id())
+        || (placement.slotOf(node.id()) == null && replicasOn(node.id()) < node.maxReplicas());
   }
 
   /** Whether the partition has a slot on a node that is out of service. */

@@ -139,7 +139,9 @@ final class Lineup {
   /** A spare stands in for a bad voter or another spare, never for one that is only being moved. */
   private boolean outranks(long learner, long voter) {
     return rankOf(learner).compareTo(rankOf(voter)) < 0
-        && (hasSlot(learner) || rankOf(voter) != Rank.UNWANTED || assignment.hasSpareOn(nodeOf(voter)));
+        && (hasSlot(learner)
+            || rankOf(voter) != Rank.UNWANTED
+            || assignment.hasSpareOn(nodeOf(voter)));
   }
 
   /**

@@ -14,7 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node can say which replicas a partition's leader cannot count on. */
 class ReplicasBehindTest {
-  private final Simulation cluster = Simulation.setup(5).withoutSpares().start().withStream("scans");
+  private final Simulation cluster =
+      Simulation.setup(5).withoutSpares().start().withStream("scans");
   private final SimNode leader = cluster.leaderOf("scans");
   private final SimNode follower = cluster.followersOf("scans").getFirst();
 

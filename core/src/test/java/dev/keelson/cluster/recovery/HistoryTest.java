@@ -1,6 +1,5 @@
 package dev.keelson.cluster.recovery;
 
-import dev.keelson.cluster.Cover;
 import static dev.keelson.cluster.Operator.setAsideOn;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
@@ -20,6 +19,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Cover;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.Operator;
