@@ -31,6 +31,7 @@ final class TestMember implements Host, Log, StateMachine {
   private long durableIndex;
   private long commitIndex;
   private long installedIndex;
+  private boolean lacksHistory;
 
   TestMember(TestGroup group, long id, Membership known) {
     this.group = group;
@@ -82,7 +83,9 @@ final class TestMember implements Host, Log, StateMachine {
     for (Progress follower : List.copyOf(raft.followers())) {
       long next = follower.nextIndex();
       if (follower.awaitsSnapshot() || (follower.isStreaming() && next <= baseIndex)) {
-        raft.sendSnapshot(follower);
+        if (!lacksHistory) {
+          raft.sendSnapshot(follower);
+        }
       } else if (follower.isStreaming() && next <= lastIndex()) {
         int first = (int) (next - baseIndex - 1);
         raft.send(follower, List.copyOf(entries.subList(first, entries.size())));
@@ -199,6 +202,12 @@ final class TestMember implements Host, Log, StateMachine {
     baseTerm = install.baseTerm();
     commitIndex = baseIndex;
     installedIndex = install.stateIndex();
+    lacksHistory = install.startsSpare();
+  }
+
+  @Override
+  public boolean lacksHistory() {
+    return lacksHistory;
   }
 
   @Override

@@ -1,0 +1,398 @@
+package dev.keelson.partition.spare;
+
+import static dev.keelson.cluster.Stories.stopAndExpectAllSaved;
+import static dev.keelson.cluster.metadata.SettingEdit.set;
+import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
+import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
+import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.sim.clients.SimBatches.keyed;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Cover;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.fetch.LocalFollower;
+import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.sim.Setup;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
+import dev.keelson.store.disk.SimDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The rules of journal/spares-model.md, in the simulator. With four nodes the spare can only be on
+ * node 3, and a further fault brings no second one. Node 4 has no replica of the controller.
+ */
+@Tag("long")
+class SpareTest {
+  private static final String STREAM = "scans";
+  private static final List<String> HISTORY =
+      IntStream.range(0, 50).mapToObj(key -> keyed(key) + "history" + " ".repeat(200)).toList();
+
+  private Simulation cluster = Simulation.ofNodes(1);
+  private SimNode leader = cluster.node(1);
+  private SimNode other = leader;
+  private SimNode spare = leader;
+  private SimNode old = leader;
+
+  @Test
+  void spareCopiesNoHistoryAndKnowsThatAfterEveryRestart() {
+    start();
+    old.disk().freeze();
+    new Cover(cluster).awaitVotersOff(old);
+
+    for (long awakeNanos : List.of(millis(100), seconds(90))) {
+      cluster.runFor(awakeNanos);
+      spare.cutPower();
+      spare.start();
+      cluster.runFor(seconds(5));
+
+      assertThat(replicaOn(spare).lacksHistory()).isTrue();
+      assertThat(replicaOn(spare).log().startOffset()).isEqualTo(HISTORY.size());
+      assertThat(cluster.readAll(STREAM)).isEqualTo(HISTORY);
+    }
+  }
+
+  @Test
+  void spareServesNoFollowerRead() {
+    start();
+    replaceOld();
+    save("newer");
+    cluster.runFor(seconds(1));
+
+    assertThat(LocalFollower.canServe(replicaOn(other))).isTrue();
+    assertThat(LocalFollower.canServe(replicaOn(spare))).isFalse();
+  }
+
+  /** The other voter stalls too briefly to count as bad, just as the spare joins. */
+  @Test
+  void slowVoterKeepsItsVoteWhileTheOtherLacksWhatTheSpareLacks() {
+    start();
+    leader.cutFrom(spare);
+    old.disk().setSyncNanos(millis(100));
+    SimProducer producer = cluster.producer(STREAM).sendSteadily(50, 100);
+    cluster.await("a spare", () -> cluster.metadata().hasSpares());
+    cluster.network().heal();
+    cluster.await("the link", () -> leader.isLinkedToProcess(spare.processId()));
+    spare.pause();
+    other.disk().freeze();
+    cluster.runFor(millis(300));
+    spare.resume();
+    cluster.runFor(millis(600));
+    other.disk().thaw();
+
+    new Cover(cluster).awaitVotersOff(old);
+    stopAndExpectAllSaved(cluster, List.of(producer));
+  }
+
+  /** The old replica is behind the spare's start, so it also asks the spare for a snapshot. */
+  @Test
+  void spareWithTheOnlyCopyIsElectedAndServesNobody() {
+    create(Simulation.setup(4), List.of(1, 2, 4));
+    leader.cutFrom(old);
+    HISTORY.forEach(this::save);
+    new Cover(cluster).awaitVotersOff(old);
+    cluster.runFor(millis(100));
+    other.crash();
+    save("only the leader and the spare have this");
+    leader.crash();
+    other.start();
+
+    var answers = new ArrayList<ReadResult>();
+    boolean hasLed = false;
+    for (int step = 0; step < 5_000; step++) {
+      cluster.read(spare, partitionId(), 0, 1, 0, answers::add);
+      hasLed |= cluster.runUntil(() -> replicaOn(spare).raft().isLeader(), millis(1));
+      cluster.runFor(millis(1) / 10);
+    }
+
+    assertThat(hasLed).isTrue();
+    assertThat(answers).noneMatch(ReadResult.OutOfRange.class::isInstance);
+    assertThat(cluster.leaderOf(STREAM)).isEqualTo(other);
+    assertHistoryThen("only the leader and the spare have this");
+  }
+
+  enum Fault {
+    POWER_CUT,
+    WIPE,
+    ROLLBACK
+  }
+
+  /** The rollback is to before the history and the spare. */
+  @ParameterizedTest
+  @CsvSource({
+    "POWER_CUT,1", "POWER_CUT,2", "POWER_CUT,3",
+    "WIPE,1", "WIPE,2", "WIPE,3",
+    "ROLLBACK,1", "ROLLBACK,2", "ROLLBACK,3"
+  })
+  void voterFailsBesideASpareAndNeedsNoOperator(Fault fault, int node) {
+    create(Simulation.setup(4), List.of(1, 2, 4));
+    SimNode victim = cluster.node(node);
+    SimDisk.Backup early = victim.disk().backup();
+    HISTORY.forEach(this::save);
+    replaceOld();
+    save("before");
+
+    victim.cutPower();
+    switch (fault) {
+      case POWER_CUT -> {}
+      case WIPE -> victim.wipe();
+      case ROLLBACK -> victim.tamper(disk -> disk.revertTo(early));
+    }
+    victim.start();
+    boolean lostAVoter =
+        cluster.runUntil(
+            () -> cluster.votersOf(partitionId()).stream().anyMatch(voters -> voters.size() < 3),
+            seconds(10));
+
+    assertThat(lostAVoter).isFalse();
+    (victim.equals(leader) ? other : leader).crash();
+    cluster.runFor(seconds(3));
+    save("after");
+    assertHistoryThen("before", "after");
+  }
+
+  /** The dead node and the victim are two of the controller's three replicas. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void powerCutBesideAReplacedVoterNeedsNoController(int victim) {
+    create(Simulation.setup(4), List.of(1, 2, 3));
+    replaceOld();
+
+    cluster.node(victim).cutPower();
+    cluster.node(victim).start();
+    cluster.runFor(seconds(3));
+
+    assertThat(cluster.node(victim).replicas().isInDoubt(partitionId())).isFalse();
+    save("after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void powerCutDuringTheSwapNeedsNoOperator(int victim) {
+    start();
+    List.of(leader, other, spare).forEach(node -> node.disk().setSyncNanos(millis(10)));
+    old.cutPower();
+    cluster.await("the swap", () -> replicaOn(leader).raft().membership().swapping());
+    cluster.runFor(millis(12));
+
+    cluster.node(victim).cutPower();
+    cluster.node(victim).start();
+
+    new Cover(cluster).awaitVotersOff(old);
+    save("after");
+    assertHistoryThen("after");
+  }
+
+  /** The spare is killed before it has saved how far the leader had come. */
+  @Test
+  void leaderThatWentBackGetsFromTheSpareWhatOnlyTheyHadSaved() {
+    start();
+    replaceOld();
+    other.crash();
+    SimDisk.Backup backup = leader.disk().backup();
+    save("only the leader and the spare have this");
+    spare.crash();
+
+    leader.restartOnSnapshot(backup);
+    other.start();
+    cluster.runFor(seconds(20));
+    assertThat(cluster.currentLeaderOf(partitionId())).isNull();
+
+    spare.start();
+    assertHistoryThen("only the leader and the spare have this");
+  }
+
+  @Test
+  void damagedHistoryIsNotGivenUpBecauseTheSpareLacksIt() {
+    start();
+    replaceOld();
+    cluster.runFor(seconds(90));
+    other.crash();
+    leader.crash();
+    leader.rot(disk -> Operator.damage(disk, SimDisk.Kind.SEGMENT, "history"));
+    leader.start();
+    cluster.runFor(seconds(5));
+    cluster.read(leader, partitionId(), 0, 1 << 20, 0, _ -> {});
+    cluster.runFor(seconds(60));
+
+    assertThat(replicaOn(leader).log().startOffset()).isZero();
+    other.start();
+    assertHistoryThen();
+  }
+
+  @Test
+  void trimMakesASpareWholeOnlyIfItCoversItsStart() {
+    start();
+    replaceOld();
+    save("kept");
+
+    cluster.trimBefore(partitionId(), HISTORY.size() - 1);
+    cluster.runFor(seconds(5));
+    assertThat(replicaOn(spare).lacksHistory()).isTrue();
+
+    cluster.trimBefore(partitionId(), HISTORY.size());
+    assertSpareBecomesWholeAndServes(List.of("kept"));
+  }
+
+  @Test
+  void bucketMakesASpareWhole() {
+    create(Simulation.setup(4).archive(true), List.of(1, 2, 4));
+    cluster.bucket().stall();
+    HISTORY.forEach(this::save);
+    replaceOld();
+    cluster.runFor(seconds(60));
+    assertThat(replicaOn(spare).lacksHistory()).isTrue();
+
+    cluster.bucket().heal();
+    assertSpareBecomesWholeAndServes(HISTORY);
+  }
+
+  /** The leader dies with a message that only the spare shares, so that the spare is elected. */
+  private void assertSpareBecomesWholeAndServes(List<String> kept) {
+    cluster.await(
+        "a whole spare", () -> replicaOn(leader).raft().committedMembership().spares().isEmpty());
+    assertThat(replicaOn(spare).lacksHistory()).isFalse();
+    other.crash();
+    save("newest");
+    leader.crash();
+    other.start();
+
+    assertThat(cluster.leaderOf(STREAM)).isEqualTo(spare);
+    assertThat(cluster.readAll(STREAM))
+        .hasSize(kept.size() + 1)
+        .containsSequence(kept)
+        .endsWith("newest");
+  }
+
+  @Test
+  void spareDoesNotCompactAndTombstonesWaitForTheOldReplica() {
+    startCompacted();
+    String tombstone = keyed(0);
+    replaceOld();
+    long sparesBase = replicaOn(spare).log().baseIndex();
+    save(tombstone);
+    HISTORY.subList(1, HISTORY.size()).forEach(this::save);
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.readAll(STREAM)).contains(tombstone).doesNotContain(HISTORY.getFirst());
+    assertThat(replicaOn(spare).log().baseIndex()).isEqualTo(sparesBase);
+
+    old.start();
+    new Cover(cluster).awaitNoSpares();
+    cluster.runFor(seconds(30));
+    assertThat(cluster.readAll(STREAM)).isEqualTo(HISTORY.subList(1, HISTORY.size()));
+  }
+
+  @Test
+  void wipedVoterDoesNotCopyCompactedHistoryFromTheSpare() {
+    startCompacted();
+    String newer = keyed("newer") + "value";
+    replaceOld();
+    save(newer);
+    cluster.await("a compaction", () -> replicaOn(leader).log().base().offset() > 0);
+    other.wipe();
+    other.start();
+    cluster.await(
+        "its snapshot",
+        () ->
+            other.log(partitionId()) != null
+                && requireNonNull(other.log(partitionId())).lacksRetainedData());
+
+    leader.cutFrom(other);
+    cluster.runFor(seconds(20));
+    assertThat(replicaOn(other).log().lacksRetainedData()).isTrue();
+
+    cluster.network().heal();
+    cluster.runFor(seconds(20));
+    leader.crash();
+    assertHistoryThen(newer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void swapAndSwapBackDelayNoPublishAndTheOldReplicaKeepsItsLog(int node) {
+    start();
+    SimNode slow = cluster.node(node);
+    long member = replicaOn(slow).member();
+    SimProducer producer = cluster.producer(STREAM).sendSteadily(500, 100);
+    cluster.runFor(seconds(1));
+
+    slow.disk().setSyncNanos(seconds(2));
+    new Cover(cluster).awaitVotersOff(slow);
+    cluster.runFor(seconds(5));
+    slow.disk().setSyncNanos(millis(1));
+    new Cover(cluster).awaitNoSpares();
+    stopAndExpectAllSaved(cluster, List.of(producer));
+
+    assertThat(producer.errors()).isZero();
+    assertThat(producer.timings()).allMatch(timing -> timing.waitNanos() < millis(20));
+    assertThat(replicaOn(slow).raft().membership().voters()).contains(member);
+    assertThat(replicaOn(slow).log().baseIndex()).isZero();
+    assertThat(spare.log(partitionId())).isNull();
+  }
+
+  private void startCompacted() {
+    start(
+        set(CLEANUP_POLICY, "compact"),
+        set(SEGMENT_MS, 100),
+        set(MIN_CLEANABLE_DIRTY_RATIO, 0),
+        set(DELETE_RETENTION_MS, 5_000));
+  }
+
+  private void start(SettingEdit... settings) {
+    create(Simulation.setup(4), List.of(1, 2, 4), settings);
+    HISTORY.forEach(this::save);
+  }
+
+  private void create(Setup setup, List<Integer> nodes, SettingEdit... settings) {
+    var topic =
+        new NewTopic(STREAM, 1, 3, TopicSettings.DEFAULT.with(List.of(settings)), List.of(nodes));
+    cluster = setup.start().withTopics(List.of(topic));
+    cluster.runFor(seconds(10));
+    leader = cluster.node(nodes.get(0));
+    other = cluster.node(nodes.get(1));
+    old = cluster.node(nodes.get(2));
+    spare = cluster.node(nodes.contains(3) ? 4 : 3);
+  }
+
+  private void replaceOld() {
+    old.cutPower();
+    new Cover(cluster).awaitVotersOff(old);
+    cluster.runFor(millis(100));
+  }
+
+  private void save(String text) {
+    cluster.await("the publish", cluster.publish(STREAM, text)::isSaved);
+  }
+
+  private void assertHistoryThen(String... newer) {
+    var all = new ArrayList<>(HISTORY);
+    all.addAll(List.of(newer));
+    assertThat(cluster.readAll(STREAM)).isEqualTo(all);
+  }
+
+  private long partitionId() {
+    return cluster.partitionOf(STREAM);
+  }
+
+  private Replica replicaOn(SimNode node) {
+    return requireNonNull(((ReplicaHost) node.core().replicaManager()).replica(partitionId()));
+  }
+}
