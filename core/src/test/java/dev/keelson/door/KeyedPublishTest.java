@@ -37,11 +37,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device that has one counter, and whose keys choose the partitions. */
@@ -647,6 +649,62 @@ class KeyedPublishTest {
       assertThat(stream.connect(1 + i).publish(i, keyIn(i, 0) + "=new")).isInstanceOf(Saved.class);
       stream.cluster.runFor(seconds(50));
     }
+  }
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("keyed.seeds", 2));
+  }
+
+  /** It gives up a message that is refused after a lost answer, so nothing may be stored twice. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aDeviceThatPartitionsKeepForgettingIsAlwaysToldAndAlwaysGetsOn(int seed) {
+    var random = new SplittableRandom(seed);
+    startWithProducersKeptForTwoMinutes();
+    var stored = new ArrayList<String>();
+    int next = 0;
+    for (int round = 0; round < 12; round++) {
+      String prefix = "=" + round + "/";
+      String[] texts =
+          IntStream.range(0, 1 + random.nextInt(3))
+              .mapToObj(i -> keyIn(random.nextInt(3), 0) + prefix + i)
+              .toArray(String[]::new);
+      int first = saveFrom(next, texts, random);
+      next = first + texts.length;
+      stream.cluster.runFor(seconds(130));
+      for (int partition = 0; partition < 3; partition++) {
+        if (random.nextInt(3) == 0) {
+          stored.addAll(stream.read(partition));
+          long id = stream.topic().partitionId(partition);
+          stream.cluster.trimBefore(
+              id, requireNonNull(stream.cluster.leaderOf(id).log(id)).endOffset());
+          dropAllFromMemoryIn(partition);
+        }
+      }
+      if (first > 0 && random.nextBoolean()) {
+        stream.connect(1 + random.nextInt(3)).publish(first, texts);
+      }
+    }
+
+    stored.addAll(stream.readAll());
+    assertThat(stored).doesNotHaveDuplicates();
+  }
+
+  /** Follows the answers to new messages, and returns the number under which the first is saved. */
+  private int saveFrom(int number, String[] texts, SplittableRandom random) {
+    int next = number;
+    for (int requests = 0; requests < 6; requests++) {
+      switch (stream.connect(1 + random.nextInt(3)).publish(next, texts)) {
+        case Saved _ -> {
+          return next;
+        }
+        case OutOfSequence(int expected) -> next = expected;
+        case Outcome.Used(int unused) -> next = unused;
+        case Reused reused -> next = reused.next();
+        case Object other -> throw new AssertionError("the device was told " + other);
+      }
+    }
+    throw new AssertionError("the device does not get on from " + number);
   }
 
   private void startWithProducersKeptForTwoMinutes() {

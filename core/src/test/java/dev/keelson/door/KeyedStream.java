@@ -168,7 +168,9 @@ final class KeyedStream {
               new ReadResult.Unavailable(),
               results::add);
       cluster.await("a read", () -> !results.isEmpty());
-      if (results.getFirst() instanceof ReadResult.Batches read) {
+      if (results.getFirst() instanceof ReadResult.OutOfRange range) {
+        offset = range.startOffset();
+      } else if (results.getFirst() instanceof ReadResult.Batches read) {
         read.batches()
             .forEach(
                 batch ->
