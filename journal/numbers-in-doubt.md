@@ -55,5 +55,6 @@ The front door calls `Partitions.ask` with a `ProducerQuestion`, and gets a `Pro
 Nodes of 0.5.0 ask and answer so, and a rolling upgrade needs both directions. A question also needs a publish's forwarding, ReadIndex, search of the log and closing of earlier homes, so a second path on the wire would repeat all of those.
 
 A node of 0.5.0 answers a question that it does not know with the next number, so N71 is fixed only once the leaders are upgraded. The first version believed that number, which would have hidden even proven losses during an upgrade. It is now capped by the upper bound. Later questions wait for level 7.
+Three real nodes of 0.5.0 were upgraded one at a time. At each step, keyed devices published, retried and skipped numbers through random nodes, and a partition was added. Each of 972 messages was stored once.
 
 [J22](bugs/j22-half-stored-batch-and-growth.md), [J14](bugs/j14-number-reused-with-another-key.md), [VR2](bugs/vr1-forgotten-end-of-a-batch.md) and [VS1](bugs/vs1-last-request-forgotten.md) were tried once more. Their pages have the results.

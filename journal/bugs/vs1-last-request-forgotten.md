@@ -26,4 +26,4 @@ Such a request asks one more question even if its device is not idle.
 - A producer's age is each replica's own, and starts when the replica applies the batch. A leader that caught up late takes the device for young. Ages in the log would need a time in every batch that no client chooses.
 - A retry of a device's very first request, since a new device must be able to begin.
 
-**Test.** `KeyedPublishTest.aLastMessageIsNotStoredAgainThoughOnlyItsPartitionHasForgottenItsDevice` and those after it. `aLastMessageThatWasForgottenBeforeARecoveryIsNotStoredAgain` is expected to fail. All of this was run only in the simulator.
+**Test.** `KeyedPublishTest.aLastMessageIsNotStoredAgainThoughOnlyItsPartitionHasForgottenItsDevice` and those after it. `aLastMessageThatWasForgottenBeforeARecoveryIsNotStoredAgain` is expected to fail. `aDeviceThatPartitionsKeepForgettingIsAlwaysToldAndAlwaysGetsOn` passed on 24 seeds. All of this was run only in the simulator.

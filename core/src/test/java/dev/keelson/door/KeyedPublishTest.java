@@ -678,7 +678,7 @@ class KeyedPublishTest {
           long id = stream.topic().partitionId(partition);
           stream.cluster.trimBefore(
               id, requireNonNull(stream.cluster.leaderOf(id).log(id)).endOffset());
-          dropAllFromMemoryIn(partition);
+          dropIdleIn(partition);
         }
       }
       if (first > 0 && random.nextBoolean()) {
@@ -858,6 +858,11 @@ class KeyedPublishTest {
   }
 
   private void dropAllFromMemoryIn(int partition) {
+    assertThat(dropIdleIn(partition)).isZero();
+  }
+
+  /** Returns how many stay. A producer that has skipped numbers at the log's end does. */
+  private int dropIdleIn(int partition) {
     Simulation cluster = stream.cluster;
     long partitionId = stream.topic().partitionId(partition);
     SimNode leader = requireNonNull(cluster.currentLeaderOf(partitionId));
@@ -870,7 +875,7 @@ class KeyedPublishTest {
         .shardOf(partitionId)
         .execute(() -> replica.raft().propose(Entry.Kind.COMMAND, 0, 0, drop.encode()));
     cluster.runFor(seconds(2));
-    assertThat(replica.state().producers().count()).isZero();
+    return replica.state().producers().count();
   }
 
   private static String keyIn(int partition, int which) {
