@@ -44,7 +44,7 @@ public final class ArchiveChecker {
 
   private static boolean hasOrdinarySlot(SimNode node, WatchedLog log, Placement placement) {
     var slot = new ReplicaSlot(node.id(), log.generation());
-    return placement.slots().contains(slot) || placement.leaving().contains(slot);
+    return placement.slotsAndLeaving().contains(slot) && !placement.hasSpareOn(node.id());
   }
 
   private static List<ObjectName> objectsOf(PartitionHistory partition, Simulation simulation) {
