@@ -23,6 +23,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.Outcome.Saved;
 import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.sim.checks.Liveness;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.sim.faults.BucketFaults;
@@ -75,9 +76,9 @@ public final class RecoveryRun {
   }
 
   /** A run in which disasters strike while spares vote. */
-  public static RecoveryRun withSpares(
-      long seed, @Nullable Consumer<String> trace, boolean hasArchive) {
-    return new RecoveryRun(seed, trace, false, hasArchive, true);
+  static SeededRun.Summary summaryWithSpares(long seed, @Nullable Consumer<String> trace, boolean hasArchive) {
+    Simulation simulation = new RecoveryRun(seed, trace, false, hasArchive, true).run();
+    return SeededRun.Summary.of(simulation, 0, Liveness.Tally.NONE, false);
   }
 
   /** A run in which cleanup, once paused, stays so until all disasters are over. */

@@ -139,8 +139,7 @@ public final class Simulate implements Callable<Integer> {
 
   private SeededRun.Summary runWithSpares(long seed, @Nullable Consumer<String> trace) {
     if (recoveries) {
-      Simulation simulation = RecoveryRun.withSpares(seed, trace, archive).run();
-      return SeededRun.Summary.of(simulation, 0, Liveness.Tally.NONE, false);
+      return RecoveryRun.summaryWithSpares(seed, trace, archive);
     }
     return transactions
         ? TransactionRun.withBadNodes(seed, trace, archive)

@@ -43,8 +43,7 @@ public final class ArchiveChecker {
   }
 
   private static boolean hasOrdinarySlot(SimNode node, WatchedLog log, Placement placement) {
-    var slot = new ReplicaSlot(node.id(), log.generation());
-    return placement.slotsAndLeaving().contains(slot) && !placement.hasSpareOn(node.id());
+    return placement.slotsAndLeaving().contains(log.slot()) && !placement.hasSpareOn(node.id());
   }
 
   private static List<ObjectName> objectsOf(PartitionHistory partition, Simulation simulation) {
@@ -81,7 +80,7 @@ public final class ArchiveChecker {
       boolean isSpare) {
     long offset = Math.max(partition.lastCommitted().startOffset, log.last().startOffset);
     if (isSpare) {
-      offset = Math.max(offset, partition.copies.firstOffsetOf(log.member()));
+      offset = Math.max(offset, log.firstOffsetAsASpare());
     }
     offset = endOfRunFrom(offset, stored);
     if (offset < log.startOffset()) {

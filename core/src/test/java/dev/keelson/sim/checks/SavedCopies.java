@@ -4,6 +4,7 @@ import static dev.keelson.sim.checks.Invariant.SAVED_STAYS_ON_MAJORITY;
 import static dev.keelson.sim.checks.Invariant.SPARE_TAKES_NO_LOGS_PLACE;
 
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.raft.Membership;
 import dev.keelson.sim.SimNode;
 import java.util.HashMap;
@@ -23,6 +24,9 @@ public final class SavedCopies {
 
   /** The first offset of each member that lacks history, or did when it was last looked at. */
   private final Map<Long, Long> firstOffsets = new HashMap<>();
+
+  /** A node with a new incarnation keeps its logs, as other members. */
+  private final Map<ReplicaSlot, Long> lastMembers = new HashMap<>();
 
   private final Set<Long> sparesThatVoted = new HashSet<>();
 
@@ -48,15 +52,20 @@ public final class SavedCopies {
   }
 
   /** A member has replaced its log with one that holds, or will copy, all from {@code offset}. */
-  void startedAgain(long member, long offset, SimNode node) {
+  void startedAgain(ReplicaSlot slot, long member, long offset, SimNode node) {
+    lastMembers.put(slot, member);
     firstOffsets.put(member, offset);
     lookAtWhatIsCovered(node);
     check(node);
   }
 
   /** A member's log is seen to begin at {@code offset}, as after a repair or a restart. */
-  void holdsFrom(long member, long offset) {
+  void holdsFrom(ReplicaSlot slot, long member, long offset) {
     if (!firstOffsets.isEmpty()) {
+      Long inherited = firstOffsets.get(lastMembers.put(slot, member));
+      if (inherited != null) {
+        firstOffsets.putIfAbsent(member, inherited);
+      }
       firstOffsets.computeIfPresent(member, (_, before) -> Math.min(before, offset));
     }
   }

@@ -94,7 +94,17 @@ public final class WatchedLog implements StoredLog {
   }
 
   long member() {
-    return new ReplicaSlot(node.id(), log.generation()).member(store.incarnation());
+    return slot().member(store.incarnation());
+  }
+
+  ReplicaSlot slot() {
+    return new ReplicaSlot(node.id(), log.generation());
+  }
+
+  /** See {@link SavedCopies#firstOffsetOf}. */
+  long firstOffsetAsASpare() {
+    noteStart();
+    return history.copies.firstOffsetOf(member());
   }
 
   public WrittenEntry last() {
@@ -118,8 +128,8 @@ public final class WatchedLog implements StoredLog {
 
   /** An empty log may be one that has lost what its member still counts for. */
   private void noteStart() {
-    if (durable.index > 0) {
-      history.copies.holdsFrom(member(), log.startOffset());
+    if (last.index > 0) {
+      history.copies.holdsFrom(slot(), member(), log.startOffset());
     }
   }
 
@@ -170,7 +180,7 @@ public final class WatchedLog implements StoredLog {
     }
     durable();
     log.reset(base, startOffset, snapshot);
-    history.copies.startedAgain(member(), startOffset, node);
+    history.copies.startedAgain(slot(), member(), startOffset, node);
     last = start;
     durable = start.upTo(0);
     unsynced.clear();
