@@ -76,7 +76,8 @@ public final class RecoveryRun {
   }
 
   /** A run in which disasters strike while spares vote. */
-  static SeededRun.Summary summaryWithSpares(long seed, @Nullable Consumer<String> trace, boolean hasArchive) {
+  static SeededRun.Summary summaryWithSpares(
+      long seed, @Nullable Consumer<String> trace, boolean hasArchive) {
     Simulation simulation = new RecoveryRun(seed, trace, false, hasArchive, true).run();
     return SeededRun.Summary.of(simulation, 0, Liveness.Tally.NONE, false);
   }

@@ -5,7 +5,6 @@ import dev.keelson.archive.SimBucket;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.state.ArchiveCommand;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
