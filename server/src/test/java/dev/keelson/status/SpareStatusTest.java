@@ -1,0 +1,77 @@
+package dev.keelson.status;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.http.ReceivedResponse;
+import dev.keelson.http.SimHttp;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A spare that votes counts as a voter, and the operator is told of it. */
+class SpareStatusTest {
+  private final Simulation cluster = Simulation.ofNodes(6).withStream("scans");
+  private final SimHttp http = new SimHttp(cluster);
+  private final SimNode leader = cluster.leaderOf("scans");
+  private final SimNode bad = cluster.followersOf("scans").getFirst();
+
+  @Test
+  void aSlowDiskThatASpareReplacesLeavesTheClusterHealthy() {
+    cluster.producer("scans").sendSteadily(50, 100);
+    cluster.runFor(seconds(16));
+
+    bad.disk().setSyncNanos(seconds(2));
+    cluster.runFor(seconds(15));
+
+    ReceivedResponse status = get("/v1/status");
+    assertThat(status.text("/health")).isEqualTo("healthy");
+    assertThat(status.text("/reason"))
+        .contains(
+            "node %d's disk is slow".formatted(bad.id()),
+            "a spare votes in 1 partition in place of node %d, so older messages there have one copy fewer"
+                .formatted(bad.id()));
+    assertThat(status.text("/nodes/" + (bad.id() - 1) + "/replaced")).isEqualTo("1");
+    assertThat(http.metric(leader, "partitions_with_spare")).isOne();
+    assertThat(http.metric(leader, "partitions_under_replicated")).isZero();
+
+    List<JsonNode> replicas =
+        get("/v1/streams/scans").json().at("/partitions/0/replicas").valueStream().toList();
+    assertThat(replicas)
+        .map(each -> each.path("role").asText() + (each.path("spare").asBoolean() ? " spare" : ""))
+        .containsExactlyInAnyOrder("leader", "follower", "follower spare", "replaced");
+    int holder =
+        replicas.stream()
+            .filter(each -> each.path("spare").asBoolean())
+            .mapToInt(each -> each.path("node").asInt())
+            .sum();
+    assertThat(status.text("/nodes/" + (holder - 1) + "/spares")).isEqualTo("1");
+    assertThat(http.metric(leader, "spares{holder=\"" + holder + "\"}")).isOne();
+
+    bad.disk().setSyncNanos(1_000_000);
+    cluster.runFor(seconds(120));
+    assertThat(get("/v1/status").text("/reason")).endsWith("all is well");
+  }
+
+  @Test
+  void aNeighbourOfADeadNodeIsSafeToStopOnceASpareVotes() {
+    cluster.producer("scans").sendSteadily(50, 100);
+    cluster.runFor(seconds(16));
+    String check = "/v1/nodes/" + leader.id() + "/check";
+
+    bad.cutPower();
+    assertThat(get(check).text("/safe")).isEqualTo("false");
+    cluster.runFor(seconds(15));
+
+    ReceivedResponse later = get(check);
+    assertThat(later.text("/reason")).endsWith("older messages there have one copy fewer");
+    assertThat(later.text("/safe")).isEqualTo("true");
+    assertThat(get("/v1/status").text("/reason")).doesNotContain("too few replicas");
+  }
+
+  private ReceivedResponse get(String path) {
+    return http.connect(leader).get(path);
+  }
+}
