@@ -26,6 +26,13 @@ In the simulator (`TrialTest`), one of three nodes stalls for 40 ms at a time wh
 
 So a node that can bear a few partitions passes its first trial, and fails once with most of them.
 
+On three real nodes with 60 partitions, one was stopped by SIGSTOP for 60 ms in about every 260 whenever it led anything, for six minutes. Each is one run on a shared machine.
+
+| | sick, with so many partitions | leaders moved | p99.9 |
+|---|---|---|---|
+| 0.5.0 | five times, each with all 20 | 200 | 46 ms |
+| on trial | three times: with 20, with 2, and five minutes later with 2 | 28 | 23 ms |
+
 ## Two smaller changes
 
 **Distance was blamed for a starved host.** A host that lacks CPU delays packets outside the process too, and the links can pass their limit before the stalls do. A node with late links and more stalls than its peers is now called short of CPU.

@@ -14,6 +14,11 @@ A new leader counts afresh, so for 2 s after an election the verdict misses a re
 
 **A slow disk under load is now `degraded`** unless spares replace it. It used to be `healthy`, since no client waits for it. But its replicas could not carry a commit, so the next fault would show. An idle slow disk is not behind, and stays `healthy`, though the check counts it as unsound.
 
+| on three real nodes, one run each | |
+|---|---|
+| 50 streams at 9 MB/s, a node away for 60 s, and then another's disk at 2 s | "All is well" came only with no backlog. The longest wait was 158 ms. With 120 s away, 0.5.0 said so 386 MB too soon, and a publish waited 4.2 s. |
+| 40,000 messages a second on four shared cores, at a p99 of 309 ms | All 126 verdicts were healthy, and all 126 checks safe. |
+
 ## The check
 
 It asks the leader of each of the node's partitions, and then every node, with the two questions that the status already had. So nodes of 0.5.0 answer it too. Only the node that is asked must be new.
