@@ -13,10 +13,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * What an operator is told when one partition has two bad disks, no spare replaces them, and most of the cluster is well.
+ * What an operator is told when one partition has two bad disks, no spare replaces them, and most
+ * of the cluster is well.
  */
 class WaitingPartitionsTest {
-  private final Simulation cluster = Simulation.setup(5).withoutSpares().start().withStream("scans");
+  private final Simulation cluster =
+      Simulation.setup(5).withoutSpares().start().withStream("scans");
   private final SimHttp http = new SimHttp(cluster);
   private final SimNode leader = cluster.leaderOf("scans");
   private final List<SimNode> followers = cluster.followersOf("scans");
