@@ -10,7 +10,7 @@ So a model that had written none of them tried each again, by reading, and asked
 **N49.** The argument lists three answers to a renumbered batch: store it, call it a duplicate, or refuse it as not stored. There is a fourth, "unknown", which is true in both runs.
 In librdkafka's `rd_kafka_handle_Produce_error`, `OUT_OF_ORDER_SEQUENCE_NUMBER` is final and marks its messages as possibly persisted.
 So a leader could compare the first record of a new epoch with the producer's last batches, and give that error if they are equal. It would probably end the producer, as `enable.gapless.guarantee` does, and it would also strike one that sends equal messages with equal timestamps just after a refusal.
-That has not been built, nor tried with Java.
+It has since been [built, with another error](bugs/n49-librdkafka-renumbers.md#fixed-in-060-by-answering-unknown).
 
 **J1.** To refuse each commit once, with a retriable error, should make Java's client see its unfinished batches before it retries. That is by its code as remembered, and was not run.
 Every commit would then wait out a back-off of 100 ms, five times its whole p99, for a race that `flush()` avoids. I first listed this as standing, and a second reader pointed out that a price is no proof.

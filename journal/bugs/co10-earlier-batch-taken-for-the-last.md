@@ -15,3 +15,6 @@
 **Test.** `ForgottenProducerTest.earlierBatchIsNotTakenForTheLastOnceCompactionHasRemovedThat`.
 
 **In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). The text above describes 0.5.0.
+
+**Kafka's clients, in 0.6.0.** In such a stream, a batch that is not found gets [the answer "unknown"](n49-librdkafka-renumbers.md) if compaction has passed messages as late as its own timestamp, in any epoch. A later message is stored as before.
+Under LogAppendTime only the old epoch is refused, so a second unanswered batch can still be stored again. This ran only in the simulator: `retryIsNotStoredAgainThoughItsOriginalWasCompactedAwayAtLevelFive`.

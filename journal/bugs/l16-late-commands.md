@@ -41,3 +41,20 @@ That refusal was undone, because it also turned down such a client's own calls. 
 
 **In 0.6.0.** librdkafka's admin calls are dated like others', with one narrowing for a client that never retries: its deletion is in doubt only if the stream was deleted and made again. So it can still delete what another client has just made or altered. It is told that one stable node is the controller, so that its own calls share a connection. kafka-python's deletions, which it retries, follow the same rule.
 Its other calls stay dated by arrival. It picks a node for each, so "lower, raise, lower" from one program is the same bytes as a late request. To close the connection, as proposed, would fail that plain use. A proxy that connects late is still undecidable for a client with no handshake.
+
+## A connection that a proxy opens late
+
+An answer is the only round trip that a proxy cannot fake, so a request that follows none can be of any age (`Call.isUndated`). It is refused if another connection has ever changed its target, and the refusal dates its retry.
+On real processes, kafkajs gave up a deletion, which was then delivered on a new connection. Release 0.5.0 deleted the stream, and this one did not. Its plain deletion still works.
+
+I wanted that rule for every client and call. These trials narrowed it.
+
+| tried for | result |
+|---|---|
+| every client | Tests whose clients have no handshake and no retry failed, as such programs would. sarama, by its code as remembered, opens a new connection after `NOT_CONTROLLER`, and could never pass. Its versions can equal kafkajs's, so the rule goes by the default client IDs. |
+| kafka-python's other calls | With no fault, 2.3.0 made its first `alter_configs` on a new connection, in two programs of three. It got error 41 in its result, and raised nothing. |
+
+A deletion of all records had been dated only by its arrival. Java's is now dated by its connection, since 3.8.1 and 4.4 retry it. That cost 4.4 about 140 ms on an idle connection.
+A deletion up to a given offset removes only what its client named. Other clients' deletions of all records were not tried, and are as before.
+
+What is left is in [the guide](../../docs/compatibility.md#late-admin-calls), and stays a known issue. **Tests.** `LateConnectionTest`, `LateDeleteRecordsTest`.

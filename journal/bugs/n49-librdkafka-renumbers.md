@@ -33,3 +33,24 @@ With a message that timed out in place of the refusal, the real client sent the 
 **Checked again** by another model, by reading. The argument holds: the node gets the same bytes in both worlds, and each answer is wrong in one.
 
 **Refuted since.** A fourth answer, "unknown", is true in both worlds. [That fix has yet to be tried](../limits-checked.md#refuted-and-still-open).
+
+## Fixed in 0.6.0, by answering "unknown"
+
+A leader looks for the first message of a new epoch, by content and timestamp, in the producer's last eight batches (`RenumberingComparison`). If it is there, the batch is neither stored nor acknowledged.
+Only an epoch's first batch pays, with up to eight reads of the log. Transactions are left out, since their new epoch follows an abort.
+
+| answer | result |
+|---|---|
+| `OUT_OF_ORDER_SEQUENCE_NUMBER`, as proposed | Not built. It ends librdkafka, with all its queued messages. Java renumbers and retries until its timeout. |
+| `UNKNOWN_PRODUCER_ID` | Not built. librdkafka resends a batch that it has never retried, which would prove it new, but dies otherwise. |
+| **`UNKNOWN_SERVER_ERROR`** | librdkafka 2.0.2, Java 3.9.1 and Java 4.4 fail that batch alone, and their next message is saved. Each had stored it twice. |
+
+**The innocent producer** of the second world gets an error, and never a false acknowledgment. With no broken connection it gets none: a connection notes how far it has acknowledged each partition (`Acknowledged`).
+If that covers all that is saved, the batch gets a retriable error, and its retry is stored. That costs one table entry's update for each acknowledged batch, for up to 256 partitions of a connection.
+
+My first trial with Java still stored it twice. Its proxy had changed an acknowledgment into a timeout and kept the connection, so the node vouched for the batch. No network does that, and with the connection cut the trial passed.
+
+**Limits.** Only the last batch is known of a producer that has been idle or has left memory. A batch that compaction has removed cannot be compared. Clients that take a new producer ID, as Java before 2.5 does, are new producers.
+A producer that only ever sends one message with one timestamp is refused until it is made again. The fix needs the leader to run 0.6.0.
+
+**Tests.** `RenumberedBatchTest`, and `RenumberingIT`, which now expects that error in both worlds, and has a third with an unbroken connection.

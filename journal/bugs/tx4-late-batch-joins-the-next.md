@@ -12,3 +12,10 @@ Only a new epoch tells them apart. The answer that makes librdkafka 2 ask for on
 **Tests.** `TransactionApisTest.aLateBatchOfAnAbortedTransactionCannotPassForTheNextOnesOwn` and `aLateBatchOfTheOlderProtocolStaysOutOfATransactionThatWritesNothingThere`. `twoLateCopiesOfABatchOnOneConnectionStayOutOfTheNextTransaction` is expected to fail.
 
 **In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md). The repeat stays for the clients that bear it, as that entry says.
+
+**The rest cannot be reached with the clients that it named.** It needs a commit of a transaction that added a partition or a group, and wrote nothing there. That was said to take "a commit after a failed send", which nobody had tried.
+librdkafka counts failed deliveries (`txn_dr_fails`), and refuses such a commit by itself. The real 1.9.2 did so after a purge and after a refused batch, and kafka-python 2.3.0 after a refused batch. A failed `send_offsets_to_transaction` was not tried.
+
+So the regression from 0.5.0 is on the wire only, for a client that does commit then. It was left, because the cure is the refusal that [hangs librdkafka 1.x](ts2-second-abort-hangs.md) in plain use.
+To refuse only batches whose timestamps precede the abort would still hang programs that give their own timestamps, and was not built.
+[The guide](../../docs/transactions.md#late-requests) states the limit, and `aLateBatchOfAnOlderLibrdkafkaStaysOutOfATransactionThatWritesNothingThere` is still expected to fail.

@@ -9,3 +9,6 @@
 **Test.** `TransactionApisTest.aProducerIsNotFencedByAnInitThatAProxyDeliversLate`, expected to fail.
 
 **In 0.6.0.** Fixed. The coordinator says for how long the present producer has had the ID. If the request may be older, by its connection's previous answer, it gets `CONCURRENT_TRANSACTIONS`. Every client retries that, and the refusal dates the retry. A proxy that connects late still defeats this for a client with no handshake (kafkajs, kafka-python), whose producer is then fenced and loses nothing.
+
+**The rest is fixed too.** An InitProducerId that is first on its connection [can be of any age](l16-late-commands.md#a-connection-that-a-proxy-opens-late), so it replaces no producer until it is repeated.
+It gets `COORDINATOR_LOAD_IN_PROGRESS`, which any client must expect from Kafka. kafkajs 2.2.4 and kafka-python 2.3.0 each took over their ID twice with no error. The test is `aProducerIsNotFencedByAnInitThatAProxyDeliversOnANewConnection`.

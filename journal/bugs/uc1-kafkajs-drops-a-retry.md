@@ -11,3 +11,5 @@
 **Fix.** kafkajs is told that [one node leads every partition](../one-leader-for-kafkajs.md). That also ends RA4, in which a retry sent another node's unanswered share again under a new number.
 
 **Tests.** `GatewayTest`, and `MovingProducersTest.kafkajsLosesNoShareOfASendInANodesLastMoments`.
+
+**During an upgrade** the loss remains, and no new node can end it. A client can get its metadata from a node of 0.5.0, split a send between two such nodes, and retry there, without reaching a new one. [The guide](../../docs/upgrading.md#one-node-at-a-time) has the step.

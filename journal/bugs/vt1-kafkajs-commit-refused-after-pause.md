@@ -9,3 +9,6 @@
 **Not fixed.** The old gateway could refuse the batch once with `NOT_LEADER_OR_FOLLOWER`, which makes kafkajs renew its metadata. But it would also make kafkajs retry a send of the aborted transaction inside the next one, which would then commit it. A refused commit is the lesser harm.
 
 **Test.** `TransactionApisTest.kafkajsCommitsAfterAnAbortThoughItStillPublishesThroughItsFormerGateway`, which is expected to fail.
+
+**One more idea, not built.** kafkajs also renews its metadata if FindCoordinator names a node that it does not know, and that retries no send. A coordinator could have that done once, when a transaction has been written through another connection than its first.
+It would miss a change of gateway between the abort and the next transaction.

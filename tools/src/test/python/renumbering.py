@@ -1,8 +1,9 @@
 """Has librdkafka raise its epoch while a saved batch is unanswered. RenumberingIT runs this.
 
-With "lost", the answer to a parcel is lost. With "repeated", it arrives, and the program sends an
-equal parcel. This prints the batches that the node got, and the parcels that were acknowledged
-and stored. No step depends on how long another takes.
+With "lost", the answer to a parcel is lost. With "repeated", it arrives, the connection breaks, and
+the program sends an equal parcel. "unbroken" does that on the same connection. This prints the
+batches that the node got, and the parcels that were acknowledged, failed and stored.
+No step depends on how long another takes.
 """
 
 import queue
@@ -119,14 +120,19 @@ proxy.keeps_answers = False
 client.sendall(refusal)
 await_reports(3)
 assert errors[2].code() == KafkaError.MSG_SIZE_TOO_LARGE, errors
-if story == "repeated":
+if story != "lost":
     client.sendall(acknowledgment)
     await_reports(4)
-client.shutdown(socket.SHUT_RDWR)
-if story == "repeated":
+if story != "unbroken":
+    client.shutdown(socket.SHUT_RDWR)
+if story != "lost":
     send(scans, b"parcel")
 assert producer.flush(PATIENCE_SECONDS) == 0
-assert not any(errors[3:]), errors
+failures = [error.code() for error in errors[3:] if error]
+assert set(failures) <= {KafkaError.UNKNOWN}, errors
+acknowledged = len(errors[3:]) - len(failures)
+send(scans, b"next")
+assert producer.flush(PATIENCE_SECONDS) == 0 and not errors[-1], errors
 
 consumer = Consumer({"bootstrap.servers": server, "group.id": story, "enable.auto.commit": False})
 _, end = consumer.get_watermark_offsets(TopicPartition(scans, 0), PATIENCE_SECONDS)
@@ -135,4 +141,4 @@ stored = [message.value() for message in consumer.consume(end, PATIENCE_SECONDS)
 for request in proxy.published:
     if b"parcel" in request:
         print("batch", describe(request))
-print("acknowledged", len(errors[3:]), "stored", stored.count(b"parcel"))
+print("acknowledged", acknowledged, "failed", len(failures), "stored", stored.count(b"parcel"))

@@ -16,9 +16,17 @@ import java.util.zip.CRC32C;
  * @param fence the fencing token of an MQTT session, or {@link #NO_FENCE}
  * @param reusesNumbers whether the sender may give other messages the numbers of a batch that
  *     failed
+ * @param hadAllAnswers whether the sender is known to have had an answer for each of its saved
+ *     batches, so that this one is no renumbered retry
  */
 public record BatchSender(
-    int user, boolean onlyAsks, int spread, int skipped, long fence, boolean reusesNumbers) {
+    int user,
+    boolean onlyAsks,
+    int spread,
+    int skipped,
+    long fence,
+    boolean reusesNumbers,
+    boolean hadAllAnswers) {
   public static final int MAX_USER = 0xffff;
   public static final long NO_FENCE = 0;
 
@@ -32,17 +40,21 @@ public record BatchSender(
   }
 
   public BatchSender(int user, boolean onlyAsks, int spread, int skipped) {
-    this(user, onlyAsks, spread, skipped, NO_FENCE, false);
+    this(user, onlyAsks, spread, skipped, NO_FENCE, false, false);
   }
 
   public BatchSender under(long newFence) {
     return newFence == fence
         ? this
-        : new BatchSender(user, onlyAsks, spread, skipped, newFence, reusesNumbers);
+        : new BatchSender(user, onlyAsks, spread, skipped, newFence, reusesNumbers, hadAllAnswers);
   }
 
   public BatchSender reusingNumbers() {
-    return new BatchSender(user, onlyAsks, spread, skipped, fence, true);
+    return new BatchSender(user, onlyAsks, spread, skipped, fence, true, hadAllAnswers);
+  }
+
+  public BatchSender afterAllAnswers() {
+    return new BatchSender(user, onlyAsks, spread, skipped, fence, reusesNumbers, true);
   }
 
   public BatchSender asking() {

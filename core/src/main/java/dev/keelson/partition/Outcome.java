@@ -57,7 +57,8 @@ public sealed interface Outcome {
 
   /**
    * Not stored by this attempt: a self-named producer has used the batch's first number, but not
-   * all the messages are there to compare. It may be a retry or not.
+   * all the messages are there to compare. Or a Kafka client may have sent the batch before, under
+   * numbers that no longer tell. It may be a retry or not.
    *
    * @param next its first unused number
    */

@@ -7,6 +7,7 @@ import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.record.RecordBatches;
 import java.util.List;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -33,6 +34,31 @@ class LateDeleteRecordsTest {
 
     assertThat(leadership.endOffset()).isOne();
     assertThat(leadership.startOffset()).isZero();
+  }
+
+  @Test
+  void javasRequestToDeleteAllMustBeRepeatedIfItMayHaveBeenSentLongAgo() {
+    var node = new TestKafkaListener();
+    var leadership = node.lead("scans");
+    var all = List.of(new DeleteRecordsPartition().setOffset(DeleteRecordsRequest.HIGH_WATERMARK));
+    var topic = new DeleteRecordsTopic().setName("scans").setPartitions(all);
+    var request = new DeleteRecordsRequestData().setTopics(List.of(topic));
+    var client = node.connect();
+    client.send(
+        3,
+        new ApiVersionsRequestData()
+            .setClientSoftwareName("apache-kafka-java")
+            .setClientSoftwareVersion("4.4.0"));
+    node.runMillis(5_000);
+    leadership.append(RecordBatches.build(new SimpleRecord(0, new byte[1])), _ -> {});
+
+    client.send(2, request);
+    node.runMillis(100);
+    assertThat(leadership.startOffset()).isZero();
+
+    client.send(2, request);
+    node.runMillis(100);
+    assertThat(leadership.startOffset()).as("after a living client's retry").isOne();
   }
 
   @Test

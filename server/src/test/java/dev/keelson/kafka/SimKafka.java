@@ -86,7 +86,12 @@ public final class SimKafka {
 
   static RequestHeader send(
       SimNode node, EmbeddedChannel channel, short version, ApiMessage request) {
-    var header = new RequestHeader(ApiKeys.forId(request.apiKey()), version, "test", 1);
+    return send(node, channel, version, "test", request);
+  }
+
+  private static RequestHeader send(
+      SimNode node, EmbeddedChannel channel, short version, String clientId, ApiMessage request) {
+    var header = new RequestHeader(ApiKeys.forId(request.apiKey()), version, clientId, 1);
     ByteBuffer body =
         RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
     ByteBuf sent = Unpooled.buffer().writeInt(body.remaining()).writeBytes(body);
@@ -96,7 +101,12 @@ public final class SimKafka {
 
   static AbstractResponse ask(
       SimNode node, EmbeddedChannel channel, short version, ApiMessage request) {
-    RequestHeader header = send(node, channel, version, request);
+    return ask(node, channel, version, "test", request);
+  }
+
+  static AbstractResponse ask(
+      SimNode node, EmbeddedChannel channel, short version, String clientId, ApiMessage request) {
+    RequestHeader header = send(node, channel, version, clientId, request);
     node.simulation.await("an answer", () -> !channel.outboundMessages().isEmpty());
     ByteBuf frame = channel.readOutbound();
     try {

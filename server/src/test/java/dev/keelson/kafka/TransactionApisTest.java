@@ -726,6 +726,26 @@ class TransactionApisTest {
   }
 
   @Test
+  void aProducerIsNotFencedByAnInitThatAProxyDeliversOnANewConnection() {
+    var current = new Client(cluster.node(coordinator()));
+    var init =
+        new InitProducerIdRequestData().setTransactionalId("a").setTransactionTimeoutMs(60_000);
+    producer.setProducerEpoch(
+        ((InitProducerIdResponseData) current.ask(5, init).data()).producerEpoch());
+    cluster.runFor(seconds(2));
+    var late = new EmbeddedChannel();
+    current.listener.serve(late);
+
+    assertThat(SimKafka.ask(current.node, late, (short) 1, init).errorCounts())
+        .containsOnlyKeys(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    assertThat(current.errorsOf(5, ending(true))).as("after a late init").containsOnly(Errors.NONE);
+    assertThat(SimKafka.ask(current.node, late, (short) 1, init).errorCounts())
+        .as("a living client's retry")
+        .containsOnlyKeys(Errors.NONE);
+  }
+
+  @Test
   void oneLateCommitOnALateConnectionDoesNotEndTheNextTransaction() {
     commitOneAndWriteTwo();
     cluster.runFor(millis(300));

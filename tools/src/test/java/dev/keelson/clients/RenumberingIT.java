@@ -2,7 +2,6 @@ package dev.keelson.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.local.LocalCluster;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -11,22 +10,26 @@ import org.junit.jupiter.api.TestInstance;
 
 /**
  * After a final error librdkafka raises its epoch, and numbers what is unanswered from 0 again. The
- * node gets the same batches in both tests, though one wants a parcel stored once, and the other
- * twice.
+ * node gets the same batches whether it sends a saved parcel again or an equal one. So after a
+ * broken connection, neither is stored or acknowledged.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class RenumberingIT {
   @AutoClose private final LocalCluster cluster = LocalCluster.ofNodes(1).start();
 
   @Test
-  @KnownBug(id = "N49", failsWith = "but was: \"acknowledged 1 stored 2\"")
   void messageWhoseAnswerWasLostIsStoredOnceThoughAnotherIsRefused() throws Exception {
-    assertThat(outcomeOf("lost")).isEqualTo("acknowledged 1 stored 1");
+    assertThat(outcomeOf("lost")).isEqualTo("acknowledged 0 failed 1 stored 1");
   }
 
   @Test
   void equalMessageAfterARefusalIsNotTakenForARetry() throws Exception {
-    assertThat(outcomeOf("repeated")).isEqualTo("acknowledged 2 stored 2");
+    assertThat(outcomeOf("repeated")).isEqualTo("acknowledged 1 failed 1 stored 1");
+  }
+
+  @Test
+  void equalMessageIsStoredIfItsConnectionHasAcknowledgedTheFirst() throws Exception {
+    assertThat(outcomeOf("unbroken")).isEqualTo("acknowledged 2 failed 0 stored 2");
   }
 
   private String outcomeOf(String story) throws Exception {

@@ -14,7 +14,7 @@ import java.util.List;
  * A search of the log for the originals of a batch's messages, which ends in the batch's answer.
  */
 abstract sealed class Comparison implements LogScans.Scan
-    permits RetryComparison, SpreadComparison {
+    permits RetryComparison, SpreadComparison, RenumberingComparison {
   /** The most that one publish may have read. A message that is further off is not compared. */
   static final long MAX_READ_BYTES = 256 << 20;
 

@@ -325,6 +325,12 @@ public final class LeaderAppender {
       return true;
     }
     switch (check) {
+      case SequenceCheck.Next _, SequenceCheck.Early _
+          when finding.mayHideOriginalOf(replica, publish.payload()) ->
+          publish.answer(new Outcome.Used(0));
+      case SequenceCheck.Next _ when mayBeRenumbered(publish.payload(), finding) -> {
+        return appendUnlessRenumbered(publish, finding, confirmed);
+      }
       case SequenceCheck.Next _ -> append(publish);
       case SequenceCheck.Repeat _, SequenceCheck.Overlap _
           when replica.state().isOfAnotherTransaction(publish.payload()) ->
@@ -352,6 +358,50 @@ public final class LeaderAppender {
           awaitOriginal(publish, new Outcome.OutOfSequence(expected));
     }
     return true;
+  }
+
+  /** A transaction's new epoch follows an abort, after which its messages are sent again. */
+  private boolean mayBeRenumbered(ByteBuffer payload, Finding finding) {
+    ByteBuffer recalled = finding.lastBatch();
+    return Payload.sequence(payload) == 0
+        && Payload.producerKey(payload) != Partitions.NO_PRODUCER
+        && !Payload.isSelfNamed(payload)
+        && !Payload.isTransactional(payload)
+        && !Unstamped.hadAllAnswers(payload)
+        && (recalled != null || replica.state().producers().isOfAnotherEpoch(payload));
+  }
+
+  /** Returns false if the batch must wait for its producer's earlier ones to commit. */
+  private boolean appendUnlessRenumbered(
+      PendingProduce publish, Finding finding, boolean confirmed) {
+    if (!replica.state().producers().isSettled(Payload.producerKey(publish.payload()))) {
+      if (confirmed) {
+        publish.refuse(Reason.OVERLOADED);
+      }
+      return confirmed;
+    }
+    ProducerTrail trail = trailOf(publish.payload(), finding);
+    if (trail == null || trail.equals(publish.comparedWith)) {
+      append(publish);
+      return true;
+    }
+    onHolding();
+    compared.add(publish);
+    Runnable ifNew =
+        () -> {
+          compared.remove(publish);
+          publish.comparedWith = trail;
+          offer(publish);
+        };
+    RenumberingComparison.start(producers.scans(), replica, publish, trail, ifNew);
+    return true;
+  }
+
+  private @Nullable ProducerTrail trailOf(ByteBuffer payload, Finding finding) {
+    ByteBuffer recalled = finding.lastBatch();
+    return recalled == null
+        ? replica.state().producers().trailOf(Payload.producerKey(payload))
+        : ProducerTrail.endingWith(recalled);
   }
 
   private void holdUntilConfirmed(PendingProduce publish) {
@@ -474,11 +524,7 @@ public final class LeaderAppender {
       publish.answer(ifEqual);
       return;
     }
-    ByteBuffer recalled = finding.lastBatch();
-    ProducerTrail trail =
-        recalled == null
-            ? replica.state().producers().trailOf(Payload.producerKey(payload))
-            : ProducerTrail.endingWith(recalled);
+    ProducerTrail trail = trailOf(payload, finding);
     if (trail == null) {
       publish.refuse(Reason.OVERLOADED); // It has just left memory. The next attempt recalls it.
     } else if (Payload.hasRecords(payload) || QuestionCodec.questionIn(payload) != null) {

@@ -5,6 +5,7 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.Fence;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.ProducerTrail;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -66,6 +67,9 @@ final class PendingProduce {
   @Nullable PendingProduce olderUnanswered;
   @Nullable PendingProduce newerUnanswered;
   @Nullable PendingProduce nextWaiting;
+
+  /** The producer's batches in which a {@link RenumberingComparison} has found no original. */
+  @Nullable ProducerTrail comparedWith;
 
   /** The entry that must commit before it is given {@link #answerOnCommit}. */
   long awaitedIndex;

@@ -37,9 +37,26 @@ final class ProducerRecall implements LogScans.Scan {
    * What the log says of a producer.
    *
    * @param lastBatch the payload of its last batch, without the records; null if there is none
+   * @param isOfCompactedTime whether compaction has passed messages as late as the batch in
+   *     question
    */
-  record Finding(@Nullable ByteBuffer lastBatch) {
-    static final Finding NOTHING = new Finding(null);
+  record Finding(@Nullable ByteBuffer lastBatch, boolean isOfCompactedTime) {
+    static final Finding NOTHING = new Finding(null, false);
+
+    /**
+     * Whether a Kafka client's batch that is not in the log may have been compacted away. Under
+     * LogAppendTime its time says nothing, so only the epoch that was found is in doubt.
+     */
+    boolean mayHideOriginalOf(Replica replica, ByteBuffer payload) {
+      return lastBatch != null
+          && !Payload.isSelfNamed(payload)
+          && !Payload.isTransactional(payload)
+          && mayLackItsMark(lastBatch, replica)
+          && replica.state().producers().isOfNewProducer(payload)
+          && (Payload.wantsAppendTime(payload)
+              ? Payload.producerEpoch(payload) == Payload.producerEpoch(lastBatch)
+              : isOfCompactedTime);
+    }
 
     /** Whether a self-named producer's last batch may have left both memory and the log. */
     boolean mayLackLaterBatches(Replica replica, ByteBuffer payload) {
@@ -56,8 +73,8 @@ final class ProducerRecall implements LogScans.Scan {
 
     /**
      * Whether a device's batch is beyond the one that was found, and may still be a retry. The
-     * device is then told that it is forgotten. A Kafka client is not, since it would only send the
-     * batch again as its first.
+     * device is then told that it is forgotten. A Kafka client would only send the batch again as
+     * its first: see {@link #mayHideOriginalOf}.
      */
     boolean cannotJudge(Replica replica, ByteBuffer payload) {
       return lastBatch != null
@@ -95,6 +112,7 @@ final class ProducerRecall implements LogScans.Scan {
   private final Map<Long, Finding> soFar = new HashMap<>();
   private long cursor;
   private boolean fillsFilter;
+  private boolean isOfCompactedTime;
 
   /** Where the last whole pass ended. */
   private long answeredBelow;
@@ -147,6 +165,7 @@ final class ProducerRecall implements LogScans.Scan {
     waiting.clear();
     sought.forEach(question -> soFar.put(question.key, Finding.NOTHING));
     fillsFilter = sought.stream().anyMatch(question -> question.timeMillis == ANY_TIME);
+    isOfCompactedTime = fillsFilter;
     if (fillsFilter) {
       boolean mayBeEarlier =
           soFar.keySet().stream().anyMatch(key -> filter.mayHave(replica.partitionId(), key));
@@ -171,6 +190,8 @@ final class ProducerRecall implements LogScans.Scan {
 
   private void readFromTime(Read read) {
     if (read instanceof Read.Entries(long firstOffset, var entries) && isWanted()) {
+      isOfCompactedTime =
+          !entries.isEmpty() && firstOffset < replica.state().cleanup().compactBelow();
       long back = sought.stream().anyMatch(Question::looksBack) ? LOOK_BACK_OFFSETS : 0;
       cursor = (entries.isEmpty() ? end() : Math.min(firstOffset, end())) - back;
       goOn();
@@ -183,7 +204,7 @@ final class ProducerRecall implements LogScans.Scan {
   public void accept(List<ByteBuffer> payloads) {
     for (ByteBuffer stored : payloads) {
       long key = Payload.producerKey(stored);
-      soFar.computeIfPresent(key, (_, _) -> new Finding(Payload.headerOf(stored)));
+      soFar.computeIfPresent(key, (_, _) -> findingOf(stored));
       if (isForSelfNamed && Payload.isSuperseded(stored)) {
         noteSuperseded(stored);
       } else if (fillsFilter && isOfThisKind(stored)) {
@@ -210,9 +231,13 @@ final class ProducerRecall implements LogScans.Scan {
     for (long key : new long[] {id, id | Long.MIN_VALUE}) {
       filter.add(replica.partitionId(), key);
       if (sought.contains(new Question(key, ANY_TIME, false, true))) {
-        soFar.put(key, new Finding(Payload.headerOf(stored)));
+        soFar.put(key, findingOf(stored));
       }
     }
+  }
+
+  private Finding findingOf(ByteBuffer stored) {
+    return new Finding(Payload.headerOf(stored), isOfCompactedTime);
   }
 
   private boolean isOfThisKind(ByteBuffer stored) {

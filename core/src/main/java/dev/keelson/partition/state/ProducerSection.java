@@ -236,6 +236,19 @@ public final class ProducerSection implements Section {
     return saved().trailOf(key);
   }
 
+  /** Whether the producer has a batch in the log that is of another epoch than this one. */
+  public boolean isOfAnotherEpoch(ByteBuffer payload) {
+    indexUncommitted();
+    Producer producer = inLog(Payload.producerKey(payload));
+    return producer != null && producer.epoch() != Payload.producerEpoch(payload);
+  }
+
+  /** Whether all of the producer's batches have committed. */
+  public boolean isSettled(long key) {
+    indexUncommitted();
+    return newestUncommitted(key) == null;
+  }
+
   /** Is told where a producer stands. */
   public interface PositionVisitor {
     void visit(long key, short epoch, int next);

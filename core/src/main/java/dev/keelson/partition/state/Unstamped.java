@@ -7,15 +7,18 @@ import java.nio.ByteBuffer;
  * What a {@link Payload} says of its sender on its way to the leader. It travels in the two fields
  * that the leader overwrites in {@link Payload#stamp}, so it takes no room and is never stored.
  *
- * <p>From its lowest bit, the base offset has the user (16 bits), three bits that are not used, two
- * flags, the spread at bit 24 and the skipped numbers at bit 48. The leader epoch has the low half
- * of the metadata's version.
+ * <p>From its lowest bit, the base offset has the user (16 bits), three bits that are not used,
+ * three flags, the spread at bit 24 and the skipped numbers at bit 48. The leader epoch has the low
+ * half of the metadata's version.
  */
 public final class Unstamped {
   private static final int ONLY_ASKS = 1 << 19;
 
   /** Release 0.5.0 ignores it. */
   private static final int REUSES_NUMBERS = 1 << 20;
+
+  /** Release 0.5.0 ignores it. */
+  private static final int HAD_ALL_ANSWERS = 1 << 21;
 
   private static final int SPREAD_SHIFT = 24;
   private static final int SKIPPED_SHIFT = 48;
@@ -25,7 +28,7 @@ public final class Unstamped {
   static long baseOffsetOf(BatchSender sender) {
     long spread = (long) sender.spread() << SPREAD_SHIFT | (long) sender.skipped() << SKIPPED_SHIFT;
     int flags = (sender.onlyAsks() ? ONLY_ASKS : 0) | (sender.reusesNumbers() ? REUSES_NUMBERS : 0);
-    return sender.user() | flags | spread;
+    return sender.user() | flags | (sender.hadAllAnswers() ? HAD_ALL_ANSWERS : 0) | spread;
   }
 
   /** See {@link BatchSender#user}. */
@@ -41,6 +44,11 @@ public final class Unstamped {
   /** See {@link BatchSender#reusesNumbers}. */
   public static boolean reusesNumbers(ByteBuffer payload) {
     return (Payload.baseOffset(payload) & REUSES_NUMBERS) != 0;
+  }
+
+  /** See {@link BatchSender#hadAllAnswers}. */
+  public static boolean hadAllAnswers(ByteBuffer payload) {
+    return (Payload.baseOffset(payload) & HAD_ALL_ANSWERS) != 0;
   }
 
   /** See {@link BatchSender#spread}. */

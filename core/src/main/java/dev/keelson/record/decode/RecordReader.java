@@ -161,6 +161,11 @@ public final class RecordReader implements AutoCloseable {
     return hasAppendTime ? batch.maxTimestamp() : timeMillis;
   }
 
+  /** The timestamp that the record's producer gave it, even if the leader gave another. */
+  public long ownTimeMillis() {
+    return timeMillis;
+  }
+
   /** The record's length, unpacked. */
   public int recordBytes() {
     return recordBytes;

@@ -258,6 +258,8 @@ public final class ResponseChecker {
                       && isTrueNext(publish, sequence, following)
                   ? null
                   : SEQUENCE_ADVICE_IS_TRUE;
+          case Outcome.Used _ when !publish.isSelfNamed ->
+              storedAt >= 0 && forgetting.mayBeGone(storedAt) ? null : SEQUENCE_ADVICE_IS_TRUE;
           case Outcome.Used(int following) ->
               sequence != null
                       && contents.mayLackAny(publish, forgetting::mayBeGone)

@@ -4,6 +4,7 @@ import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.OfferedBatch;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
@@ -52,7 +53,11 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     call.holdLaterRequests();
     // No command is involved, so the audit record is made first: this node may not outlive the
     // trim.
-    boolean isRecent = call.requester().isRecent(call.loop().nanos());
+    long nowNanos = call.loop().nanos();
+    boolean isRecent =
+        call.client().has(Quirk.RETRIES_RECORD_DELETIONS)
+            ? !call.requester().mayBeOld(nowNanos)
+            : call.requester().isRecent(nowNanos);
     // By identity, since a request may name a topic twice.
     Set<DeleteRecordsTopic> recorded = Collections.newSetFromMap(new IdentityHashMap<>());
     var records = new Countdown(() -> trimAll(call, request, isRecent, recorded));
@@ -85,7 +90,7 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     return new AuditRecord.Item(topic.name(), offsets, AuditRecord.Result.STARTED);
   }
 
-  /** The end has no meaning in a request that lay unread for long. */
+  /** The end has no meaning in a request that may have been sent long ago. */
   private void trimAll(
       Call call,
       DeleteRecordsRequestData request,

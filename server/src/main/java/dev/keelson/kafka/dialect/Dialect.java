@@ -61,11 +61,16 @@ public final class Dialect {
   private static final Pattern NEWER_LIBRDKAFKA =
       Pattern.compile("(?>(?:.*rdkafka-)?)v?(?:[2-9]|[1-9][0-9]+)\\..*");
 
+  private static final String JAVA = "apache-kafka-java";
+
+  /** Release 3.8 or later. */
+  private static final Pattern NEWER_JAVA = Pattern.compile("(?:3\\.[89]|[4-6])\\..*");
+
   /** The first that matches counts. */
   private static final List<Dialect> TABLE =
       List.of(
           new Dialect(
-              "apache-kafka-java",
+              JAVA,
               CLOSES_AT_TIMEOUT,
               KNOWS_UNKNOWN_OFFSET,
               FOLLOWS_HINT_AT_ONCE,
@@ -93,11 +98,14 @@ public final class Dialect {
               "kafka-python.*",
               CLOSES_AT_TIMEOUT,
               SKIPS_HANDSHAKE,
+              Quirk.REPEATS_FIRST_REQUEST,
               SPREADS_ADMIN_CALLS,
               INSISTS_ON_OLDEST_BATCH,
               RETRIES_END_OF_TRANSACTION,
               NAMES_MEMBER_WITHOUT_JOINING,
               CHANGES_METADATA_ONCE),
+          // Only ever a client ID.
+          new Dialect("kafkajs.*", Quirk.REPEATS_FIRST_REQUEST),
           // librdkafka goes by many more names. Allowing for these of its quirks harms no other
           // client.
           new Dialect(
@@ -165,11 +173,17 @@ public final class Dialect {
 
   /** With the quirks that depend on the version that the client gives beside its name. */
   private Dialect at(String softwareVersion) {
-    if (!softwareNames.pattern().equals(LIBRDKAFKA)
-        || !NEWER_LIBRDKAFKA.matcher(softwareVersion).matches()) {
-      return this;
+    String names = softwareNames.pattern();
+    if (names.equals(LIBRDKAFKA) && NEWER_LIBRDKAFKA.matcher(softwareVersion).matches()) {
+      return with(Quirk.NEVER_ABORTS_A_COMMIT, Quirk.RENEWS_EPOCH_AT_ABORT);
+    } else if (names.equals(JAVA) && NEWER_JAVA.matcher(softwareVersion).matches()) {
+      return with(Quirk.RETRIES_RECORD_DELETIONS);
     }
-    var newer = new Dialect(LIBRDKAFKA, Quirk.NEVER_ABORTS_A_COMMIT, Quirk.RENEWS_EPOCH_AT_ABORT);
+    return this;
+  }
+
+  private Dialect with(Quirk... more) {
+    var newer = new Dialect(softwareNames.pattern(), more);
     newer.quirks.addAll(quirks);
     return newer;
   }

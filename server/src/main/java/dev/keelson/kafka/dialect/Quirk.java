@@ -49,6 +49,9 @@ public enum Quirk {
   /** It repeats the deletion of a group, or of offsets, when the coordinator says to ask again. */
   RETRIES_GROUP_DELETIONS,
 
+  /** It repeats a deletion of records that gets a retriable error. */
+  RETRIES_RECORD_DELETIONS,
+
   /** It repeats an EndTxn that gets a retriable error. kafkajs, which gives no name, does not. */
   RETRIES_END_OF_TRANSACTION,
 
@@ -65,6 +68,12 @@ public enum Quirk {
 
   /** It sends ApiVersions only on its first connection. */
   SKIPS_HANDSHAKE,
+
+  /**
+   * A change can be the first request on its connection, and after NOT_CONTROLLER it is repeated on
+   * one that has had an answer. Other clients without a handshake might never pass that refusal.
+   */
+  REPEATS_FIRST_REQUEST,
 
   /** Its admin call that commits a group's offsets is never repeated, whatever the error. */
   RESETS_OFFSETS_ONCE,

@@ -39,6 +39,9 @@ public final class Call extends Pipeline.Entry {
    */
   private static final int MAX_CLIENT_ID_CHARS = 256;
 
+  /** The age of a request that nothing dates. It is older than any change that is remembered. */
+  private static final long ANY_AGE_NANOS = Long.MAX_VALUE / 4;
+
   private final KafkaConnection connection;
   private final Loop loop;
   private final ApiKeys api;
@@ -68,6 +71,9 @@ public final class Call extends Pipeline.Entry {
 
   /** For a request on the control loop: see {@link Requester#earliestNanos}. */
   long earliestNanos;
+
+  /** For a request on the control loop: whether its connection had an answer before it. */
+  boolean followsAnswer;
 
   /** Null unless the request changes something. */
   private @Nullable Audit audit;
@@ -240,8 +246,28 @@ public final class Call extends Pipeline.Entry {
     if (clientHas(Quirk.SPREADS_ADMIN_CALLS) && api != ApiKeys.DELETE_TOPICS) {
       // Its own earlier call, on another connection, would put this one in doubt.
       return requester.sentSince(requester.arrivedNanos());
+    } else if (isUndated() && clientHas(Quirk.REPEATS_FIRST_REQUEST)) {
+      return ofAnyAge(requester);
     }
     return clientHas(Quirk.CHANGES_METADATA_ONCE) ? requester.askingOnce() : requester;
+  }
+
+  /**
+   * Whether the request may be of any age. A proxy can take a request, and connect to this node
+   * long after its client has given up. So only an answer on this connection dates what follows.
+   */
+  public boolean isUndated() {
+    return !followsAnswer;
+  }
+
+  /** The client of a request that takes something over, and that every client repeats. */
+  public Requester requesterOfTakeOver() {
+    Requester requester = requester(List.of());
+    return isUndated() ? ofAnyAge(requester) : requester;
+  }
+
+  private Requester ofAnyAge(Requester requester) {
+    return requester.sentSince(earliestNanos - ANY_AGE_NANOS);
   }
 
   /** The client of a request on the control loop that needs these rights. */

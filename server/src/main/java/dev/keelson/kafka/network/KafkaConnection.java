@@ -98,6 +98,11 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   /** The last answer before the buffered requests began to arrive, or else the opening. */
   private long earliestRequestNanos;
 
+  private boolean hasAnswered;
+
+  /** Whether any answer came before the buffered requests. */
+  private boolean followsAnswer;
+
   /** Whether bytes have come after a silence, and the client has not been looked for since. */
   boolean mayBeLate;
 
@@ -205,6 +210,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     heardAtNanos = nowNanos;
     if (!requests.hasPrefix()) {
       earliestRequestNanos = answeredAtNanos;
+      followsAnswer = hasAnswered;
     }
     // When a client hangs up, all that is left is read, wanted or not. Without room to spare that
     // would be copied again for each read.
@@ -320,6 +326,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     ByteBuf frame = requests.lend();
     var call = new Call(this, shared.control, api, frame.nioBuffer());
     call.earliestNanos = earliestRequestNanos;
+    call.followsAnswer = followsAnswer;
     add(call);
     call.setThrottleMillis(quota.throttleMillis());
     var request = new ControlRequest(this, call, frame);
@@ -460,6 +467,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     }
     pipeline.send();
     answeredAtNanos = socket.owner().nanos();
+    hasAnswered = true;
     if (state == State.CLOSING && !pipeline.hasCalls() && !pipeline.awaitsSocket()) {
       dispose();
     } else if (requests.hasPrefix() || state == State.ORPHANED) {

@@ -62,6 +62,9 @@ public final class ProduceApi implements Api<ProduceRequest> {
   /** Neither kafkajs nor librdkafka 1.x sends this version. */
   private static final int FIRST_VERSION_THAT_REPEATS_SAFELY = 8;
 
+  private static final String MAY_BE_SAVED =
+      "These messages may be a retry of saved ones, so they were not stored again. If they are new, send them with a new producer.";
+
   private static final Refusal NOT_OF_TRANSACTION =
       new Refusal(
           Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
@@ -416,6 +419,9 @@ public final class ProduceApi implements Api<ProduceRequest> {
       private long position;
       private int resends;
 
+      /** Null unless the batch is numbered, and of no transaction. */
+      private ProducerSession.@Nullable Numbers numbers;
+
       /** Still null if the connection is dismissed before the outcome is known. */
       private @Nullable Errors error;
 
@@ -516,9 +522,15 @@ public final class ProduceApi implements Api<ProduceRequest> {
         }
         resends = producer.arrived(partitionId(), position);
         call.publishedTo(partitionId());
+        if (header().hasProducerId() && within == null) {
+          numbers =
+              new ProducerSession.Numbers(
+                  header().producerId(), header().producerEpoch(), header().lastSequence() + 1);
+        }
+        BatchSender sender = producer.senderOf(partitionId(), header());
         return call.shows(Quirk.REUSES_NUMBERS) && header().hasProducerId()
-            ? producer.sender().reusingNumbers()
-            : producer.sender();
+            ? sender.reusingNumbers()
+            : sender;
       }
 
       /** Later batches may meet the gap before it is known whether this refusal is final. */
@@ -538,7 +550,8 @@ public final class ProduceApi implements Api<ProduceRequest> {
       }
 
       @Override
-      protected void onOutcome(Outcome outcome) {
+      protected void onOutcome(Outcome given) {
+        Outcome outcome = numbers == null ? given : producer.review(given, partitionId(), numbers);
         // That error makes a client abort its transaction, and number from 0 in a new epoch.
         Errors error =
             within != null && (outcome instanceof Outcome.Used || outcome instanceof Outcome.Reused)
@@ -555,6 +568,8 @@ public final class ProduceApi implements Api<ProduceRequest> {
         } else if (error == Errors.INVALID_RECORD) {
           refusal =
               new Refusal(error, "Not stored: the producer's batch before this one is missing.");
+        } else if (error == Errors.UNKNOWN_SERVER_ERROR) {
+          refusal = new Refusal(error, MAY_BE_SAVED);
         } else if (error == Errors.KAFKA_STORAGE_ERROR) {
           refusal =
               new Refusal(

@@ -41,6 +41,9 @@ public final class ProducerSession {
   /** The partitions whose last answer was an error, so that the client may be retrying there. */
   private @Nullable LongHashSet failing;
 
+  /** Null until the present producer's first acknowledgment. */
+  private @Nullable Acknowledged acknowledged;
+
   public ProducerSession(ClientContext client) {
     this.client = client;
   }
@@ -59,6 +62,7 @@ public final class ProducerSession {
     }
     if (producerId != id || !client.user().equals(user)) {
       id = producerId;
+      acknowledged = null;
       user = client.user();
       MessageDigest sha256 = digests.get();
       sha256.update("kafka\0".getBytes(UTF_8));
@@ -82,8 +86,33 @@ public final class ProducerSession {
   }
 
   /** The sender of the batch for which {@link #keyOf} was last called. */
-  BatchSender sender() {
-    return sender;
+  BatchSender senderOf(long partitionId, RecordBatch batch) {
+    return acknowledged != null
+            && batch.baseSequence() == 0
+            && acknowledged.hasVouchedFor(partitionId, batch.producerEpoch())
+        ? sender.afterAllAnswers()
+        : sender;
+  }
+
+  /** A batch's numbers, which are kept after its bytes have been let go. */
+  record Numbers(long producerId, short epoch, int next) {}
+
+  /**
+   * Tells the connection's {@link Acknowledged} of an outcome. A batch that only seems to be a
+   * retry is to be sent again, and is then stored.
+   */
+  Outcome review(Outcome outcome, long partitionId, Numbers batch) {
+    if (batch.producerId != id) {
+      return outcome;
+    } else if (outcome instanceof Outcome.Saved || outcome instanceof Outcome.Duplicate) {
+      acknowledged = acknowledged == null ? new Acknowledged() : acknowledged;
+      acknowledged.note(partitionId, batch.epoch, batch.next);
+    } else if (outcome instanceof Outcome.Used(int next)
+        && acknowledged != null
+        && acknowledged.vouchFor(partitionId, batch.epoch, next)) {
+      return new Outcome.Refused(Outcome.Reason.OVERLOADED);
+    }
+    return outcome;
   }
 
   /** The batch was refused before it reached its partition. The client may send it again. */
@@ -123,7 +152,9 @@ public final class ProducerSession {
               Errors.UNKNOWN_PRODUCER_ID;
           case Outcome.OutOfSequence(int expected) ->
               outOfSequence(partitionId, expected, position, resends, nowNanos);
-          case Outcome.Reused _, Outcome.Used _ -> Errors.INVALID_RECORD;
+          case Outcome.Reused _ -> Errors.INVALID_RECORD;
+          // Every client takes this as final, and it does not say that nothing is stored.
+          case Outcome.Used _ -> Errors.UNKNOWN_SERVER_ERROR;
           case Outcome.Unknown _ -> maybeSaved();
           case Outcome.Refused(Outcome.Reason reason) ->
               switch (reason) {

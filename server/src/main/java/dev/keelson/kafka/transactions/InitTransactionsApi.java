@@ -31,8 +31,15 @@ record InitTransactionsApi(TransactionRelay relay) {
         reply ->
             call.reply(
                 new InitProducerIdResponseData()
-                    .setErrorCode(TransactionRelay.codeOf(reply.error(), call.version() >= 4))
+                    .setErrorCode(codeOf(call, reply.error()))
                     .setProducerId(reply.current().producerId())
                     .setProducerEpoch(reply.current().epoch())));
+  }
+
+  /** An undated request is refused even with no transaction open, so every client must retry it. */
+  private static short codeOf(Call call, Errors error) {
+    return error == Errors.CONCURRENT_TRANSACTIONS && call.isUndated()
+        ? Errors.COORDINATOR_LOAD_IN_PROGRESS.code()
+        : TransactionRelay.codeOf(error, call.version() >= 4);
   }
 }

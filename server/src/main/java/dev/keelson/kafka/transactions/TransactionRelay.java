@@ -118,9 +118,11 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
 
   private void sendOnce(Call call, TransactionRequest request, Consumer<TransactionReply> done) {
     Requester client =
-        request instanceof TransactionRequest.End end && end.raisesEpoch()
-            ? Requester.NONE
-            : call.requester(List.of());
+        switch (request) {
+          case TransactionRequest.End end when end.raisesEpoch() -> Requester.NONE;
+          case TransactionRequest.Init _ -> call.requesterOfTakeOver();
+          default -> call.requester(List.of());
+        };
     if (!client.isWaiting().getAsBoolean()) {
       call.finishSilently(); // Its producer may have gone on by another connection.
     } else {
