@@ -189,10 +189,10 @@ final class GroupCoordinator {
           withGroup(
               join.groupId(),
               GroupType.CLASSIC,
-              group -> JoinValidator.join(group, envelope, join, reply));
+              group -> join(group, envelope, join, reply));
       case SyncGroupRequestData sync -> withGroup(sync.groupId(), group -> group.sync(sync, reply));
       case HeartbeatRequestData beat ->
-          withGroup(beat.groupId(), group -> reply.answer(heartbeat(group, beat)));
+          withGroup(beat.groupId(), group -> reply.answer(heartbeat(group, envelope, beat)));
       case LeaveGroupRequestData leave ->
           withGroup(leave.groupId(), group -> reply.answer(leave(group, leave)));
       case OffsetCommitRequestData commit ->
@@ -336,13 +336,32 @@ final class GroupCoordinator {
     }
   }
 
-  private HeartbeatResponseData heartbeat(Group group, HeartbeatRequestData beat) {
+  /**
+   * librdkafka ignores the answer to its last heartbeat, and joins with no ID, as a member that has
+   * restarted does. Only the connection tells them apart.
+   */
+  private void join(
+      Group group, Envelope envelope, JoinGroupRequestData join, GroupReply<ApiMessage> reply) {
+    GroupMember holder = steadyHolder(group, join.groupInstanceId());
+    if (holder != null && join.memberId().isEmpty() && holder.hasPredecessorOn(envelope.connection())) {
+      reply.refuse(Errors.FENCED_INSTANCE_ID);
+    } else {
+      JoinValidator.join(group, envelope, join, reply);
+    }
+  }
+
+  private HeartbeatResponseData heartbeat(Group group, Envelope envelope, HeartbeatRequestData beat) {
     Errors error = group.heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId());
     GroupMember member = group.members().find(beat.memberId(), beat.groupInstanceId());
     if (member != null) {
       member.beat(loop.nanos());
     }
     error = unlessFencedByItself(error, group, beat.memberId(), beat.groupInstanceId());
+    GroupMember holder =
+        error == Errors.FENCED_INSTANCE_ID ? steadyHolder(group, beat.groupInstanceId()) : null;
+    if (holder != null && beat.memberId().isEmpty() && envelope.connection() != envelope.origin()) {
+      holder.notePredecessorOn(envelope.connection());
+    }
     return new HeartbeatResponseData().setErrorCode(error.code());
   }
 
@@ -355,10 +374,15 @@ final class GroupCoordinator {
     if (error != Errors.FENCED_INSTANCE_ID || !memberId.isEmpty()) {
       return error;
     }
-    GroupMember holder = group.members().inSlot(Membership.slot("", instance));
+    return steadyHolder(group, instance) != null ? error : Errors.UNKNOWN_MEMBER_ID;
+  }
+
+  private @Nullable GroupMember steadyHolder(Group group, @Nullable String instance) {
+    GroupMember holder =
+        instance == null ? null : group.members().inSlot(Membership.slot("", instance));
     return holder != null && holder.hasBeenHeard() && !holder.mayHaveGivenUp(loop.nanos())
-        ? error
-        : Errors.UNKNOWN_MEMBER_ID;
+        ? holder
+        : null;
   }
 
   private static LeaveGroupResponseData leave(Group group, LeaveGroupRequestData request) {

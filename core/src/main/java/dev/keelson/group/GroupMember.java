@@ -20,6 +20,9 @@ final class GroupMember {
   private long heardNanos;
   private boolean hasBeenHeard;
 
+  /** The connection on which a member that this one has replaced was last told so, or -1. */
+  private int predecessorsConnection = -1;
+
   /** Its last heartbeat since it joined, by a clock that goes on during a stall. */
   private @Nullable Long beatNanos;
 
@@ -81,6 +84,14 @@ final class GroupMember {
   private boolean isSilent(long realNanos) {
     return beatNanos != null
         && realNanos - beatNanos > Nanos.millis(membership.sessionMillis()) * 3 / 5;
+  }
+
+  void notePredecessorOn(int connection) {
+    predecessorsConnection = connection;
+  }
+
+  boolean hasPredecessorOn(int connection) {
+    return predecessorsConnection == connection;
   }
 
   /** False for a member that this coordinator knows only from the log and from commits. */

@@ -1,5 +1,6 @@
 package dev.keelson.group;
 
+import dev.keelson.cluster.Requester;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -188,6 +189,23 @@ class RebalanceTest {
 
     assertThat(rig.await(north.heartbeat())).isEqualTo(Errors.FENCED_INSTANCE_ID);
     assertThat(rig.await(north.commit(1))).isEqualTo(Errors.FENCED_INSTANCE_ID);
+  }
+
+  @Test
+  void replacedStaticMemberCannotJoinOnTheConnectionOnWhichItWasFenced() {
+    north.instance = "north";
+    south.instance = "north";
+    rig.form(north);
+    rig.form(south);
+    north.memberId = "";
+    north.requester = new Requester(1, 0, north.via.loop().nanos(), () -> true, () -> true);
+    assertThat(rig.await(north.heartbeat())).isEqualTo(Errors.FENCED_INSTANCE_ID);
+
+    assertThat(rig.await(north.join())).isEqualTo(Errors.FENCED_INSTANCE_ID);
+    assertThat(rig.await(south.heartbeat())).isEqualTo(Errors.NONE);
+
+    north.requester = new Requester(2, 0, north.via.loop().nanos(), () -> true, () -> true);
+    assertThat(rig.await(north.join())).as("after a restart").isEqualTo(Errors.NONE);
   }
 
   @Test
