@@ -198,7 +198,13 @@ class RequestCostTest {
           new InitProducerIdRequestData()
               .setTransactionalId("scans")
               .setTransactionTimeoutMs(60_000);
-      return new InitProducerIdResponseData(askInFirstVersion(init), (short) 0);
+      // A connection's first request replaces no producer.
+      var channel = new EmbeddedChannel();
+      loop.execute(() -> listener.serve(channel));
+      SimKafka.ask(cluster.node(1), channel, (short) 0, new ApiVersionsRequestData());
+      var answer = SimKafka.ask(cluster.node(1), channel, (short) 0, init);
+      loop.execute(channel::finishAndReleaseAll);
+      return (InitProducerIdResponseData) answer.data();
     }
 
     private ByteBufferAccessor askInFirstVersion(ApiMessage request) {
