@@ -186,10 +186,7 @@ final class GroupCoordinator {
       case ConsumerGroupDescribeRequestData describe ->
           withGroup(describe.groupIds().getFirst(), group -> describeConsumers(group, reply));
       case JoinGroupRequestData join ->
-          withGroup(
-              join.groupId(),
-              GroupType.CLASSIC,
-              group -> join(group, envelope, join, reply));
+          withGroup(join.groupId(), GroupType.CLASSIC, group -> join(group, envelope, join, reply));
       case SyncGroupRequestData sync -> withGroup(sync.groupId(), group -> group.sync(sync, reply));
       case HeartbeatRequestData beat ->
           withGroup(beat.groupId(), group -> reply.answer(heartbeat(group, envelope, beat)));
@@ -343,14 +340,17 @@ final class GroupCoordinator {
   private void join(
       Group group, Envelope envelope, JoinGroupRequestData join, GroupReply<ApiMessage> reply) {
     GroupMember holder = steadyHolder(group, join.groupInstanceId());
-    if (holder != null && join.memberId().isEmpty() && holder.hasPredecessorOn(envelope.connection())) {
+    if (holder != null
+        && join.memberId().isEmpty()
+        && holder.hasPredecessorOn(envelope.connection())) {
       reply.refuse(Errors.FENCED_INSTANCE_ID);
     } else {
       JoinValidator.join(group, envelope, join, reply);
     }
   }
 
-  private HeartbeatResponseData heartbeat(Group group, Envelope envelope, HeartbeatRequestData beat) {
+  private HeartbeatResponseData heartbeat(
+      Group group, Envelope envelope, HeartbeatRequestData beat) {
     Errors error = group.heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId());
     GroupMember member = group.members().find(beat.memberId(), beat.groupInstanceId());
     if (member != null) {

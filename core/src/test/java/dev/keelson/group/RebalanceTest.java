@@ -1,11 +1,11 @@
 package dev.keelson.group;
 
-import dev.keelson.cluster.Requester;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.Requester;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Tag;

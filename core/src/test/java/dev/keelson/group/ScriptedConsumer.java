@@ -116,7 +116,12 @@ final class ScriptedConsumer {
     var request = new HeartbeatRequestData().setGroupId(GROUP).setGenerationId(generation);
     request.setMemberId(memberId).setGroupInstanceId(instance);
     return rig.call(
-            via, "", requester, request, 3, error -> new HeartbeatResponseData().setErrorCode(error.code()))
+            via,
+            "",
+            requester,
+            request,
+            3,
+            error -> new HeartbeatResponseData().setErrorCode(error.code()))
         .thenApply(response -> Errors.forCode(response.errorCode()));
   }
 

@@ -1,8 +1,8 @@
 package dev.keelson.partition.produce;
 
 import static dev.keelson.loop.Nanos.seconds;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.partition.Outcome;
 import dev.keelson.sim.SimNode;
