@@ -545,6 +545,7 @@ Models found these, as testers.
 - [TW2: Two nodes that were declared dead let a deleted user in](tw2-dead-pair-lets-deleted-user-in.md)
 - [TY2: An orderly restart can leave kafkajs's producer stuck](ty2-kafkajs-stuck-at-restart.md)
 - [UC1: kafkajs's send succeeds without some of its messages](uc1-kafkajs-drops-a-retry.md)
+- [VK3: kafkajs's retry goes to another partition, and is stored twice](vk3-kafkajs-retries-elsewhere.md)
 - [UC2: After an abort, kafkajs's next commit lacks messages](uc2-kafkajs-commit-torn-after-abort.md)
 - [UI1: kafkajs's send passes for the duplicate of another](ui1-kafkajs-reuses-a-number.md)
 - [UI2: kafkajs's aborted message is committed after a pause](ui2-kafkajs-aborted-message-committed.md)

@@ -21,3 +21,7 @@ One without auto-commit always did. The fix is kept, since the bug took only an 
 **Tried again, to see whether a wait or a refusal would do.** Six real librdkafka members were paused and replaced, with no other fault. The three with auto-commit were fenced. The three without sent a heartbeat, ignored its `FENCED_INSTANCE_ID`, joined, and fenced their successors.
 So holding the heartbeat or the commit until the holder is heard cannot end the bug: the join decides. Only its connection tells it from a restarted member's, and after a change of coordinator that is new too, as in the test.
 To hold every such join for a session would take away what static membership is for. Nothing was changed.
+
+**The connection now decides, where it can.** All six had sent a heartbeat first. So a member remembers the connection on which its predecessor's heartbeat was fenced, and a join with no ID on that connection is fenced too.
+In the same trial all six replaced members were then fenced, and no successor. The test is `replacedStaticMemberCannotJoinOnTheConnectionOnWhichItWasFenced`.
+The three cases under "What is left" remain, as does a join on a connection that had no such heartbeat.

@@ -1,0 +1,13 @@
+# VK3: kafkajs's retry goes to another partition, and is stored twice
+
+**Found by** a tester, a model.
+
+**Cause.** kafkajs runs its partitioner again for each attempt (`sendMessages.js`). A message with no key goes to the next partition, under that partition's numbers.
+
+**Not fixed.** These were only reasoned about.
+
+| option | why not |
+|---|---|
+| Compare as for [N49](n49-librdkafka-renumbers.md) | The original is in another partition, often on another node, and the retry is no epoch's first batch. So a new connection's first send would have to ask every partition of its streams, and wait for any that is down. This could work, so the bug stays a known issue. |
+| Give a final error in place of a retriable one | A broken connection is retried all the same, and keyed sends would no longer survive a failover. |
+| Refuse idempotent messages with no key | They look the same as those that name their partition, and that is plain use. |
