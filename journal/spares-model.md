@@ -20,34 +20,36 @@ In every state:
 2. No saved entry is replaced, and no term has two leaders.
 3. A leader that serves readers has every saved entry.
 4. With any one member away for good, and also every member that has lost its vote, the rest can elect a whole leader. So one further *absence* is never worse with a spare than without. A further lost disk can be: see below.
-5. A recovery from any set of survivors leaves no silent gap, and drops no saved entry that a survivor has.
+5. A recovery from any set of survivors leaves no silent gap, and drops no saved entry that a survivor has. It goes on with all that a whole survivor has of them.
+6. No deletion leaves on one disk an entry that a voting spare lacks. Here a failed disk counts for nothing.
 
 | newcomers | entries | terms | faults and extras | states |
 |---|---|---|---|---|
 | a spare | 5 | 2 | | 467,792 |
-| a spare | 4 | 2 | a rollback | 4,414,733 |
+| a spare | 4 | 2 | a rollback | 4,855,997 |
 | two spares | 5 | 1 | | 325,466 |
-| a spare | 6 | 2 | deletions, recoveries † | 1,649,954 |
+| a spare | 6 | 2 | deletions, recoveries † | 1,630,300 |
 | a spare | 5 | 3 | † | 5,094,998 |
 | a spare | 5 | 2 | a trim † | 21,396,968 |
 | a spare | 5 | 2 | publishes between the changes † | 14,449,625 |
 | a spare | 5 | 2 | a wipe † | 2,085,597 |
-| two spares | 5 | 1 | a wipe, deletions † | 2,179,513 |
-| two spares | 5 | 1 | a rollback † | 18,121,041 |
+| two spares | 5 | 1 | a wipe, deletions † | 2,104,391 |
+| two spares | 5 | 1 | a rollback † | 20,732,859 |
 | a spare and a whole replica | 5 | 1 | a wipe, recoveries † | 2,633,636 |
-| a spare | 5 | 1 | a rollback, an absence, deletions † | 5,337,541 |
-| a spare | 4 | 2 | a rollback, an absence † | 47,774,511 |
+| a spare | 5 | 1 | a rollback, an absence, deletions † | 5,422,174 |
+| a spare | 4 | 2 | a rollback, an absence † | 50,012,653 |
 
 None breaks a promise. Those with a † run only under `bin/search-models`, and take about 12 minutes on one core.
 
 ## The rules
 
-`SpareModelTest` leaves out each of 25 rules in turn, and prints the shortest story that then breaks a promise. It also searches the same scope with all the rules, so nothing else is to blame. D and E are the newcomers.
+`SpareModelTest` leaves out each of 29 rules in turn, and prints the shortest story that then breaks a promise. It also searches the same scope with all the rules, so nothing else is to blame. D and E are the newcomers.
 
 | rule | without it |
 |---|---|
 | **Before any change of voters, a majority of the new voters have fsynced all that a spare among them lacks.** | A and B save a message. D replaces B, and it is only on A. |
 | The leader counts for that only by its own disk. | B and C saved it, A had it in memory, and D replaces C. |
+| A holder's report ends when the leader hears of its reboot. | B acknowledged an entry, went back, and compared logs before anyone else had it on disk. D then replaces C on B's old word. |
 | That is checked when the vote is given, and not when the spare is made. | All had it when D was made. Then C is wiped, an empty E takes its place, and D replaces B. |
 | It is checked at every change, and not only when a spare joins. | With D voting, the old C comes back in place of B, while it is still behind. |
 | One spare holds no history for another. So at most one vote lacks history. | A, D and E vote. A dies, and nobody can serve. |
@@ -62,7 +64,9 @@ None breaks a promise. Those with a † run only under `bin/search-models`, and 
 | Its term and its log's end count in the comparison after a reboot. | A goes back, and forgets what it saved with D, or that it led. |
 | **A spare that is made while a node is out shuts that node out from its start.** | See below. |
 | The metadata names each spare before it joins. A log is deleted only once a membership without it is committed. | A rebooted replica does not ask D; or the old replica is deleted while its copies still count. |
-| A recovery takes no spare for a whole log, and keeps what only a spare or a learner has. | A silent gap; dropped messages. |
+| **A spare that went back to before it was made starts again where it did,** and no later. | What A and D saved since its start is only on A. |
+| **While a spare votes, no whole log is deleted.** | D replaces C, B's disk is wiped, and C is deleted. The history is on A alone. |
+| A recovery goes on from the best log, takes no spare for a whole one, and keeps what only a spare or a learner has. | A silent gap; dropped messages. |
 
 ## What the search changed
 
@@ -84,17 +88,21 @@ The design had six rules. Writing the model, and searching it, gave these.
 
 ## What a second reader found
 
-Another model tried to refute this one. It widened four steps (a leading spare changes the voters; any one voter is added or removed; a trim with a rollback; two spares in two terms), and none broke a promise. But the model is blind in three places, which must be closed before spares are built.
+Another model tried to refute this one. It widened four steps (a leading spare changes the voters; any one voter is added or removed; a trim with a rollback; two spares in two terms), and none broke a promise. But the model was blind in three places, which were closed before spares were built.
 
 - **To delete the old replica can leave one real copy.** D replaces C, B's disk is wiped or goes back, and C is deleted. The history is then on A alone, where without a spare it would be on A and C. Promise 1 misses that, since a failed disk counts for what it held.
-  So one more rule is needed, and the model does not have it yet: **while a spare votes, no whole log is deleted,** by a drain or a removal either.
-- **"In their present incarnations" is not shown to be needed,** for the same reason. And the real `Progress.durable` never falls below the commit index when a follower reboots, so the first rule cannot be built on it. It needs a fresh report from each holder.
-- **The second half of promise 5 cannot fail while all the rules hold.** A recovery that always chose an empty log passes too. It shows only that a recovery must ask spares and learners.
+  So one more rule is needed: **while a spare votes, no whole log is deleted,** by a drain or a removal either. Promise 6 is for that, and is little more than the rule again.
+- **"In their present incarnations" was not shown to be needed.** I guessed that it was not, since a disk that goes back just after the swap does the same harm. So I let the leader believe any old report, and the search refuted me in 15 steps.
+  An old report is harmless only until the rebooted replica has compared logs, since its floor then covers whatever was done on its word.
+- **The second half of promise 5 could not fail while all the rules held.** A recovery that always chose an empty log passed too. The promise now has a third part, searched with two terms at most.
+  With three, I expect a later log to outrank one with more saved entries, as in figure 8 of the Raft paper. Those are then set aside, and not lost.
+
+A spare that goes back to before it was made was not searched either. That gave the rule that it keeps its start.
 
 ## What it leaves out
 
 - Five replicas, compaction, transactions, clones, and two disks that fail together. The simulator must cross spares with those.
-- How a replica learns who is a spare. All know that at once, and a rollback never undoes it, nor a trim. So "the membership says" is only imitated, and a spare that goes back to before it was marked is not searched.
+- How a replica learns who is a spare. All know that at once, and a rollback never undoes it, nor a trim. So "the membership says" is only imitated.
 - A spare's part in repairs, copies and uploads. Its hand-over is a condition in promise 4, and never a step. Promise 3 looks only at where a log starts.
 - Stale metadata. The model knows at once which members the metadata names, and one step stands for "a leader has committed the version that lets this member go".
 - How an absence begins and ends, which `RestartModel` has. Here all members shut the node out in one step.
@@ -102,6 +110,9 @@ Another model tried to refute this one. It widened four steps (a leading spare c
 - Promise 4 during an absence, after a rollback, or once a wiped voter has been removed: the restart rule has its own waits, and two voters need each other.
 - A recovery is checked as a choice among logs, and the partition does not run on after it. Its three rules, and that about readers, are nearly restatements of the promises that they keep.
 - States are told apart by a hash of 64 bits. In the largest scope, the chance that any two were taken for one is under 1 in 10,000.
+- A change of voters that follows an uncommitted change of learners, which the code allows. The model's logs have no learners, and the simulator's check of memberships was widened for it.
 
-One limit follows from the first rule, by reasoning. A spare starts at an index that both other voters have fsynced, and the leader must still have the entries after it.
-So if the slower of those is behind what the leader has compacted, there is no spare until it has caught up.
+## In the simulator
+
+`SavedCopies` holds promise 1 and the rule about deletions in every simulation. It does not ask the nodes who is a spare: any log counts as one that begins after a message which is neither trimmed nor in the bucket.
+Ordinary runs have three nodes or short faults too often, so `bin/simulate --spares` makes one node after another bad for 3 to 25 s, under the usual faults. About four spares vote in such a run.
