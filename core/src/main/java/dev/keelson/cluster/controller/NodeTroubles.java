@@ -20,7 +20,7 @@ import java.util.TreeSet;
  */
 final class NodeTroubles {
   /** A node that has just been missed is often back at once, as after a quick restart. */
-  private static final long DOWN_PATIENCE_NANOS = Nanos.seconds(2);
+  private static final long DOWN_PATIENCE_NANOS = Nanos.millis(1_500);
 
   /** Time for the other nodes to report too, if all are overloaded. */
   private static final long UNWELL_PATIENCE_NANOS = Nanos.seconds(1);

@@ -44,8 +44,11 @@ final class SparePolicy {
 
   private static final int VISITS_PER_CHECK = 4_096;
 
-  /** Each change makes a replica, or several Raft commits, beside the publishes. */
-  private static final int CHANGES_PER_CHECK = 128;
+  // Each change makes a replica and several Raft commits, beside the publishes. So a round's changes
+  // are spread over some seconds, apart from those of partitions whose publishes already wait.
+  private static final int CHECKS_PER_ROUND = 14;
+  private static final int FEWEST_CHANGES_PER_CHECK = 2;
+  private static final int MOST_CHANGES_PER_CHECK = 96;
 
   private static final int FEWEST_REPLICAS = 3;
 
@@ -61,6 +64,7 @@ final class SparePolicy {
   /** The partitions that this round has yet to visit. */
   private Iterator<Long> round = Collections.emptyIterator();
 
+  private int changesPerCheck;
   private Set<Integer> laggingNodes = new TreeSet<>();
   private Set<Integer> laggingInLastRound = Set.of();
   private long checkAtNanos;
@@ -108,6 +112,7 @@ final class SparePolicy {
     }
     partitionIds.addAll(leaders.partitionsWithReplicasBehind());
     round = partitionIds.iterator();
+    changesPerCheck = Math.max(FEWEST_CHANGES_PER_CHECK, Math.ceilDiv(partitionIds.size(), CHECKS_PER_ROUND));
   }
 
   private long badSlotsOf(Placement placement) {
@@ -117,13 +122,15 @@ final class SparePolicy {
   private int visitSome(MetadataDelta delta) {
     var placer = new SparePlacer(delta, troubles);
     int changes = 0;
-    for (int i = 0; i < VISITS_PER_CHECK && changes < CHANGES_PER_CHECK && round.hasNext(); i++) {
+    int unhurried = 0;
+    for (int i = 0; i < VISITS_PER_CHECK && changes < MOST_CHANGES_PER_CHECK && unhurried < changesPerCheck && round.hasNext(); i++) {
       Placement placement = delta.placement(round.next());
       if (placement != null && placement.partitionId() != Cluster.CONTROLLER_PARTITION) {
         List<Spare> spares = new Visit(placement, delta, placer).spares();
         if (!spares.equals(placement.spares())) {
           delta.add(new Change.Placed(placement.withSpares(spares, delta.version())));
           changes++;
+          unhurried += badSlotsOf(placement) > 1 && placement.spares().isEmpty() ? 0 : 1;
         }
       }
     }

@@ -30,6 +30,9 @@ public final class SavedCopies {
 
   private final Set<Long> sparesThatVoted = new HashSet<>();
 
+  /** Since the last recovery. Any other log that is deleted was of another history. */
+  private final Set<Long> membersSoFar = new HashSet<>();
+
   /** The last entry of the leader that committed last, whose voters it counted. */
   private @Nullable WrittenEntry savedBy;
 
@@ -73,6 +76,9 @@ public final class SavedCopies {
   void committedBy(WrittenEntry leadersLast, SimNode leader) {
     boolean votersDiffer = savedBy == null || savedBy.membership != leadersLast.membership;
     savedBy = leadersLast;
+    if (votersDiffer && leadersLast.membership != null) {
+      membersSoFar.addAll(leadersLast.membership.members());
+    }
     if (votersDiffer && !firstOffsets.isEmpty()) {
       lookAtWhatIsCovered(leader);
       check(leader);
@@ -82,6 +88,7 @@ public final class SavedCopies {
   /** After a recovery or a restore, only the next commit says who must hold what. */
   void forgetVoters() {
     savedBy = null;
+    membersSoFar.clear();
     coveredOffset = 0;
   }
 
@@ -97,6 +104,7 @@ public final class SavedCopies {
         members.members().stream().filter(other -> firstOffsetOf(other) == 0).toList();
     int votes = members.voters().size() - (members.swapping() ? 1 : 0);
     if (firstOffsetOf(member) == 0
+        && membersSoFar.contains(member)
         && placement.slotOf(node.id()) == null
         && placement.recovery().version() == partition.lastCommitted().recoveryVersion
         && whole.size() < votes) {
