@@ -44,7 +44,8 @@ final class SparePolicy {
 
   private static final int VISITS_PER_CHECK = 4_096;
 
-  // Each change makes a replica and several Raft commits, beside the publishes. So a round's changes
+  // Each change makes a replica and several Raft commits, beside the publishes. So a round's
+  // changes
   // are spread over some seconds, apart from those of partitions whose publishes already wait.
   private static final int CHECKS_PER_ROUND = 14;
   private static final int FEWEST_CHANGES_PER_CHECK = 2;
@@ -112,7 +113,8 @@ final class SparePolicy {
     }
     partitionIds.addAll(leaders.partitionsWithReplicasBehind());
     round = partitionIds.iterator();
-    changesPerCheck = Math.max(FEWEST_CHANGES_PER_CHECK, Math.ceilDiv(partitionIds.size(), CHECKS_PER_ROUND));
+    changesPerCheck =
+        Math.max(FEWEST_CHANGES_PER_CHECK, Math.ceilDiv(partitionIds.size(), CHECKS_PER_ROUND));
   }
 
   private long badSlotsOf(Placement placement) {
@@ -123,7 +125,12 @@ final class SparePolicy {
     var placer = new SparePlacer(delta, troubles);
     int changes = 0;
     int unhurried = 0;
-    for (int i = 0; i < VISITS_PER_CHECK && changes < MOST_CHANGES_PER_CHECK && unhurried < changesPerCheck && round.hasNext(); i++) {
+    for (int i = 0;
+        i < VISITS_PER_CHECK
+            && changes < MOST_CHANGES_PER_CHECK
+            && unhurried < changesPerCheck
+            && round.hasNext();
+        i++) {
       Placement placement = delta.placement(round.next());
       if (placement != null && placement.partitionId() != Cluster.CONTROLLER_PARTITION) {
         List<Spare> spares = new Visit(placement, delta, placer).spares();
