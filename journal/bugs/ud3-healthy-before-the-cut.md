@@ -23,4 +23,15 @@ And at first a partition's writer of points was made at its first review. A new 
 With 1,000 partitions on three nodes and a bucket 30 ms away, a slow disk left the status degraded for 5 to 7 s, and so did its recovery. At first it said "60 seconds behind" meanwhile, which was not true. It now says "may be behind". The metric still gives 60 s, so that the alert fires if that lasts.
 A change of a stream's settings shows at the next review, up to a second after its answer.
 
+**Shorter.** Three real nodes with 1,000 partitions and a bucket 30 ms away, one run each, on a busy machine. A disk turns slow and recovers, so 339 leaders move twice, and the controller's with them.
+
+| | degraded, as they leave and as they return |
+|---|---|
+| as above | 6.8 s, and in another run 4.5 and 5.4 s |
+| the look goes ahead of the node's uploads | 7.3 s as they returned. That run was disturbed, but this alone gains nothing that could be seen: the moves themselves take seconds. |
+| and a leader that was handed its partition relies on the last one for 3 s | 4.1 and 3.5 s, all of it for the controller's new leader, which stores a snapshot and a cut |
+
+A leader whose backup is overdue when its term ends goes on reporting that for 6 s, so a handover hides nothing. An elected leader has nobody to rely on, and is overdue until it has looked.
+A node that hands over and stops takes its doubt with it, but the status is then degraded since it is down. `aHandoverLeavesTheStatusAsItWas` has both outcomes.
+
 **Tests.** In `SoundBackupTest`: `aNewBucketIsNotHealthyBeforeItHasACut`, `aStreamWithTransactionsIsNotHealthyBeforeACutHasItsFirstUploads` and `aLostBucketIsNotHealthyAgainJustBecauseItsLeadersHaveChanged` failed before the fix. `aCompactedStreamIsNotHealthyBeforeItsFirstUploads` was written with it.

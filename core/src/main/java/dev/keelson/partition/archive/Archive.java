@@ -40,6 +40,12 @@ public final class Archive {
   /** See {@link #setSeenAfter}. */
   public static final long NOT_SEEN = -1;
 
+  /**
+   * For so long a leader that was handed its partition relies on the last one to report a bad
+   * backup, while it looks for itself. See {@link #onEndOfTerm}.
+   */
+  public static final long HANDOVER_NANOS = Nanos.seconds(3);
+
   /** Reads the points of the bucket's newest cut. Gives null if it has none. */
   public interface Cuts {
     @Nullable Map<Long, Stamp> newestIn(Bucket bucket) throws IOException;
@@ -62,6 +68,7 @@ public final class Archive {
   private final Map<Long, Untrim> untrims = new ConcurrentHashMap<>();
   private final Map<Long, CutMember> led = new ConcurrentHashMap<>();
   private volatile @Nullable Set<Long> groupsIfTransactional;
+  private volatile long doubtsUntilNanos = Long.MIN_VALUE;
   private volatile Cuts cuts = _ -> null;
   private final AtomicLong returnsOfNodes = new AtomicLong();
   private final Loop control;
@@ -329,10 +336,23 @@ public final class Archive {
     }
   }
 
+  /**
+   * Any loop may call. A leader whose backup was overdue goes on saying so, until its successor
+   * answers for that. {@code losses} is as for {@link #setSeenAfter}.
+   */
+  public void onEndOfTerm(long partitionId, @Nullable Long losses) {
+    long nowNanos = control.nanos();
+    long waitedNanos = nowNanos - waitingSinceNanos.getOrDefault(partitionId, nowNanos);
+    if ((losses != null && losses != client.losses())
+        || waitedNanos > client.settings().maxBehindNanos()) {
+      doubtsUntilNanos = nowNanos + 2 * HANDOVER_NANOS;
+    }
+  }
+
   /** As {@link #knownBehindMillis}, but what has yet to be seen in the bucket counts as overdue. */
   public long behindMillis() {
     long losses = client.losses();
-    boolean hasSeenAll = seenAfterLosses.values().stream().allMatch(seen -> seen == losses);
+    boolean hasSeenAll = control.nanos() >= doubtsUntilNanos && seenAfterLosses.values().stream().allMatch(seen -> seen == losses);
     return Math.max(knownBehindMillis(), hasSeenAll ? 0 : client.settings().overdueMillis());
   }
 

@@ -826,7 +826,7 @@ final class Shard {
         node.leaderships.set(known, leadership);
         node.onLeadership.accept(leadership);
         if (tiering != null) {
-          tiering.onLeadership();
+          tiering.onLeadership(handedLeadership);
         }
       }
       isRenewing = false;

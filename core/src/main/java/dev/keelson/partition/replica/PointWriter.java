@@ -118,6 +118,7 @@ final class PointWriter implements CutMember {
   /** How many of the bucket's losses came before this leader last saw a point there. */
   private long mendedLosses;
 
+  private long reliesUntilNanos = Long.MIN_VALUE;
   private boolean isKnownToBeNewest;
   private boolean hasLookedUp;
   private boolean hasFailed;
@@ -167,6 +168,16 @@ final class PointWriter implements CutMember {
             && !written.extent.isBackedUp
             && requireNonNull(replica.assignment()).policy().isBackedUp();
     return uploadsHaveBegun ? Archive.NOT_SEEN : mendedLosses;
+  }
+
+  /** See {@link Archive#HANDOVER_NANOS}. */
+  void relyOnLastLeader() {
+    reliesUntilNanos = loop.nanos() + Archive.HANDOVER_NANOS;
+  }
+
+  /** As {@link #seenAfterLosses}, but null while the last leader still answers for the backup. */
+  @Nullable Long lossesToReport() {
+    return !hasLookedUp && loop.nanos() < reliesUntilNanos ? null : seenAfterLosses();
   }
 
   private boolean mayHaveNoPoint() {

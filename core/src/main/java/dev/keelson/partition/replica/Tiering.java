@@ -108,11 +108,14 @@ public final class Tiering {
     hadRoomAtNanos = loop.nanos();
   }
 
-  /** A new leader knows nothing of what the bucket has, and says so at once. */
-  public void onLeadership() {
+  /** A new leader knows nothing of what the bucket has. One that was elected says so at once. */
+  public void onLeadership(boolean wasHandedOver) {
     noteEndOfTerm();
     if (replica.assignment() != null && !replica.isController()) {
-      reportSeen(beginPoints().seenAfterLosses());
+      if (wasHandedOver) {
+        beginPoints().relyOnLastLeader();
+      }
+      reportSeen(beginPoints().lossesToReport());
     }
   }
 
@@ -204,6 +207,9 @@ public final class Tiering {
     lastPoint = points == null ? lastPoint : points.written();
     if (points != null && points.isOver()) {
       archive.led().remove(replica.partitionId(), points);
+      if (replica.assignment() != null && !replica.isDeleted()) {
+        archive.onEndOfTerm(replica.partitionId(), points.seenAfterLosses());
+      }
       points = null;
       inheritance = null;
       reportSeen(null);
@@ -217,7 +223,7 @@ public final class Tiering {
     }
     PointWriter writer = beginPoints();
     writer.review(policy, isTiered);
-    reportSeen(writer.seenAfterLosses());
+    reportSeen(writer.lossesToReport());
     return writer.behindMillis();
   }
 

@@ -551,6 +551,33 @@ class SoundBackupTest {
     assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHandoverLeavesTheStatusAsItWas(boolean isLost) {
+    Simulation cluster = atProductionPace().cluster;
+    List<String> names = List.of("a", "b", "c");
+    names.forEach(name -> cluster.withStream(name).publish(name, "m"));
+    cluster.runFor(seconds(70));
+    SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    String name =
+        names.stream().filter(each -> !cluster.leaderOf(each).equals(controller)).findFirst().orElseThrow();
+    SimNode leader = cluster.leaderOf(name);
+    long partitionId = cluster.partitionOf(name);
+    if (isLost) {
+      String folder = clientOf(leader).folderOf(partitionId);
+      cluster.bucket().objects.keySet().removeIf(key -> key.startsWith(folder + "point-"));
+      clientOf(leader).noteLoss();
+      cluster.bucket().loses = key -> key.startsWith(folder + "point-");
+      cluster.runFor(seconds(5));
+    }
+    cluster.bucket().latencyNanos = seconds(1) / 2;
+
+    leader.disk().freeze();
+
+    assertThat(cluster.runUntil(() -> isHealthy(cluster) == isLost, seconds(15))).isFalse();
+    assertThat(cluster.leaderOf(name)).isNotEqualTo(leader);
+  }
+
   @Test
   void aRollingRestartIsNotTakenForTwoCopiesOfTheBucket() {
     Simulation cluster = atProductionPace(4).cluster;
