@@ -352,7 +352,9 @@ public final class Archive {
   /** As {@link #knownBehindMillis}, but what has yet to be seen in the bucket counts as overdue. */
   public long behindMillis() {
     long losses = client.losses();
-    boolean hasSeenAll = control.nanos() >= doubtsUntilNanos && seenAfterLosses.values().stream().allMatch(seen -> seen == losses);
+    boolean hasSeenAll =
+        control.nanos() >= doubtsUntilNanos
+            && seenAfterLosses.values().stream().allMatch(seen -> seen == losses);
     return Math.max(knownBehindMillis(), hasSeenAll ? 0 : client.settings().overdueMillis());
   }
 

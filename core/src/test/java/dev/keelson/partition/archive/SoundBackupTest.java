@@ -560,7 +560,10 @@ class SoundBackupTest {
     cluster.runFor(seconds(70));
     SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
     String name =
-        names.stream().filter(each -> !cluster.leaderOf(each).equals(controller)).findFirst().orElseThrow();
+        names.stream()
+            .filter(each -> !cluster.leaderOf(each).equals(controller))
+            .findFirst()
+            .orElseThrow();
     SimNode leader = cluster.leaderOf(name);
     long partitionId = cluster.partitionOf(name);
     if (isLost) {
