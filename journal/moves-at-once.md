@@ -17,16 +17,17 @@ The three kinds of move and the three roles of a full node became one key, the *
 
 ## What each step gained
 
-Nine nodes of 256 MB in three racks shared four cores, with the data in memory. Times are from the moment when the node was marked away, and include 3 s before the plan. These are single runs.
+Nine nodes of 256 MB in three racks shared four cores, with the data in memory. Times are from the moment when the node was marked away, and include 3 s before the plan. These are single runs, and `Headroom` does not pace these starts.
 The last column is `ManyFailuresTest`, where a third of 30 simulated nodes are lost, and the cores are 25 times slower than real ones.
 
 | | seconds for 2,511 | p99 meanwhile, against 7 to 10 ms before | simulated p99; longest wait |
 |---|---|---|---|
-| 0.5.0's rule | 7 a second, so about 360 | not read | 61; 124 ms |
+| 0.5.0's rule | 277 in 46 s, so about 400 | 9 ms | 61; 124 ms |
 | the budget, and a sample that favours repairs | 11 | | |
 | and at most 24 starts for a receiver in a round of 200 ms | 15 | | 205; 765 |
 | and a receiver's starts begin at 2, and rise as it finishes moves | 20 | 27 ms | 141; 587 |
-| and the same for the whole cluster, from 8 to 96 | LAST | 119; 413 |
+| and the same for the whole cluster, from 8 to 96 | not timed by itself | | 119; 413 |
+| all that, with spares being made at the same time, on a machine with a load of 75 | 26 | 163 ms, against 21 before | |
 
 **The price** is that the same work is done in less time. Publishes on starved cores feel it more, for seconds and not for minutes.
 

@@ -68,12 +68,37 @@ With 2,500 partitions at 25 MB/s, a volume of 125 has about 32 MB/s left, and mo
 
 I had guessed that the pace was too timid. But each read was cut to half of a shard's window, as little as 16 KB, which by arithmetic used up the leaders' operations. Large reads were the whole gain. The third row's changes were not timed apart from them afterwards.
 The first second or two after the node's start still have a p99 of 90 to 150 ms, against 35 to 96 in 0.5.0.
-That is open, as SC1b.
+That was SC1b: see below.
 
 The simulator showed a p99 of 123 ms on volumes of 40 MB/s, for another reason: each entry of over a sixteenth of a read, 14 KB on a real node, was read by itself. Entries of up to a quarter now share a read, and that p99 is 23 ms.
 What is left there is the first tenth of a second, in which all shards read ahead before the pace is charged. Half the first pace changed nothing.
 
 The floor doubles for each 30 s that a catch-up is held back, up to 32 MB/s. A deadline by the backlog's size would leave a rebuild of terabytes unpaced for hours.
+
+### Publishes during a catch-up (SC1b)
+
+While one replica is behind, each commit needs both other disks, and those are the ones that read for it.
+
+| the worst second's p99 in the simulator, ms; gain, MB/s | 4 MB/s on 40 | 9 on 125 | 25 on 125 | 3 on 30, for 50 s |
+|---|---|---|---|---|
+| left on the volume, MB/s | 15 | 50 | 34 | 11 |
+| before | 36; 21 | 9; 61 | 17; 45 | 46; 10 |
+| one thread reads for a catch-up, and another for each 150 MB/s of its pace | 15; 20 | 4; 61 | 7; 42 | 30; 10 |
+
+The gain can exceed what is left, since the segments' writes are put off. The second row was measured with exactly one thread.
+The log's syncs had queued behind a read of each of the three threads. I had meant to charge the read-ahead to the pace, but what a partition grows by is not paced, so all shards would still have read at once.
+
+Two more changes made no difference in those runs, where the receiver's disk was the limit. They matter where the sender's is, as in `HeadroomTest`'s queue with 20 MB/s left:
+
+| | result |
+|---|---|
+| before | The pace ran away past 200 MB/s. The floor rose above what was left, and the queue then became the usual wait. |
+| late publishes slow the work to its first floor | the same |
+| a wait counts as usual only after 200 ms at the floor | the same |
+| both | 19.9 MB/s, and no wait over 17 ms |
+
+On processes, before these changes, the worst second after a thaw had 22 ms with 50 streams at 9 MB/s, and 38 with 2,500 at 25. After a restart it had 49 with 50 streams, perhaps since the starting JVM shared the four cores.
+The machine was too busy afterwards for figures that could be compared.
 
 ## A plain publish
 

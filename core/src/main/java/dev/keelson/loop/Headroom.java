@@ -17,6 +17,9 @@ public final class Headroom {
   /** So that a few publishes that have waited for an election do not outweigh all the others. */
   private static final long LONGEST_COUNTED_NANOS = Nanos.millis(100);
 
+  /** A queue that the work has built up outlasts the work, and must not pass for the usual wait. */
+  private static final int DRAINING_TICKS = 8;
+
   /** Sending a peer what it has missed, beyond what its partitions grow by. */
   public final Pace sending = new Pace(8e6, true);
 
@@ -31,6 +34,7 @@ public final class Headroom {
   private final List<Pace> paces = List.of(sending, receiving, replay, scrub);
   private final LongAdder publishes = new LongAdder();
   private final LongAdder squaredMicros = new LongAdder();
+  private long quietTicks;
   private double recentWaitNanos;
   private double recentJitterNanos;
 
@@ -62,16 +66,18 @@ public final class Headroom {
         count == 0 ? 0 : 1e3 * Math.sqrt(squaredMicros.sumThenReset() / (double) count);
     boolean areLate =
         waitNanos > Math.max((double) ALWAYS_ALLOWED_NANOS, TIMES_USUAL_WAIT * usualWaitNanos);
-    if (count > 0) {
-      // A longer wait becomes the usual one only while all background work is at its slowest.
-      boolean isQuiet = paces.stream().allMatch(Pace::isQuiet);
+    // A longer wait becomes the usual one only while all background work is at its slowest.
+    quietTicks = paces.stream().allMatch(Pace::isQuiet) ? quietTicks + 1 : 0;
+    boolean isQuiet = quietTicks > DRAINING_TICKS;
+    boolean mayBeDraining = areLate && quietTicks > 0 && !isQuiet;
+    if (count > 0 && !mayBeDraining) {
       double errorNanos = waitNanos - recentWaitNanos;
       recentWaitNanos += errorNanos / (isQuiet && areLate ? 1 : 16);
       recentJitterNanos += (Math.abs(waitNanos - recentWaitNanos) - recentJitterNanos) / 64;
       double levelNanos = recentWaitNanos + 2 * recentJitterNanos;
       usualWaitNanos = isQuiet ? levelNanos : Math.min(usualWaitNanos, levelNanos);
     }
-    paces.forEach(pace -> pace.adjust(nowNanos, areLate || isDiskBehind));
+    paces.forEach(pace -> pace.adjust(nowNanos, areLate, isDiskBehind));
     isCatchingUp = sending.isInUse() || receiving.isInUse();
   }
 }

@@ -20,7 +20,10 @@ public final class Pace {
   /** Urgent work is charged but never waits, so its debt must not hold the rest up for long. */
   private static final long LONGEST_DEBT_NANOS = Nanos.millis(500);
 
-  /** Work that has a deadline gets twice the floor each time that it has been held back so long. */
+  /**
+   * Work that has a deadline gets twice the floor each time that it has been held back so long. Late
+   * publishes still slow it to the first floor.
+   */
   private static final long DEADLINE_NANOS = Nanos.seconds(30);
 
   private final double slowestBytesPerSecond;
@@ -45,6 +48,10 @@ public final class Pace {
     return Math.max(0, paidUntilNanos.get() - nowNanos);
   }
 
+  public long bytesPerSecond() {
+    return (long) bytesPerSecond;
+  }
+
   /** How much may be done in that time. */
   public long bytesIn(long nanos) {
     return (long) (bytesPerSecond * (double) nanos / 1e9);
@@ -62,7 +69,7 @@ public final class Pace {
 
   boolean isQuiet() {
     return Math.min(bytesPerSecond, usedBytesPerSecond)
-        < floorBytesPerSecond() + slowestBytesPerSecond;
+        < 2 * slowestBytesPerSecond;
   }
 
   boolean isInUse() {
@@ -75,7 +82,7 @@ public final class Pace {
   }
 
   /** A rate that is not used has not been shown to be harmless, so it stays near what is used. */
-  void adjust(long nowNanos, boolean isStrained) {
+  void adjust(long nowNanos, boolean areLate, boolean isDiskBehind) {
     double lately =
         1e9 * (double) spentBytes.getAndSet(0) / (double) Math.max(1, nowNanos - adjustedAtNanos);
     usedBytesPerSecond += (lately - usedBytesPerSecond) / 4;
@@ -91,8 +98,8 @@ public final class Pace {
     double rate = bytesPerSecond;
     double provenRate =
         Math.max(1.5 * usedBytesPerSecond, FIRST_TIMES_SLOWEST * slowestBytesPerSecond);
-    if (isStrained) {
-      rate = Math.max(floorBytesPerSecond(), SLOW_DOWN * rate);
+    if (areLate || isDiskBehind) {
+      rate = Math.max(areLate ? slowestBytesPerSecond : floorBytesPerSecond(), SLOW_DOWN * rate);
     } else if (rate < provenRate) {
       rate = SPEED_UP * rate + STEP_BYTES_PER_SECOND;
     } else {

@@ -126,11 +126,14 @@ public interface StoredLog extends Log {
   }
 
   /**
-   * How soon a read is needed. Each priority has its own disk thread, so no read delays the
-   * write-ahead log.
+   * How soon a read is needed. Urgent reads have their own disk thread, and no read shares one
+   * with the write-ahead log.
    */
   enum Priority {
     URGENT,
+
+    /** For a follower that is behind. All shards together have few of these on the device. */
+    CATCH_UP,
     BACKGROUND
   }
 

@@ -3,6 +3,7 @@ package dev.keelson.loop;
 import static dev.keelson.loop.Nanos.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.SplittableRandom;
 import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,25 @@ class HeadroomTest {
       headroom.tick(nowNanos, false);
     }
     assertThat(megabytesInSecond(10, _ -> 4)).isBetween(7.0, 9.0);
+  }
+
+  /** The volume has 20 MB/s left. What is asked beyond that queues, and publishes wait behind it. */
+  @Test
+  void aLongCatchUpKeepsTheQueueOfASmallVolumeShort() {
+    double[] queuedMegabytes = {0};
+    var waits = new ArrayList<Double>();
+    DoubleUnaryOperator waitMillis =
+        rate -> {
+          queuedMegabytes[0] = Math.max(0, queuedMegabytes[0] + (rate - 20) / 40);
+          assertThat(rate).as("MB/s after %d ticks", waits.size()).isLessThan(200);
+          waits.add(4 + 1_000 * queuedMegabytes[0] / 40);
+          return waits.getLast();
+        };
+
+    double megabytes = megabytesInSecond(120, waitMillis);
+
+    assertThat(waits).allMatch(wait -> wait < 20);
+    assertThat(megabytes).isGreaterThan(0.7 * 20);
   }
 
   private double megabytesInSecond(int second, DoubleUnaryOperator waitMillisAtRate) {

@@ -429,7 +429,7 @@ final class Replicator {
         .readFromIndex(
             index,
             cursor.isUrgent() ? sendBytes : Math.max(LEAST_READ_BYTES, sendBytes),
-            cursor.isUrgent() ? Priority.URGENT : Priority.BACKGROUND,
+            cursor.isUrgent() ? Priority.URGENT : Priority.CATCH_UP,
             read -> onRead(cursor, index, sendBytes, beganNanos, read));
     return true;
   }

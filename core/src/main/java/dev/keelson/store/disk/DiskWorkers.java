@@ -43,6 +43,8 @@ public final class DiskWorkers {
   /** A network volume takes a millisecond or more for each read, however idle it is. */
   private static final int READ_THREADS = 3;
 
+  private static final long BYTES_PER_SECOND_PER_READER = 150_000_000;
+
   private static final long WAIT_FOR_ROOM_NANOS = Nanos.millis(1);
 
   /** These write and sync the write-ahead log, and nothing else. */
@@ -123,7 +125,20 @@ public final class DiskWorkers {
 
   /** The least busy of the threads for reads that no commit waits for. */
   public Worker backgroundReads() {
-    return Collections.min(backgroundReads, Comparator.comparingLong(each -> each.queue.jobs()));
+    return leastBusy(READ_THREADS);
+  }
+
+  /**
+   * As {@link #backgroundReads}, but of only as many threads as that rate needs. On a capped volume
+   * the log's syncs queue behind one read for each thread.
+   */
+  public Worker pacedReads(long bytesPerSecond) {
+    return leastBusy(Math.clamp(1 + bytesPerSecond / BYTES_PER_SECOND_PER_READER, 1, READ_THREADS));
+  }
+
+  private Worker leastBusy(int threads) {
+    return Collections.min(
+        backgroundReads.subList(0, threads), Comparator.comparingLong(each -> each.queue.jobs()));
   }
 
   /** No further job on the disk starts or completes. */

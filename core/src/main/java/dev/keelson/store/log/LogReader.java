@@ -247,6 +247,7 @@ public final class LogReader {
   private DiskWorkers.Worker workerFor(Priority priority) {
     return switch (priority) {
       case URGENT -> workers.urgentReads;
+      case CATCH_UP -> workers.pacedReads(loop.loops().headroom().sending.bytesPerSecond());
       case BACKGROUND -> workers.backgroundReads();
     };
   }

@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
@@ -103,7 +102,6 @@ class CatchUpTest {
   }
 
   @Test
-  @KnownBug(id = "SC1b", failsWith = "the p99 of publishes")
   void publishesStayQuickWhileASmallVolumeCatchesUp() {
     long[] waits =
         catchUpOnCappedVolumes().stream()
