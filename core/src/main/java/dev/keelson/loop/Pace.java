@@ -21,8 +21,8 @@ public final class Pace {
   private static final long LONGEST_DEBT_NANOS = Nanos.millis(500);
 
   /**
-   * Work that has a deadline gets twice the floor each time that it has been held back so long. Late
-   * publishes still slow it to the first floor.
+   * Work that has a deadline gets twice the floor each time that it has been held back so long.
+   * Late publishes still slow it to the first floor.
    */
   private static final long DEADLINE_NANOS = Nanos.seconds(30);
 
@@ -68,8 +68,7 @@ public final class Pace {
   }
 
   boolean isQuiet() {
-    return Math.min(bytesPerSecond, usedBytesPerSecond)
-        < 2 * slowestBytesPerSecond;
+    return Math.min(bytesPerSecond, usedBytesPerSecond) < 2 * slowestBytesPerSecond;
   }
 
   boolean isInUse() {

@@ -126,8 +126,8 @@ public interface StoredLog extends Log {
   }
 
   /**
-   * How soon a read is needed. Urgent reads have their own disk thread, and no read shares one
-   * with the write-ahead log.
+   * How soon a read is needed. Urgent reads have their own disk thread, and no read shares one with
+   * the write-ahead log.
    */
   enum Priority {
     URGENT,

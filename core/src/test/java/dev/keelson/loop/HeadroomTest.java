@@ -71,7 +71,9 @@ class HeadroomTest {
     assertThat(megabytesInSecond(10, _ -> 4)).isBetween(7.0, 9.0);
   }
 
-  /** The volume has 20 MB/s left. What is asked beyond that queues, and publishes wait behind it. */
+  /**
+   * The volume has 20 MB/s left. What is asked beyond that queues, and publishes wait behind it.
+   */
   @Test
   void aLongCatchUpKeepsTheQueueOfASmallVolumeShort() {
     double[] queuedMegabytes = {0};
