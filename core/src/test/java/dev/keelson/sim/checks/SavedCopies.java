@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,7 @@ public final class SavedCopies {
   }
 
   void committedBy(WrittenEntry leadersLast, SimNode leader) {
-    boolean votersDiffer = savedBy == null || savedBy.membership != leadersLast.membership;
+    boolean votersDiffer = savedBy == null || !Objects.equals(savedBy.membership, leadersLast.membership);
     savedBy = leadersLast;
     if (votersDiffer && leadersLast.membership != null) {
       membersSoFar.addAll(leadersLast.membership.members());
