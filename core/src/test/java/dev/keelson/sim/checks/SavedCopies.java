@@ -75,7 +75,8 @@ public final class SavedCopies {
   }
 
   void committedBy(WrittenEntry leadersLast, SimNode leader) {
-    boolean votersDiffer = savedBy == null || !Objects.equals(savedBy.membership, leadersLast.membership);
+    boolean votersDiffer =
+        savedBy == null || !Objects.equals(savedBy.membership, leadersLast.membership);
     savedBy = leadersLast;
     if (votersDiffer && leadersLast.membership != null) {
       membersSoFar.addAll(leadersLast.membership.members());
