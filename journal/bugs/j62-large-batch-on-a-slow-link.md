@@ -25,3 +25,9 @@ It is now asked once any move has lasted 10 s while others wait. So leaders list
 `LastByteTest` shows it, and is expected to fail: a deleted log's files go only once the write has found room.
 
 **Looked at again in 0.6.0,** by reading. A deleted log's files could go before the store's checkpoint, since the deletion is durable in the metadata by then. That would pass the test but help nobody, because the metadata's own write is one of those that wait.
+
+**Tried on a real node: a ballast file, and it works.** One node ran on a tmpfs of 1,500 MB, beside a file of 16 MB. Another program took the last byte, and the log said that a write waited.
+The script then removed the file, as the waiting thread would. The deletion of a stream was answered with 204, and the folder went from 356 to 219 MB within 5 s. That is one run.
+
+It is not built. The lock file could hold the bytes, and `RoomWait` would truncate it. It must be filled again once there is room, it adds 16 MB of writes to a first start, and a program that is still writing takes the room at once.
+`LastByteTest` would need a disk that counts its bytes.
