@@ -553,7 +553,7 @@ class SoundBackupTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aHandoverLeavesTheStatusAsItWas(boolean isLost) {
+  void aHandoverLeavesTheStatusAsItWas(boolean isBehind) {
     Simulation cluster = atProductionPace().cluster;
     List<String> names = List.of("a", "b", "c");
     names.forEach(name -> cluster.withStream(name).publish(name, "m"));
@@ -565,19 +565,23 @@ class SoundBackupTest {
             .findFirst()
             .orElseThrow();
     SimNode leader = cluster.leaderOf(name);
-    long partitionId = cluster.partitionOf(name);
-    if (isLost) {
-      String folder = clientOf(leader).folderOf(partitionId);
-      cluster.bucket().objects.keySet().removeIf(key -> key.startsWith(folder + "point-"));
-      clientOf(leader).noteLoss();
-      cluster.bucket().loses = key -> key.startsWith(folder + "point-");
-      cluster.runFor(seconds(5));
-    }
     cluster.bucket().latencyNanos = seconds(1) / 2;
+    if (isBehind) {
+      var id = requireNonNull(cluster.metadata().topic(name)).id();
+      for (boolean isOff : List.of(true, false)) {
+        cluster.runFor(seconds(60));
+        if (!isOff) {
+          cluster.bucket().stall();
+        }
+        var edit = SettingEdit.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, isOff);
+        cluster.submit(new Command.AlterSettings(id, List.of(edit)));
+      }
+      cluster.runFor(seconds(2));
+    }
 
     leader.disk().freeze();
 
-    assertThat(cluster.runUntil(() -> isHealthy(cluster) == isLost, seconds(15))).isFalse();
+    assertThat(cluster.runUntil(() -> isHealthy(cluster) == isBehind, seconds(15))).isFalse();
     assertThat(cluster.leaderOf(name)).isNotEqualTo(leader);
   }
 
