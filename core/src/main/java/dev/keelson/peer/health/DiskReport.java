@@ -59,8 +59,10 @@ public record DiskReport(
     out.ignorable(2, bytesForLastMessages, NO_LIMIT, out::number);
     out.ignorable(3, bytesForState, NO_LIMIT, out::number);
     out.ignorable(4, isSlow, false, out::flag);
-    out.ignorable(5, trial, null, some -> some.write(out));
-    out.ignorable(6, slowReadNanos, 0L, out::number).end();
+    // These two outlast their faults by minutes, so they are always sent: a quiet cluster's
+    // heartbeats all have one length.
+    out.ignorable(5, Trial.pack(trial), null, out::bits);
+    out.ignorable(6, slowReadNanos, null, out::bits).end();
   }
 
   public static DiskReport read(Decoder in) {
@@ -73,8 +75,8 @@ public record DiskReport(
             in.tagged(2, in::number, NO_LIMIT),
             in.tagged(3, in::number, NO_LIMIT),
             in.tagged(4, in::flag, false),
-            in.tagged(5, () -> Trial.read(in)),
-            in.tagged(6, in::number, 0L)));
+            Trial.unpack(in.tagged(5, in::bits, Trial.NONE)),
+            in.tagged(6, in::bits, 0L)));
   }
 
   /** What an operator is told. {@link #fitness} decides only whether partitions should move. */

@@ -1,7 +1,6 @@
 package dev.keelson.peer.health;
 
-import dev.keelson.schema.Decoder;
-import dev.keelson.schema.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node that has been sick asks of the peers that lead its partitions. See {@link Probation}.
@@ -11,11 +10,13 @@ import dev.keelson.schema.Encoder;
  *     for a trial to begin
  */
 public record Trial(int step, int handBacks) {
-  void write(Encoder out) {
-    out.number(step).number(handBacks).end();
+  static final long NONE = -1;
+
+  static long pack(@Nullable Trial trial) {
+    return trial == null ? NONE : (long) trial.step << Integer.SIZE | trial.handBacks;
   }
 
-  static Trial read(Decoder in) {
-    return in.end(new Trial(in.integer(), in.integer()));
+  static @Nullable Trial unpack(long bits) {
+    return bits == NONE ? null : new Trial((int) (bits >>> Integer.SIZE), (int) bits);
   }
 }
