@@ -1,6 +1,6 @@
 # The rules for spares, searched in a model
 
-Spares are not built yet. This page has the rules that they must keep, and the model that checks those rules.
+This page has the rules that spares must keep, and the model that checks those rules. [Another](spares.md) has how they are built.
 
 **The problem.** One bad replica leaves its partitions no slack. Beside a dead node, a slow disk made 17 partitions wait 3 s a publish for 635 s.
 A *spare* takes the bad replica's vote within seconds, because it starts near the end of the log and copies no history. But Raft takes an acknowledgment of index N to vouch for all before N, and a spare's does not.
@@ -82,7 +82,7 @@ The design had six rules. Writing the model, and searching it, gave these.
   A goes back to its note, compares with B alone, and finds no trace of D or of its term. My first rule was that such a spare is no witness, which does not help, since nobody asks it.
   So every member that the metadata names must shut the absent node out: those named before the absence by the note, and later ones from their first message.
   **The same steps fit an ordinary move in 0.5.0,** which `RestartModel` misses because its swap begins atomically. They take a rollback of a volume and of its term ceiling, a leader that fails inside a swap, and an absent node that reaches only the newcomer,
-  whose word of that return must not reach the witness. That has not been shown in the simulator or on real processes.
+  whose word of that return must not reach the witness. The simulator has since [shown that](bugs/witness-does-not-cover-a-newcomer.md). The code mends it by another rule: a rebooted replica asks every member that the metadata names.
 - **The invariant must count the voters as the committing leader did.** I first used the last *committed* membership, and the search broke that with no fault: once the end of a swap is in the leader's log, earlier entries commit on the new voters alone.
   That is sound, since any election under the shared vote needs one of those two. The simulator's check must make the same choice.
 

@@ -15,7 +15,7 @@ from outside, on real processes, except for power cuts and failed fsyncs.
 | 6 | `CONFIRMED_END_IS_CURRENT`, `ConfirmationByLinkTest`, `FollowerReadTest`, `CommittedOffsetsTest`, `StaleAnswersTest`, `ReadAfterRecoveryTest` |
 | 7 | `ROLLBACK_IS_NOTICED`, `LostDiskTest`, `MoveTest`, `RestartWaitTest`, `RestartRuleTest`, `RollbackWithAbsentPeerTest`, `ControllerTest` |
 | 8 | `DAMAGE_IS_NEVER_SERVED`, `BadDiskTest`, `LastWriteTest`, `DamageTest`, `StoreTest`, `SetAsideTest` |
-| 9 | `SlowDiskTest`, `SlowDiskDetectorTest`, `LoopTouchesNoFileIT` |
+| 9 | `SpareTest`, `SpareSpeedTest`, `SparePolicyTest`, `SlowDiskTest`, `SlowDiskDetectorTest`, `LoopTouchesNoFileIT` |
 | 10 | `FailoverTest`, `HealthyMajorityTest`, `PROGRESS` |
 | 11 | `MEMORY_IS_BOUNDED`, `SlowDiskTest` |
 | 12 | `ControllerTest`, `StaleMetadataTest`, `UnconfirmedAnswersTest` |

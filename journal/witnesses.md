@@ -90,7 +90,7 @@ A sound disk cannot be told from one that was rolled back, or that undid its las
 | after | the witness | it takes |
 |---|---|---|
 | an orderly stop, on any cluster | The stop leaves its high-water mark with one peer, which the log names. | The other node was down when the stop began, and that peer is up at the start, and has not lost power meanwhile. |
-| a power cut | The controller has recorded the absent node as *out*, and the other replicas have ignored it since. So the replica compares its log with theirs alone. | The other node had been down for about 2 s, the controller has a majority without both, and the other replicas are not in doubt. |
+| a power cut | The controller has recorded the absent node as *out*, and the other replicas have ignored it since. So the replica compares its log with theirs alone. | The other node had been down for about 2 s, the controller has a majority without both, the other voters are not in doubt, and [every other node with a slot](bugs/witness-does-not-cover-a-newcomer.md) reports or is out too. |
 
 What is left waits, without limit, for the absent node or [an operator's word](../docs/incidents.md#partitions-that-wait-after-a-restart): a power cut of one node of three while a second is dead, two nodes that go together, or a cluster that comes back from a power cut without one of its nodes.
 The same holds among five replicas: one that lost power together with a node that stays away takes no part, so a third failure stops the partition. The status then names `keelson node vouch`.

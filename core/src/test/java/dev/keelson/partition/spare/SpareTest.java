@@ -8,6 +8,7 @@ import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATI
 import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.partition.ReplicaManager.CONTROLLER_PARTITION;
 import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +25,7 @@ import dev.keelson.partition.replica.Replica;
 import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
@@ -181,6 +183,26 @@ class SpareTest {
 
     assertThat(cluster.node(victim).replicas().isInDoubt(partitionId())).isFalse();
     save("after");
+  }
+
+  /** Nodes 1 to 5 have the controller, which waits for a replica of its own that stays away. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void powerCutOfTheWholeClusterBesideAReplacedVoterStopsNoStream(int dead) {
+    cluster = Simulation.ofNodes(6).withStreams("s", 12);
+    cluster.runFor(seconds(10));
+    old = cluster.node(dead);
+    replaceOld();
+    List<SimNode> living = cluster.nodes().stream().filter(SimNode::isRunning).toList();
+
+    living.forEach(SimNode::cutPower);
+    living.forEach(SimNode::start);
+    cluster.runFor(seconds(7));
+
+    var sent = IntStream.range(0, 12).mapToObj(i -> cluster.publish("s" + i, "after")).toList();
+    cluster.runFor(seconds(1));
+    assertThat(sent).allMatch(Publish::isSaved);
+    assertThat(cluster.currentLeaderOf(CONTROLLER_PARTITION) != null).isEqualTo(dead == 6);
   }
 
   @ParameterizedTest

@@ -1,0 +1,77 @@
+# Spares: a bad replica loses its vote within seconds
+
+**The problem.** One bad replica leaves its partitions no slack. On 0.5.0, a slow disk beside a dead node made publishes wait 3 s each for 635 s, and two slow disks did so for as long as they were slow.
+
+## The options
+
+| | for | against |
+|---|---|---|
+| Five replicas | Hides even two disks that freeze together. | Two thirds more disk and traffic, all the time. It stays the user's choice. |
+| Move the whole replica sooner | Breaks no invariant, in about 300 lines. Quick with a bucket. | Without one, every slow disk copies all its history, and the partition has no slack meanwhile. |
+| Start a new replica at the commit index, and no more | Quick. | **Lost all 4,100 saved messages** in a trial. |
+| **A spare, with [rules that a model has checked](spares-model.md)** | Quick, and moves no history. | A second kind of replica, which readers, repairs and recoveries must know. |
+
+`SpareSpeedTest` compares the two that are safe. One partition loses a follower, on simulated volumes of 125 MB/s. The move is ordered at the moment of the fault, while the spare's time includes finding it.
+
+| history | bucket | a spare votes after | it holds | a moved replica votes after | it holds |
+|---|---|---|---|---|---|
+| 10 MB | no | 4.1 s | 360 bytes | 1.1 s | 11 MB |
+| 60 MB | no | 4.1 s | 360 bytes | 2.3 s | 62 MB |
+| 60 MB | yes | 4.2 s | 360 bytes | 1.0 s | 2 KB |
+
+So with a bucket, or with little history, an early move would do as well. The spare wins only by the history: a terabyte takes over two hours at the volume's full rate, and would be copied again at each flap.
+That last figure is arithmetic. Nothing larger than 60 MB was run, since the simulator keeps its disks in the heap.
+
+## The design
+
+The controller says only that a spare exists, where, and whether it is wanted. The partition's leader decides who votes (`Lineup`): it ranks the members, and a learner that has caught up takes the vote of the worst voter below it.
+So the swap, the swap back, replacing a bad spare and refilling a wiped voter are all one step. Both are policy, and a mistake in either costs only time.
+
+| rule | where | the test that fails without it |
+|---|---|---|
+| A majority of the new voters have fsynced what the spare lacks, at every change | `Raft.keepsHistory` | `slowVoterKeepsItsVoteWhile…`, and several in `SpareRulesTest` |
+| The leader counts by its own disk | the same | `leaderHoldsHistoryOnlyByItsOwnDisk` |
+| One voter at most lacks history | the same | `secondSpareReplacesOnlyTheFirst` |
+| A holder counts by what it has said on its present link. The match index never falls below the commit index, so it cannot serve. | `Progress.hasAllUpTo` | `holderCountsOnlyByWhat…` |
+| An elected spare takes nothing, and hands over without a commit | `Leader` | `spareWithTheOnlyCopyIsElectedTakesNothing…`, `spareThatIsElectedDuringItsSwap…` |
+| No leader hands over to a spare | `Leader` | `leaderHandsOverToNoSpare` |
+| Its own disk says that it lacks history | `Replica.snapshot` | `spareCopiesNoHistoryAndKnowsThat…` |
+| Only a trim or a bucket that covers its start makes it whole, or a copy | `Replica` | `trimMakesASpareWhole…`, `bucketMakesASpareWhole` |
+| It sends no snapshot | `DamageRepair` | `spareWithTheOnlyCopyIsElectedAndServesNobody` |
+| Its start is no evidence of retention | `DamageRepair`, `HoleFiller`, `RetainedDataCopier` | `damagedHistoryIsNotGivenUp…`, `spareCopiesNoHistory…`, `wipedVoterDoesNotCopy…` |
+| It serves no follower read, and does not compact | `LocalFollower`, `Replica` | `spareServesNoFollowerRead`, `spareDoesNotCompact…` |
+| Its log counts after a reboot | `LogComparison` | `leaderThatWentBackGetsFromTheSpare…` |
+
+Each row was checked by breaking the code and running `SpareRulesTest` and `SpareTest`. Of 20 such mutants, 18 fail a test.
+The two that pass let a spare report to `Cleanup`, and let `HoleFiller` ask one, which stalls a survey of holes.
+
+A spare starts at the commit index. A majority have fsynced that, so of two bad voters the one with the shorter log can be replaced at once.
+A change of learners need not commit before the next change, so two slow disks must commit only the swap's beginning before the spare carries commits.
+
+**After a reboot.** Once the swap has committed, the dead replica is a learner, and a rebooted voter needs neither it nor a witness. The reports of its peers still had to show that the controller had recorded its start, because they shut a member out.
+That guards against a clone that went on with a witness, which only an absent *voter* allows. So it now counts only the voters of the latest and of the committed membership. This rests on that argument: no model has a learner with a clone.
+On four nodes the controller itself can still wait for an operator, if the dead node and the rebooted one are two of its three replicas. The streams go on.
+
+## Figures
+
+In the simulator, on six nodes, from the fault until the node has no vote left (`SpareSpeedTest`). With the slow disk there was no error, and no publish took 20 ms.
+
+| replicas on the node | its disk takes 2 s a sync | it dies |
+|---|---|---|
+| 30 | 3.5 s | 4.3 s |
+| 2,501 | 8.0 s | 8.8 s |
+
+**When nothing is wrong** there is no spare, and so no replica, link or byte for one. A follower reads one field for each commit and each acknowledgment, and a leader stores two for each acknowledgment. That was not timed by itself.
+
+## What went wrong on the way
+
+- **The model's lead about ordinary moves was a real loss,** in the rule of 0.5.0: [a witness did not cover a newcomer](bugs/witness-does-not-cover-a-newcomer.md).
+  The first fix asked only the spares. The test's first versions showed nothing. The newcomer had joined the absence before its reboot, or the swap had reached the witness after all.
+- **The first tests missed four broken rules.** Two needed the old replica to be alive: with it dead, nobody asks a spare for a snapshot, and no survey of holes ends. One needed a wiped voter that is cut off from its leader. In the fourth, two whole voters elected each other before the spare had campaigned.
+
+## What is not hidden
+
+- Two disks that freeze together. The swap must commit on the old majority, and memory is no disk.
+- A second fault on three nodes, in a rack with no free node, or while the controller is down.
+- Two *lost* disks. What a spare lacks is on the two other voters and on the old replica, as far as that had come.
+- A compacted stream keeps its tombstones for as long as a spare lacks history.
