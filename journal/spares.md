@@ -49,8 +49,10 @@ A spare starts at the commit index. A majority have fsynced that, so of two bad 
 A change of learners need not commit before the next change, so two slow disks must commit only the swap's beginning before the spare carries commits.
 
 **After a reboot.** Once the swap has committed, the dead replica is a learner, and a rebooted voter needs neither it nor a witness. The reports of its peers still had to show that the controller had recorded its start, because they shut a member out.
-That guards against a clone that went on with a witness, which only an absent *voter* allows. So it now counts only the voters of the latest and of the committed membership. This rests on that argument: no model has a learner with a clone.
-On four nodes the controller itself can still wait for an operator, if the dead node and the rebooted one are two of its three replicas. The streams go on.
+That guards against a clone that went on with a witness alone. But a clone must now meet every spare that the metadata names, and the spare's report would show it. So while a wanted spare votes, an absent learner does not count.
+This rests on that argument: no model has a learner with a clone. A first form went by the committed membership. An idle partition's commit index is not on its disk, so two of twelve streams waited after a power cut of the whole cluster.
+
+The controller has no spare, so it still waits for a dead replica of its own, or an operator, if its majority needs a node that has lost power. That is so after a power cut of the whole cluster, or of one of its three replicas on four nodes. The streams go on.
 
 ## Figures
 
@@ -60,6 +62,8 @@ In the simulator, on six nodes, from the fault until the node has no vote left (
 |---|---|---|
 | 30 | 3.5 s | 4.3 s |
 | 2,501 | 8.0 s | 8.8 s |
+
+On real processes, one run each of three outside workloads with two faults gave a p99 of 7 to 8 ms after the second fault, where 0.5.0 had 26 to 34 s. **The second in which the swaps happened had a p99 of 17, 29 and 25 ms,** so two of them missed the aim of 20.
 
 **When nothing is wrong** there is no spare, and so no replica, link or byte for one. A follower reads one field for each commit and each acknowledgment, and a leader stores two for each acknowledgment. That was not timed by itself.
 

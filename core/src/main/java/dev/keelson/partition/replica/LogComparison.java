@@ -17,7 +17,6 @@ import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.node.LoopLinks.Meeting;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Membership;
-import dev.keelson.raft.Raft;
 import dev.keelson.store.StoredLog;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -103,36 +102,51 @@ public final class LogComparison {
   }
 
   private void ask(int node) {
-    Raft raft = replica.raft();
     Context context =
         contextFor(
             node,
             replica.partitionId(),
             links.meetings(),
             links,
-            raft.membership(),
-            raft.committedMembership());
+            doesWantedSpareVote(replica),
+            replica.raft().membership());
     send(links, node, reportOn(replica, true, versionsOf(assignment()), context));
   }
 
   private static Context contextFor(
-      int receiver, long partitionId, long meetings, LoopLinks links, Membership... known) {
+      int receiver,
+      long partitionId,
+      long meetings,
+      LoopLinks links,
+      boolean doesSpareVote,
+      Membership... known) {
     List<Integer> others =
         Stream.of(known)
             .flatMap(membership -> nodesOf(membership.members()).boxed())
             .filter(node -> node != receiver && node != links.self())
             .distinct()
             .toList();
-    // A dead replica whose vote a spare has taken needs no witness, and so does not count here.
     boolean shutsAnyOut =
         partitionId != ReplicaManager.CONTROLLER_PARTITION
             && Stream.of(known)
-                .flatMapToInt(membership -> nodesOf(membership.voters()))
+                .flatMapToInt(each -> nodesOf(doesSpareVote ? each.voters() : each.members()))
                 .anyMatch(node -> others.contains(node) && !links.absencesOf(node).isEmpty());
     return new Context(
         meetings,
         shutsAnyOut ? links.metadataVersion() : Long.MAX_VALUE,
         others.stream().flatMap(node -> links.lastRunsOf(node).stream()).toList());
+  }
+
+  /**
+   * The absence of the replica that it has replaced then hides no clone. The metadata names the
+   * spare, so a clone has had to meet it, and the spare's own report shows that.
+   */
+  private static boolean doesWantedSpareVote(Replica replica) {
+    Assignment assignment = replica.assignment();
+    List<Integer> voters = nodesOf(replica.raft().membership().voters()).boxed().toList();
+    return assignment != null
+        && assignment.spares().stream()
+            .anyMatch(spare -> spare.isWanted() && voters.contains(spare.slot().node()));
   }
 
   void onLinksChanged() {
@@ -168,9 +182,9 @@ public final class LogComparison {
               asked.partitionId(),
               asked.context().meetings(),
               links,
+              doesWantedSpareVote(replica),
               asked.membership(),
-              replica.raft().membership(),
-              replica.raft().committedMembership());
+              replica.raft().membership());
       send(links, asker, reportOn(replica, false, versions, context));
     }
   }
@@ -180,7 +194,7 @@ public final class LogComparison {
       int from, LogReport report, LoopLinks links, Directory directory) {
     Versions versions = directory.versionsOf(report.partitionId());
     if (report.asks() && versions != null) {
-      Context context = contextFor(from, report.partitionId(), report.context().meetings(), links);
+      Context context = contextFor(from, report.partitionId(), report.context().meetings(), links, false);
       send(links, from, LogReport.ofNoLog(report.partitionId(), versions, context));
     }
   }

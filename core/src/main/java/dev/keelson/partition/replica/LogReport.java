@@ -33,7 +33,7 @@ public record LogReport(
    * What shows whether a report can be taken together with others: see {@link LogReports}.
    *
    * @param meetings how many runs of its peers the asker had met when it asked
-   * @param metadataVersion the sender's, if it shuts out a third voter. A clone of the sender may
+   * @param metadataVersion the sender's, if it shuts out a third replica. A clone of the sender may
    *     then have gone on with one witness, and only the metadata would tell the sender so.
    * @param runs the last runs of the partition's other nodes that the sender has met
    */
