@@ -13,6 +13,7 @@ import dev.keelson.cluster.Recoveries.Vouched;
 import dev.keelson.cluster.controller.OutRecords;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.raft.Raft;
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.store.disk.SimDisk;
@@ -222,7 +223,8 @@ class WitnessTest extends OnePartition {
    */
   @Test
   void diskThatWentBackToBeforeASwapWaitsForTheNewcomer() {
-    formAwayFromTheController(7, () -> cluster.node(7).cutPower());
+    formAwayFromTheController(
+        Simulation.setup(7).smallController().withoutSpares(), () -> cluster.node(7).cutPower());
     SimNode newcomer = cluster.node(7);
     newcomer.start();
     cluster.runFor(seconds(3));
@@ -471,11 +473,11 @@ class WitnessTest extends OnePartition {
 
   /** The stream is on nodes 4 to 6, and node 6 has been down for two seconds. */
   private void formAwayFromTheController() {
-    formAwayFromTheController(6, () -> {});
+    formAwayFromTheController(Simulation.setup(6), () -> {});
   }
 
-  private void formAwayFromTheController(int nodes, Runnable beforeTheAbsence) {
-    cluster = Simulation.setup(nodes).smallController().start();
+  private void formAwayFromTheController(Setup setup, Runnable beforeTheAbsence) {
+    cluster = setup.start();
     cluster.withTopics(List.of(topicOn("scans", List.of(4, 5, 6))));
     leader = cluster.node(4);
     suspect = cluster.node(5);
