@@ -194,7 +194,8 @@ public final class LogComparison {
       int from, LogReport report, LoopLinks links, Directory directory) {
     Versions versions = directory.versionsOf(report.partitionId());
     if (report.asks() && versions != null) {
-      Context context = contextFor(from, report.partitionId(), report.context().meetings(), links, false);
+      Context context =
+          contextFor(from, report.partitionId(), report.context().meetings(), links, false);
       send(links, from, LogReport.ofNoLog(report.partitionId(), versions, context));
     }
   }
