@@ -29,7 +29,7 @@ class SparePolicyTest {
   private static final long QUICK_NANOS = millis(1);
 
   @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
-  private enum Fault {
+  enum Fault {
     SLOW(
         node -> node.disk().setSyncNanos(seconds(2)),
         node -> node.disk().setSyncNanos(QUICK_NANOS)),
