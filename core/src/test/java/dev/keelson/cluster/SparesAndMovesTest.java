@@ -1,5 +1,6 @@
 package dev.keelson.cluster;
 
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.cluster.Stories.DONE;
 import static dev.keelson.cluster.Stories.awaitNoMoves;
 import static dev.keelson.cluster.Stories.load;
@@ -88,6 +89,25 @@ class SparesAndMovesTest {
           return scene.cover.placementOf("scans").slotOf(scene.dead.id()) == null;
         });
 
+    scene.expectWholeReplicas();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void deadReplicaIsRebuiltBesideASlowOne(int racks) {
+    Setup setup = Simulation.setup(9).rebuildAfterNanos(seconds(30));
+    var scene = new Scene(racks == 0 ? setup : setup.racks(racks));
+    Simulation cluster = scene.cluster;
+    long partitionId = cluster.partitionOf("scans");
+    scene.other.disk().setSyncNanos(seconds(2));
+
+    cluster.runFor(seconds(60));
+
+    scene.cover.awaitVotersOff(scene.dead, scene.other);
+    assertThat(cluster.replicasOf("scans"))
+        .doesNotContain(scene.dead)
+        .allMatch(node -> requireNonNull(node.log(partitionId)).startOffset() == 0);
+    scene.other.disk().setSyncNanos(millis(1));
     scene.expectWholeReplicas();
   }
 
