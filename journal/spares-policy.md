@@ -1,0 +1,65 @@
+# When the controller makes a spare, and where
+
+**The problem.** [A spare](spares-model.md) is safe whoever orders it, so the policy only trades time against load.
+It must cover a bad node within 10 s, and must make no spare where that would only add load: at a mass start, in an overload, or for a slow zone.
+
+## The design
+
+`NodeTroubles` says which nodes are bad and which may be covered, `SparePlacer` chooses the node, and `SparePolicy` decides for each partition.
+The only stored state is each placement's spares, so a new controller needs nothing else. A healthy cluster costs one look at each node, four times a second.
+
+| question | answer | why |
+|---|---|---|
+| When is a node bad? | Down for 1.5 s, or slow or sick for 1 s, after gossip says so. A replica is far behind 4 s after its leader says that it lags. | The second lets the other nodes report, if all are slow. |
+| Which partitions get a spare? | Those with no slack: one bad replica of three, or two of five. Not hidden ones, nor those without a majority. | |
+| When is none made? | When most nodes are unwell, or more lag than may be covered. For a node that has not been heard of in the 30 s since a restart. | These are overloads and mass starts. |
+| Which nodes are covered? | Two, or a tenth. A node counts only once it has a spare. A dead or frozen one displaces a slow one. | The nodes of a lost rack can get no spares, and would otherwise keep them from a slow disk elsewhere. |
+| Where? | In the same rack, or else one that is as safe. Of the three nodes that need the fewest new links, on the one with the fewest spares. | With "the same rack" alone, a cluster with a rack for each node would have none. |
+| When is it unwanted? | After 10 s of good health, doubled at each relapse, and once the leader's `Roster` says that the old replica has caught up. | A disk that turned slow 12 times in six minutes made at most three spares. |
+| A rebuild on the spare's node? | The slot is both wanted and a spare, until it has copied its history. | Four nodes have no other place. |
+
+## Options
+
+- **One record for each bad node, from which every node works out the spares.** That is one change and not thousands. But each spare must be named before it joins, and until its partition has let it go, which differs by partition.
+  Not built. Changing placements proved quick enough.
+- **A fixed 128 changes at each check.** This was built first. In `ManyFailuresTest` (30 nodes with slow processors, three slow disks, 128 spares), it gave these p99s on partitions with a healthy majority:
+
+  | | over 10 s | the worst half second |
+  |---|---|---|
+  | no spares | | 10.1 ms |
+  | all at once | 25.4 ms | 46.9 ms |
+  | spread over 14 checks, which is 3.5 s | 13.4 ms | |
+
+  So a round's changes are spread, up to 96 at a check. Partitions with two bad replicas go first and are not spread, since their publishes already wait.
+- **Letting the controller release a spare by health alone,** and leaving the catching up to the leader. A restarted node that is well but far behind would then be released and covered by turns.
+  The old gossip could not tell a learner that has caught up from one that lags, so the roster got a list of those that stand by.
+
+## Figures
+
+These are single runs of real processes on a machine that others kept busy, with a load of 50 to 90 on 32 cores.
+
+| five nodes on five cores, 2,519 replicas on each | |
+|---|---|
+| from killing a node until all its partitions have three replicas in sync | 10.7 s |
+| p99 of a light load before that, and meanwhile | 9 ms, 26 ms |
+| from its start until the last spare is deleted | 22 s |
+
+Five nodes on five cores that were offered 150,000 messages a second made no spare.
+
+Six nodes on ten cores took 5,000 messages a second on 300 streams, before the changes were spread. Streams with two bad replicas had a p99 of 14, 12 and 10 ms
+once their spares voted: beside a frozen disk, with two slow disks, and beside a dead node. The worst second of each run had a p99 of 176, 57 and 308 ms, where the aim is 20.
+In the first two runs that was when the first spares were made. In the first, the spares for its second fault cost 43 ms, so cold code is a likely part of it. That was not profiled.
+
+## What went wrong
+
+- The rule for mass starts first held for any controller in its first 30 s. A new cluster of seven nodes then took 21 s to cover a node to which the controller had no link. It now holds only after a restart.
+- A repair that stalled on a node without room looked for a substitute only among nodes with no replica. The spare's node was the only other one, so nine replicas stayed on a dead node.
+- Repairs go by least slack, and a spare counted as slack. It has no history, so it no longer does.
+- A spare could not take the vote of another spare that was well, so the drain of a spare's node never ended.
+
+## Limits
+
+- While a spare votes, no whole replica is deleted. So beside a slow disk a dead node's replicas are rebuilt, but its drain ends only when that disk has recovered or been drained too.
+- A slow node is never rebuilt unasked, so its spares stay as long as it is slow.
+- A recovery does not join a spare's log to an older whole one. What only the spare has comes back in a stream of its own.
+- A spare's node is chosen by its number of replicas and by not being full, and not by its free bytes.
