@@ -44,7 +44,7 @@ These are single runs of real processes on a machine that others kept busy, with
 | p99 of a light load before that, and meanwhile | 9 ms, 26 ms |
 | from its start until the last spare is deleted | 22 s |
 
-Five nodes on five cores that were offered 150,000 messages a second made no spare.
+Five nodes on five cores were offered 150,000 messages a second for 30 s, saved about 56,000, and made no spare.
 
 Six nodes on ten cores took 5,000 messages a second on 300 streams, before the changes were spread. Streams with two bad replicas had a p99 of 14, 12 and 10 ms
 once their spares voted: beside a frozen disk, with two slow disks, and beside a dead node. The worst second of each run had a p99 of 176, 57 and 308 ms, where the aim is 20.
