@@ -1,10 +1,10 @@
 package dev.keelson.cluster;
 
-import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.cluster.Stories.DONE;
 import static dev.keelson.cluster.Stories.awaitNoMoves;
 import static dev.keelson.cluster.Stories.load;
 import static dev.keelson.cluster.Stories.stopAndExpectAllSaved;
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
