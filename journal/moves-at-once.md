@@ -43,3 +43,4 @@ The last column is `ManyFailuresTest`, where a third of 30 simulated nodes are l
 ## A drain's estimate
 
 It divided the bytes left by their rate so far, and said 19 seconds with half an hour to go, since small replicas take time and have no bytes. Each replica now counts as 1 MB more.
+One drain of 2,511 empty replicas on processes took 31 s. It said 15 seconds with about three reports to come, and 6 with two, which are 5 to 6 s apart. No drain with data was timed.

@@ -98,7 +98,16 @@ Two more changes made no difference in those runs, where the receiver's disk was
 | both | 19.9 MB/s, and no wait over 17 ms |
 
 On processes, before these changes, the worst second after a thaw had 22 ms with 50 streams at 9 MB/s, and 38 with 2,500 at 25. After a restart it had 49 with 50 streams, perhaps since the starting JVM shared the four cores.
-The machine was too busy afterwards for figures that could be compared.
+
+**That is not the end of SC1b.** Later, with the machine's load at 27 to 50, the worst second after a thaw had these. The nodes and the benchmark shared four cores.
+
+| p99, ms | before | after |
+|---|---|---|
+| 50 streams at 9 MB/s | 22, at a load of 20 | 17 |
+| 2,500 streams at 25 MB/s | 158; 165 | 330; 155; 509 |
+
+The last four of those with 2,500 streams were in turn, and all gained about 55 MB/s or more. The peak is always in the second second, and was 38 ms on a quieter machine, so I suspect the cores. It was not traced.
+The 330 and the 509 had the highest loads, but these runs do not rule out that one reader made it worse.
 
 ## A plain publish
 
