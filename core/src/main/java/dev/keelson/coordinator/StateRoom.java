@@ -49,14 +49,15 @@ public final class StateRoom {
   }
 
   /**
-   * Half as much again is kept for what soon ends by itself, as a session with its connection, so
-   * that lasting state cannot keep that out.
+   * Whether the reserve has room. It is half as large as the room itself, and is for state that
+   * soon ends by itself, such as a session that ends with its connection. So lasting state cannot
+   * keep new connections out.
    */
   public boolean hasReserve() {
     return usedBytes.get() < limitBytes.getAsLong() * 3 / 2;
   }
 
-  /** Those that hold more than a user with no rights could take. */
+  /** The users that hold more than the small share that is open to a user with no rights. */
   public List<String> largeUsers() {
     long smallBytes = limitBytes.getAsLong() / SMALL_SHARES;
     return bytesByUser.entrySet().stream()

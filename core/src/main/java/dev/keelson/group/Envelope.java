@@ -63,7 +63,10 @@ record Envelope(
   /** Marks an operator's reset of offsets, which shares its connection with no other request. */
   static final int OPERATOR = -1;
 
-  /** No client gives a request up sooner. A retry comes sooner, and so is not refused again. */
+  /**
+   * A request younger than this cannot have been given up by its client, so it is never refused as
+   * late. A client's retry is that young, and so gets through.
+   */
   static final long FRESH_NANOS = Nanos.millis(200);
 
   /** No coordinator gives this error to a client. Here it begins an {@link #overtaken} answer. */

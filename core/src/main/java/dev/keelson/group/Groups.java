@@ -243,7 +243,10 @@ public final class Groups {
     }
   }
 
-  /** If so, its client's next request must wait for its answer, or could overtake a piece. */
+  /**
+   * Whether the commit is sent in several {@link Pieces}. Its client's next request must then wait
+   * for its answer, or it could overtake a piece.
+   */
   public static boolean goesInPieces(OffsetCommitRequestData commit) {
     return Pieces.areNeededFor(commit);
   }
@@ -255,8 +258,9 @@ public final class Groups {
   }
 
   /**
-   * For a change that takes long to prepare. A commit of nothing finds out how far the group has
-   * got, so that the change is refused only if another comes in between.
+   * Call this before preparing a change that takes long. It sends an empty commit, whose answer
+   * brings the coordinator's count of {@link LateRequests} to this node. The change is then refused
+   * only if another comes in between.
    */
   public void beginChange(String group, Requester requester) {
     var nothing = new OffsetCommitRequestData().setGroupId(group);
@@ -456,7 +460,8 @@ public final class Groups {
   }
 
   /**
-   * A cluster that has shrunk may have more than fits. Its groups then wait, and the node lives.
+   * After nodes are taken away, a node may lead more groups than fit in its memory. Those that it
+   * has yet to load then wait, so that it does not run out of heap.
    */
   private boolean mayLoadMore() {
     return stateBytes() < 2 * nodeBytes;

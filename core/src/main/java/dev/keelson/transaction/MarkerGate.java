@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * each transaction has all its markers or none. Decisions are made and answered meanwhile.
  */
 final class MarkerGate {
-  /** A marker that takes longer waits for a partition, and the others must not wait with it. */
+  /**
+   * A marker that takes longer than this is waiting for a partition that is down. The hold is then
+   * given up, so that other transactions' markers do not wait too.
+   */
   private static final long MAX_DRAIN_NANOS = Nanos.millis(250);
 
   private static final long MAX_HOLD_NANOS = Nanos.seconds(2);

@@ -37,7 +37,10 @@ final class OrphanSweeper {
   /** Most partitions never have a transaction, so they take turns at being looked at. */
   private static final int UNWATCHED_PER_SWEEP = 1_000;
 
-  /** The later ones hold nobody back yet. */
+  /**
+   * Only a partition's oldest open transactions are asked about, since only those hold readers
+   * back.
+   */
   private static final int INQUIRIES_PER_PARTITION = 32;
 
   private final Loop loop;
@@ -67,7 +70,10 @@ final class OrphanSweeper {
     loop.schedule(SWEEP_NANOS, this::sweep);
   }
 
-  /** A new leader cannot tell for how long its transactions have been open. */
+  /**
+   * A new leader cannot tell for how long its transactions have been open, so it asks about them at
+   * once.
+   */
   private void onLeadership(LeaderHandle leadership) {
     unwatched.add(leadership);
     if (!leadership.reader().isStableOffsetKnown()) {
@@ -169,7 +175,10 @@ final class OrphanSweeper {
         });
   }
 
-  /** The marker may have come since the question was put. */
+  /**
+   * Looks again before it ends the transaction, since its marker may have come while the
+   * coordinator was being asked.
+   */
   private void endIfOpen(LeaderHandle leadership, Transaction.Open open, TransactionReply unknown) {
     Runnable abort =
         () -> {

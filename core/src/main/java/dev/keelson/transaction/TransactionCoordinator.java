@@ -29,16 +29,23 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
- * One leadership of one partition of the internal topic. It decides when an answer may be sent, and
- * writes the markers of each decision once that is saved. A successor writes them again.
+ * One leadership of one partition of the internal topic. It passes requests to the {@link
+ * TransactionRules}, and writes the markers of each decision once that is saved. A successor writes
+ * them again.
  */
 final class TransactionCoordinator implements HostedCoordinator {
-  /** A busy ID is saved again sooner, so noting that its markers are written costs it nothing. */
+  /**
+   * How long an ID waits before it saves that its markers are written. A busy ID is saved again
+   * within that time anyway, and so needs no extra record.
+   */
   private static final long SAVE_COMPLETION_AFTER_MILLIS = 500;
 
   private static final long MAX_WAIT_FOR_MARKERS_NANOS = Nanos.seconds(1);
 
-  /** Keeps the clock from going back far at a change of leader, which would put timeouts off. */
+  /**
+   * The next leader's clock goes on from the last saved time. Saving it this often limits how far a
+   * change of leader puts timeouts off.
+   */
   private static final long SAVE_CLOCK_AFTER_MILLIS = 5_000;
 
   /** An answer that is sent once its ID has all its markers, or else at the deadline. */
@@ -200,7 +207,9 @@ final class TransactionCoordinator implements HostedCoordinator {
     }
   }
 
-  /** Until it has loaded, it cannot tell which of its predecessor's markers are missing. */
+  /**
+   * Refused until the state is loaded, since the last leader may have left markers half written.
+   */
   void holdMarkers(long cut, Consumer<Boolean> done) {
     if (runtime.isLoaded()) {
       gate.hold(cut, done);
@@ -209,7 +218,10 @@ final class TransactionCoordinator implements HostedCoordinator {
     }
   }
 
-  /** A successor would have held nothing back. */
+  /**
+   * {@code done} is told whether the markers were held all along. If this node has been deposed
+   * they were not, since its successor writes them too.
+   */
   void releaseMarkers(long cut, Consumer<Boolean> done) {
     if (gate.release(cut)) {
       leadership.readIndex(done);

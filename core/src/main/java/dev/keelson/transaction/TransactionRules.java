@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class TransactionRules {
   private static final Logger LOG = LoggerFactory.getLogger(TransactionRules.class);
 
-  /** Kafka's clients keep the last epoch for their brokers. */
+  /** Kafka reserves the epoch after this for a coordinator that fences a producer. */
   private static final short LAST_EPOCH = Short.MAX_VALUE - 1;
 
   /**
@@ -265,9 +265,10 @@ final class TransactionRules {
   }
 
   /**
-   * In the older protocol, a commit that follows on the same connection is of the transaction that
-   * the request would begin. Any other is a repeat, and the request was late: a producer that has
-   * had no answer, or a refusal, does not go on to commit.
+   * Notes a request to join from a producer that was replaced just after a commit. In the older
+   * protocol, its next EndTxn could be a repeat of that commit, or end the transaction that it is
+   * trying to begin. On this request's connection it is the latter, and is refused. On any other it
+   * is the repeat, since a producer whose join has not been granted does not go on to commit.
    */
   private void noteIfParted(TransactionRequest.Join join) {
     TransactionalId id = ids.named(join.holder().id());

@@ -128,9 +128,9 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   /**
-   * Whether every coordinator refuses to commit a write that may be late, as those of 0.5.0 do not.
-   * Until then, a client that only sometimes hangs at a {@link ProducerConnection.Challenge} gets
-   * it.
+   * Whether every coordinator refuses to commit a transaction that may have a late write. Those of
+   * 0.5.0 do not. Until they are gone, a {@link ProducerConnection.Challenge} is also sent to
+   * clients that can hang at one, if they do so only rarely.
    */
   public boolean judgeCommits() {
     return cluster.metadata().isOn(Feature.LATE_WRITES);
@@ -234,9 +234,11 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   /**
-   * The node first learns who holds the ID, and then sees that its client still waits, and sent the
-   * request after that holder began. So the holder is not the client itself, by a later request.
-   * Otherwise the client is told to ask again, which one that has given up never does.
+   * Gives a transactional ID to a new producer. A request that its client gave up must not fence
+   * that client's later one. So the coordinator first names the present holder, and the request is
+   * sent again, to replace that holder, only if the client is still waiting and may have sent it
+   * after the holder began. Otherwise the client is told to ask again, which a client that has
+   * given up never does.
    */
   private void takeOver(
       TransactionRequest.Init init, Requester client, Consumer<TransactionReply> done) {
@@ -280,7 +282,11 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
     sendTo(topic.partitionOf(hash), request, isWaiting, done);
   }
 
-  /** A producer from before a restore looks for no coordinator, but only one can refuse it. */
+  /**
+   * After a restore the topic may be missing. A producer from before it does not ask where its
+   * coordinator is, which would create the topic. But it needs a coordinator to tell it that it is
+   * fenced.
+   */
   private void prepareIfMissing() {
     if (cluster.metadata().topic(Topic.TRANSACTIONS) == null) {
       loops.control().execute(() -> prepare(() -> {}));
@@ -296,8 +302,8 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   /**
-   * A transaction is unknown only if the coordinators of every topic say so, even of one that has
-   * yet to return.
+   * A transaction counts as unknown only if the present topic and every displaced one say so. While
+   * a topic that a recovery lacked may yet return, there is no answer.
    */
   private void inquire(TransactionRequest.Inquire inquiry, Consumer<TransactionReply> done) {
     prepare(() -> ask(inquiry, reply -> inquireOfDisplaced(0, inquiry, reply, done)));
@@ -322,7 +328,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
         inquiry,
         () -> true,
         reply ->
-            // A displaced coordinator's ignorance does not undo another's doubt.
+            // "May have been lost" from one coordinator outranks "unknown" from the next.
             inquireOfDisplaced(
                 index + 1,
                 inquiry,

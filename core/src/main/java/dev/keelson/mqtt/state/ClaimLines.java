@@ -11,7 +11,7 @@ final class ClaimLines {
   /** A claim that is not repeated for this long loses its place, since its node may be dead. */
   private static final long SILENCE_NANOS = Nanos.millis(1_500);
 
-  /** No client gives a connection up sooner. */
+  /** No client waits less than this for a CONNACK before it opens another connection. */
   static final long RETRY_GAP_NANOS = Nanos.seconds(1);
 
   private static final int MAX_GRANTS = 512;

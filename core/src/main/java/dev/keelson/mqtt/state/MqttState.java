@@ -107,7 +107,10 @@ public final class MqttState {
     wills = publisher;
   }
 
-  /** It grows only while this node stands still. */
+  /**
+   * For how long this node has been paused in all. Only a difference between two readings has a
+   * meaning.
+   */
   public long stoodStillNanos() {
     return loops.nanos() - clock.awakeNanos();
   }

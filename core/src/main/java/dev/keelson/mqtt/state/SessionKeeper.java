@@ -71,7 +71,10 @@ final class SessionKeeper {
   /** If it is, how long the connection has to store its last messages and leave. */
   private static final long HANDOVER_NANOS = SessionHold.LAST_MESSAGES_NANOS + Nanos.seconds(1);
 
-  /** For so long a returning client waits for its will, which is cheaper than to owe it. */
+  /**
+   * How long a returning client waits for its last connection's will to be stored. After that it is
+   * let in, and the will needs a record of its own.
+   */
   private static final long WILL_PATIENCE_MILLIS = 2_000;
 
   /** For so long a clean start waits until the old session has left its shared subscriptions. */
@@ -339,7 +342,10 @@ final class SessionKeeper {
     return StateReply.Plain.DONE;
   }
 
-  /** A connection that was dismissed may still say its last word, until another has the session. */
+  /**
+   * A connection that was dismissed may still save its contents and cancel its will, until another
+   * connection has the session.
+   */
   StateReply leave(StateRequest.Leave leave) {
     claimants.leave(leave.name(), leave.connection());
     StoredSession old = sessions.get(leave.name());

@@ -18,7 +18,9 @@ import java.util.NavigableMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** One leadership of one partition: it loads the state, and passes requests to the keepers. */
+/**
+ * One leadership of one partition. It passes each request, and each stored record, to its keeper.
+ */
 final class StateLeader implements HostedCoordinator {
   private static final double CROWDED = 0.6;
   private static final long EVICTION_GAP_NANOS = Nanos.seconds(10);
@@ -153,7 +155,10 @@ final class StateLeader implements HostedCoordinator {
         || !displaced.partitionIds().stream().allMatch(sessions::hasAdopted);
   }
 
-  /** A stolen device would otherwise keep what it has taken until its sessions expire. */
+  /**
+   * When room is short, ends the sessions of revoked devices that hold much of it. A stolen device
+   * would otherwise keep that room until its sessions expire.
+   */
   private void evictRevoked() {
     if (runtime.loop.nanos() >= nextEvictionNanos && room.fullness() > CROWDED) {
       nextEvictionNanos = runtime.loop.nanos() + EVICTION_GAP_NANOS;
