@@ -53,6 +53,7 @@ In the first two runs that was when the first spares were made. In the first, th
 ## What went wrong
 
 - The rule for mass starts first held for any controller in its first 30 s. A new cluster of seven nodes then took 21 s to cover a node to which the controller had no link. It now holds only after a restart.
+- When all disks had been slow and recovered together, the last to say so was covered. So no slow node is newly covered until 4 s after most were unwell.
 - A repair that stalled on a node without room looked for a substitute only among nodes with no replica. The spare's node was the only other one, so nine replicas stayed on a dead node.
 - Repairs go by least slack, and a spare counted as slack. It has no history, so it no longer does.
 - A spare could not take the vote of another spare that was well, so the drain of a spare's node never ended.

@@ -28,6 +28,9 @@ final class NodeTroubles {
   /** How long a node keeps its place in the order, so that bad nodes do not take turns. */
   private static final long MEMORY_NANOS = Nanos.seconds(10);
 
+  /** When a trouble of most nodes ends, the last of them says so this much later. */
+  private static final long STRAGGLERS_NANOS = Nanos.seconds(4);
+
   private static final int FEWEST_COVERED = 2;
   private static final int NODES_PER_COVERED = 10;
   private static final long NEVER = Long.MAX_VALUE;
@@ -82,7 +85,7 @@ final class NodeTroubles {
   private Set<Integer> lagging = Set.of();
   private long observedAtNanos;
   private int mostCovered;
-  private boolean areMostUnwell;
+  private long mostAreUnwellUntilNanos;
   private boolean areManyLagging;
 
   NodeTroubles(Loop loop, NodeHealth health) {
@@ -109,7 +112,9 @@ final class NodeTroubles {
     }
     observedAtNanos = loop.nanos();
     mostCovered = Math.max(FEWEST_COVERED, metadata.nodes().size() / NODES_PER_COVERED);
-    areMostUnwell = 2 * unwell > up;
+    if (2 * unwell > up) {
+      mostAreUnwellUntilNanos = loop.nanos() + STRAGGLERS_NANOS;
+    }
     long uncovered = lagging.stream().filter(id -> !covered.contains(id)).count();
     areManyLagging = uncovered > mostCovered || 2 * uncovered >= up;
   }
@@ -178,7 +183,7 @@ final class NodeTroubles {
     // Spares would only add to a load that is too much for all.
     boolean isGeneral =
         health.isUp(node)
-            ? areMostUnwell || (areManyLagging && !isBad(node))
+            ? loop.nanos() < mostAreUnwellUntilNanos || (areManyLagging && !isBad(node))
             : health.mayYetStart(node);
     return !isGeneral
         && covered.stream().filter(id -> watchOf(id).worst.compareTo(trouble) <= 0).count()
