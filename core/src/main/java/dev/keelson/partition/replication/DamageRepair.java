@@ -11,6 +11,7 @@ import dev.keelson.partition.replication.BatchCalls.Room;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
+import dev.keelson.raft.Progress;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Priority;
@@ -102,8 +103,10 @@ public final class DamageRepair {
     return (int) voters;
   }
 
-  public boolean maySendSnapshot(Replica leader) {
-    return !leader.lacksHistory() && holes.maySendSnapshot(leader);
+  public boolean maySendSnapshot(Replica leader, Progress follower) {
+    return !leader.lacksHistory()
+        && holes.maySendSnapshot(leader)
+        && !(follower.isVoter() && holes.mustFillASpareFirst(leader, follower));
   }
 
   /** Also copies the retained data, if the replica lacks it. */

@@ -15,6 +15,8 @@ import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
+import dev.keelson.raft.Progress;
+import dev.keelson.raft.Raft;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,7 +86,8 @@ public final class HoleFiller {
         .respond(
             Service.LOG_RANGE,
             Question::decode,
-            (_, question, reply) -> answer(replicas.apply(question.partitionId), question, reply));
+            (from, question, reply) ->
+                answer(from, replicas.apply(question.partitionId), question, reply));
   }
 
   public static boolean hasHole(Replica replica) {
@@ -104,9 +107,35 @@ public final class HoleFiller {
     return !hasHole(leader) || settled.contains(leader) || !directory.isComparingLogs();
   }
 
+  /**
+   * A snapshot takes a voter's log until it has copied the compacted data. Beside a spare, that
+   * would leave the history on the leader alone. So this tells the spare to copy it first. A spare
+   * that is down or lags is not waited for, since then nothing commits without that voter.
+   */
+  boolean mustFillASpareFirst(Replica leader, Progress voter) {
+    Raft raft = leader.raft();
+    for (Progress other : raft.followers()) {
+      Membership.Spare spare = raft.membership().spare(other.member());
+      if (spare != null
+          && other.member() != voter.member()
+          && other.isVoter()
+          && !other.hasAllUpTo(spare.index())
+          && raft.isInTouch(other)
+          && !other.isLagging()) {
+        if (underWay.add(leader)) {
+          ask(nodeOf(other.member()), new Question(leader.partitionId(), 0), _ -> endLater(leader));
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
   void review(Replica replica) {
     if (replica.lacksHistory()) {
-      copyHistoryIfDue(replica);
+      if (isToStay(replica)) {
+        copyHistory(replica);
+      }
     } else if (hasHole(replica)) {
       survey(replica);
     } else if (!settled.isEmpty()) {
@@ -114,16 +143,18 @@ public final class HoleFiller {
     }
   }
 
-  /** A spare copies its history only once it is to stay, and goes on voting meanwhile. */
-  private void copyHistoryIfDue(Replica spare) {
+  private boolean isToStay(Replica spare) {
     Assignment assignment = spare.assignment();
-    int leader = spare.leaderNode();
     Membership members = spare.raft().membership();
-    if (assignment == null
-        || !links.isUp(leader)
-        || !(assignment.slots().contains(new ReplicaSlot(links.self(), spare.log().generation()))
-            || (members.contains(spare.member()) && !members.isSpare(spare.member())))
-        || !underWay.add(spare)) {
+    return assignment != null
+        && (assignment.slots().contains(new ReplicaSlot(links.self(), spare.log().generation()))
+            || (members.contains(spare.member()) && !members.isSpare(spare.member())));
+  }
+
+  /** The spare goes on voting meanwhile. */
+  private void copyHistory(Replica spare) {
+    int leader = spare.leaderNode();
+    if (!links.isUp(leader) || !underWay.add(spare)) {
       return;
     }
     ask(
@@ -173,7 +204,11 @@ public final class HoleFiller {
     }
   }
 
-  private void answer(@Nullable Replica replica, Question question, Consumer<ByteBuffer> reply) {
+  private void answer(
+      int from, @Nullable Replica replica, Question question, Consumer<ByteBuffer> reply) {
+    if (replica != null && replica.lacksHistory() && from == replica.leaderNode()) {
+      copyHistory(replica); // See mustFillASpareFirst. No survey asks a spare.
+    }
     if (replica == null || replica.assignment() == null || !isComparable(replica)) {
       reply.accept(ByteBuffer.allocate(0));
       return;

@@ -8,21 +8,21 @@ import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Progress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** One shard's {@link Replicator}s, one for each peer. */
 public final class Replication {
   private final Loop loop;
   private final LoopLinks links;
-  private final Predicate<Replica> maySendSnapshot;
+  private final BiPredicate<Replica, Progress> maySendSnapshot;
   private final Consumer<NodeEvent> events;
   private final Int2ObjectHashMap<Replicator> byNode = new Int2ObjectHashMap<>();
   private final List<Replicator> replicators = new ArrayList<>();
 
   public Replication(
-      Loop loop, LoopLinks links, Predicate<Replica> maySendSnapshot, Consumer<NodeEvent> events) {
+      Loop loop, LoopLinks links, BiPredicate<Replica, Progress> maySendSnapshot, Consumer<NodeEvent> events) {
     this.loop = loop;
     this.links = links;
     this.maySendSnapshot = maySendSnapshot;

@@ -17,8 +17,8 @@ import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,7 +163,7 @@ final class Replicator {
 
   private final Loop loop;
   private final LoopLinks links;
-  private final Predicate<Replica> maySendSnapshot;
+  private final BiPredicate<Replica, Progress> maySendSnapshot;
 
   private final Consumer<NodeEvent> events;
   private final int peer;
@@ -204,7 +204,7 @@ final class Replicator {
   Replicator(
       Loop loop,
       LoopLinks links,
-      Predicate<Replica> maySendSnapshot,
+      BiPredicate<Replica, Progress> maySendSnapshot,
       Consumer<NodeEvent> events,
       int peer) {
     this.loop = loop;
@@ -395,7 +395,7 @@ final class Replicator {
       return false;
     }
     if (cursor.needsSnapshot()) {
-      if (!maySendSnapshot.test(replica)) {
+      if (!maySendSnapshot.test(replica, cursor.follower)) {
         return false;
       }
       flow.sent(replica.raft().sendSnapshot(cursor.follower));

@@ -27,6 +27,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimProducer;
+import dev.keelson.store.StoredLog;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -331,11 +332,7 @@ class SpareTest {
     cluster.await("a compaction", () -> replicaOn(leader).log().base().offset() > 0);
     other.wipe();
     other.start();
-    cluster.await(
-        "its snapshot",
-        () ->
-            other.log(partitionId()) != null
-                && requireNonNull(other.log(partitionId())).lacksRetainedData());
+    cluster.await("its snapshot", this::isOtherCopyingCompactedData);
 
     leader.cutFrom(other);
     cluster.runFor(seconds(20));
@@ -345,6 +342,48 @@ class SpareTest {
     cluster.runFor(seconds(20));
     leader.crash();
     assertHistoryThen(newer);
+  }
+
+  /** A snapshot takes the other voter's log from it, until it has copied the compacted data. */
+  @Test
+  void leaderIsLostJustAsTheOtherVoterGetsASnapshot() {
+    startCompacted();
+    String newer = keyed("newer") + "value";
+    replaceOld();
+    leaveOtherBehindACompaction(newer);
+
+    other.start();
+    cluster.await("its snapshot", this::isOtherCopyingCompactedData);
+    leader.cutPower();
+
+    assertHistoryThen(newer);
+  }
+
+  @Test
+  void voterGetsItsSnapshotThoughTheSpareIsDown() {
+    startCompacted();
+    String newer = keyed("newer") + "value";
+    String newest = keyed("newest") + "value";
+    replaceOld();
+    leaveOtherBehindACompaction(newer);
+
+    spare.crash();
+    other.start();
+    cluster.runFor(seconds(5));
+
+    save(newest);
+    assertHistoryThen(newer, newest);
+  }
+
+  private void leaveOtherBehindACompaction(String message) {
+    other.crash();
+    save(message);
+    cluster.await("a compaction", () -> replicaOn(leader).log().base().offset() > HISTORY.size());
+  }
+
+  private boolean isOtherCopyingCompactedData() {
+    StoredLog log = other.log(partitionId());
+    return log != null && log.lacksRetainedData();
   }
 
   @ParameterizedTest
