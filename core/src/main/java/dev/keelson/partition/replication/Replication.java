@@ -22,7 +22,10 @@ public final class Replication {
   private final List<Replicator> replicators = new ArrayList<>();
 
   public Replication(
-      Loop loop, LoopLinks links, BiPredicate<Replica, Progress> maySendSnapshot, Consumer<NodeEvent> events) {
+      Loop loop,
+      LoopLinks links,
+      BiPredicate<Replica, Progress> maySendSnapshot,
+      Consumer<NodeEvent> events) {
     this.loop = loop;
     this.links = links;
     this.maySendSnapshot = maySendSnapshot;
