@@ -199,7 +199,7 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N46 | [`keelson feature` states a stale level as the cluster's](n46-stale-feature-level.md) | fixed |
 | N47 | [Moves of partitions with no leader hold up the repair of others](n47-leaderless-moves-keep-turns.md) | fixed |
 | N48 | [A leader with a stalled disk and no memory left is excused, because all disks were slow before](n48-excused-disk-blocks-its-streams.md) | fixed |
-| N49 | [librdkafka sends saved messages again under new numbers](n49-librdkafka-renumbers.md) | fixed |
+| N49 | [librdkafka sends saved messages again under new numbers](n49-librdkafka-renumbers.md) | fixed in part |
 | N50 | [A node that works never says that it is listening](n50-silent-logger.md) | fixed |
 | N51 | [After a recovery, a producer takes the name of a stream that is about to come back](n51-first-use-takes-a-name.md) | fixed |
 | N52 | [A backup deletes by a retention that a recovery has brought back](n52-backup-copies-a-paused-retention.md) | fixed |

@@ -45,12 +45,17 @@ Only an epoch's first batch pays, with up to eight reads of the log. Transaction
 | `UNKNOWN_PRODUCER_ID` | Not built. librdkafka resends a batch that it has never retried, which would prove it new, but dies otherwise. |
 | **`UNKNOWN_SERVER_ERROR`** | librdkafka 2.0.2, Java 3.9.1 and Java 4.4 fail that batch alone, and their next message is saved. Each had stored it twice. |
 
-**The innocent producer** of the second world gets an error, and never a false acknowledgment. With no broken connection it gets none: a connection notes how far it has acknowledged each partition (`Acknowledged`).
-If that covers all that is saved, the batch gets a retriable error, and its retry is stored. That costs one table entry's update for each acknowledged batch, for up to 256 partitions of a connection.
+**The innocent producer** of the second world gets an error, and never a false acknowledgment. Often it gets none: a connection notes how far it has acknowledged each partition (`Acknowledged`).
+If that covers the whole of the previous epoch, the batch gets a retriable error, and its retry is stored. That costs one table entry's update for each acknowledged batch, for up to 256 partitions of a connection.
 
 My first trial with Java still stored it twice. Its proxy had changed an acknowledgment into a timeout and kept the connection, so the node vouched for the batch. No network does that, and with the connection cut the trial passed.
 
-**Limits.** Only the last batch is known of a producer that has been idle or has left memory. A batch that compaction has removed cannot be compared. Clients that take a new producer ID, as Java before 2.5 does, are new producers.
+**At first a connection noted only its last acknowledgment,** and a tester, a model, found that wrong. Java goes on with a new leader while a batch awaits the old one's answer. The new connection then vouched for that batch too, and Java 4.4 stored it twice.
+A connection now counts only an unbroken run from number 0. So the innocent producer also gets the error after a change of leader, or if it has raised its epoch twice.
+
+**Still open.** Java does not limit how many batches follow an unanswered one. With nine, the same trial stored it twice. A search of the log by time could find it, and was not built.
+
+**Limits.** If the last batches are only in the bucket, the new epoch's first batch waits for it. Only the last batch is known of a producer that has been idle or has left memory. A batch that compaction has removed cannot be compared. Clients that take a new producer ID, as Java before 2.5 does, are new producers.
 A producer that only ever sends one message with one timestamp is refused until it is made again. The fix needs the leader to run 0.6.0.
 
-**Tests.** `RenumberedBatchTest`, and `RenumberingIT`, which now expects that error in both worlds, and has a third with an unbroken connection.
+**Tests.** `RenumberedBatchTest`, `SequenceErrorsTest.connectionDoesNotVouchForABatchThatWentThroughAnother`, and `RenumberingIT`, which now expects that error in both worlds, and has a third with an unbroken connection.

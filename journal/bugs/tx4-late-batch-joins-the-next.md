@@ -14,8 +14,8 @@ Only a new epoch tells them apart. The answer that makes librdkafka 2 ask for on
 **In 0.6.0.** Fixed by [judging the commit, and not the write](../late-writes.md). The repeat stays for the clients that bear it, as that entry says.
 
 **The rest cannot be reached with the clients that it named.** It needs a commit of a transaction that added a partition or a group, and wrote nothing there. That was said to take "a commit after a failed send", which nobody had tried.
-librdkafka counts failed deliveries (`txn_dr_fails`), and refuses such a commit by itself. The real 1.9.2 did so after a purge and after a refused batch, and kafka-python 2.3.0 after a refused batch. A failed `send_offsets_to_transaction` was not tried.
+librdkafka counts failed deliveries (`txn_dr_fails`), and refuses such a commit by itself. The real 1.9.2 did so after a purge and after a refused batch, and kafka-python 2.3.0 after a refused batch. A tester, a model, then had a proxy hold kafka-python's offsets. The producer never reached its next transaction: a timeout made `send_offsets_to_transaction` raise, and a closed connection hung it.
 
 So the regression from 0.5.0 is on the wire only, for a client that does commit then. It was left, because the cure is the refusal that [hangs librdkafka 1.x](ts2-second-abort-hangs.md) in plain use.
 To refuse only batches whose timestamps precede the abort would still hang programs that give their own timestamps, and was not built.
-[The guide](../../docs/transactions.md#late-requests) states the limit, and `aLateBatchOfAnOlderLibrdkafkaStaysOutOfATransactionThatWritesNothingThere` is still expected to fail.
+It stays a known issue, since 0.5.0 did better. [The guide](../../docs/transactions.md#late-requests) states the limit, and `aLateBatchOfAnOlderLibrdkafkaStaysOutOfATransactionThatWritesNothingThere` is still expected to fail.

@@ -10,5 +10,9 @@
 
 **In 0.6.0.** Fixed. The coordinator says for how long the present producer has had the ID. If the request may be older, by its connection's previous answer, it gets `CONCURRENT_TRANSACTIONS`. Every client retries that, and the refusal dates the retry. A proxy that connects late still defeats this for a client with no handshake (kafkajs, kafka-python), whose producer is then fenced and loses nothing.
 
-**The rest is fixed too.** An InitProducerId that is first on its connection [can be of any age](l16-late-commands.md#a-connection-that-a-proxy-opens-late), so it replaces no producer until it is repeated.
+**More is fixed for the default client IDs of those two.** An InitProducerId that is first on its connection [can be of any age](l16-late-commands.md#a-connection-that-a-proxy-opens-late), so it replaces no producer until it is repeated.
 It gets `COORDINATOR_LOAD_IN_PROGRESS`, which any client must expect from Kafka. kafkajs 2.2.4 and kafka-python 2.3.0 each took over their ID twice with no error. The test is `aProducerIsNotFencedByAnInitThatAProxyDeliversOnANewConnection`.
+
+**That rule first held for every client,** and a tester, a model, found that it locked sarama out. Before 1.46 sarama has no handshake by default, and it connects again after that error. With no fault, 1.38.1 could start only once under an ID.
+1.43.3 got through on three nodes. It asks any node for its coordinator, and so is sometimes answered on the right connection. sarama and kafkajs send the same version, so only the client ID tells them apart, and the rest is open.
+To refuse only an ID's first such request would serve both and keep out one late copy. It was not built. The tests are `aClientThatRetriesOnlyOnNewConnectionsTakesItsIdOver` and `aProducerIsNotFencedByALateInitWhateverItsClientId`, which is expected to fail.

@@ -55,7 +55,7 @@ public interface Cluster {
   /**
    * True once the metadata holds everything that the controller had committed when this process
    * started. Until then, a power cut may have taken the newest changes from this node and all its
-   * neighbours.
+   * neighbours. Any loop may ask.
    */
   boolean isSyncedWithController();
 

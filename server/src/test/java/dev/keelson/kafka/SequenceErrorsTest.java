@@ -72,6 +72,31 @@ class SequenceErrorsTest {
   }
 
   @Test
+  void connectionThatHasAcknowledgedAWholeEpochLetsAnEqualMessageBeSentAgain() {
+    answer(java, 0, 0, new Outcome.Saved(0));
+    answer(java, 0, 1, new Outcome.Saved(1));
+
+    assertThat(answer(java, 1, 0, new Outcome.Used(2))).isEqualTo(NOT_ENOUGH_REPLICAS);
+  }
+
+  /** Java goes on with a new leader while the old one has yet to answer. */
+  @Test
+  void connectionDoesNotVouchForABatchThatWentThroughAnother() {
+    answer(java, 0, 0, new Outcome.Saved(0));
+    answer(java, 0, 2, new Outcome.Saved(2));
+
+    assertThat(answer(java, 1, 0, new Outcome.Used(3))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
+  void connectionDoesNotVouchForABatchWhoseOutcomeItDidNotKnow() {
+    answer(java, 0, 0, new Outcome.Unknown());
+    answer(java, 0, 1, new Outcome.Saved(1));
+
+    assertThat(answer(java, 1, 0, new Outcome.Used(2))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
   void laterSequenceNumberOrEpochIsNoResend() {
     assertThat(answer(java, 0, Integer.MAX_VALUE, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
     assertThat(answer(java, 0, 9, GAP)).as("it has wrapped").isEqualTo(NOT_ENOUGH_REPLICAS);

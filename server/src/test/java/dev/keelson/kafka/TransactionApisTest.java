@@ -23,6 +23,7 @@ import dev.keelson.transaction.Transactions;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.HashSet;
 import java.util.List;
+import java.util.ArrayList;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -725,24 +726,66 @@ class TransactionApisTest {
     assertThat(late.errorsOf(5, init)).as("a living client's retry").containsOnly(Errors.NONE);
   }
 
-  @Test
-  void aProducerIsNotFencedByAnInitThatAProxyDeliversOnANewConnection() {
-    var current = new Client(cluster.node(coordinator()));
-    var init =
-        new InitProducerIdRequestData().setTransactionalId("a").setTransactionTimeoutMs(60_000);
-    producer.setProducerEpoch(
-        ((InitProducerIdResponseData) current.ask(5, init).data()).producerEpoch());
-    cluster.runFor(seconds(2));
+  @ParameterizedTest
+  @ValueSource(strings = {"kafkajs", "kafka-python-producer-1"})
+  void aProducerIsNotFencedByAnInitThatAProxyDeliversOnANewConnection(String clientId) {
+    Client current = takeOverAndWait();
     var late = new EmbeddedChannel();
     current.listener.serve(late);
 
-    assertThat(SimKafka.ask(current.node, late, (short) 1, init).errorCounts())
-        .containsOnlyKeys(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(errorsOfInit(current, late, clientId))
+        .containsOnly(Errors.COORDINATOR_LOAD_IN_PROGRESS);
 
     assertThat(current.errorsOf(5, ending(true))).as("after a late init").containsOnly(Errors.NONE);
-    assertThat(SimKafka.ask(current.node, late, (short) 1, init).errorCounts())
+    assertThat(errorsOfInit(current, late, clientId))
         .as("a living client's retry")
-        .containsOnlyKeys(Errors.NONE);
+        .containsOnly(Errors.NONE);
+  }
+
+  @Test
+  @KnownBug(id = "UB3", failsWith = "after a late init")
+  void aProducerIsNotFencedByALateInitWhateverItsClientId() {
+    Client current = takeOverAndWait();
+    var late = new EmbeddedChannel();
+    current.listener.serve(late);
+
+    errorsOfInit(current, late, "depot");
+
+    assertThat(current.errorsOf(5, ending(true))).as("after a late init").containsOnly(Errors.NONE);
+  }
+
+  /** sarama before 1.46 has no handshake by default, and closes its connection at each error. */
+  @Test
+  void aClientThatRetriesOnlyOnNewConnectionsTakesItsIdOver() {
+    Client current = takeOverAndWait();
+    var errors = new ArrayList<Errors>();
+
+    while (errors.size() < 5 && !errors.contains(Errors.NONE)) {
+      var connection = new EmbeddedChannel();
+      current.listener.serve(connection);
+      errors.addAll(errorsOfInit(current, connection, "sarama"));
+      connection.close();
+    }
+
+    assertThat(errors).contains(Errors.NONE);
+  }
+
+  private Client takeOverAndWait() {
+    var current = new Client(cluster.node(coordinator()));
+    producer.setProducerEpoch(
+        ((InitProducerIdResponseData) current.ask(5, takingOver()).data()).producerEpoch());
+    cluster.runFor(seconds(2));
+    return current;
+  }
+
+  private static InitProducerIdRequestData takingOver() {
+    return new InitProducerIdRequestData().setTransactionalId("a").setTransactionTimeoutMs(60_000);
+  }
+
+  private static Set<Errors> errorsOfInit(Client at, EmbeddedChannel connection, String clientId) {
+    return SimKafka.ask(at.node, connection, (short) 1, clientId, takingOver())
+        .errorCounts()
+        .keySet();
   }
 
   @Test

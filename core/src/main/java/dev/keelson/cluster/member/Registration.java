@@ -62,7 +62,7 @@ final class Registration {
   private final Backoff pauses;
   private Loop.Timer nextAttempt = () -> {};
   private @Nullable Address controller;
-  private long firstAnsweredVersion = Long.MAX_VALUE;
+  private volatile long firstAnsweredVersion = Long.MAX_VALUE;
   private long awaitedVersion;
   private long awaitUntilNanos;
   private long inTouchAtNanos;

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.partition.Outcome;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -58,6 +59,18 @@ class RenumberedBatchTest {
 
     assertThat(answer(first)).isEqualTo(new Outcome.Saved(1));
     assertThat(answer(second)).isEqualTo(new Outcome.Saved(2));
+  }
+
+  /** Java goes on with a new leader while the old one has yet to answer. */
+  @Test
+  @KnownBug(id = "N49", failsWith = "a renumbered retry")
+  void batchIsNotStoredAgainThoughManyHaveFollowedIt() {
+    answer(send(0, 0, 1, "a"));
+    for (int sequence = 1; sequence <= 20; sequence++) {
+      answer(send(0, sequence, 1, "b"));
+    }
+
+    assertThat(answer(send(1, 0, 1, "a"))).as("a renumbered retry").isInstanceOf(Outcome.Used.class);
   }
 
   private List<Outcome> send(int epoch, int sequence, long timeMillis, String... texts) {

@@ -70,8 +70,8 @@ public enum Quirk {
   SKIPS_HANDSHAKE,
 
   /**
-   * A change can be the first request on its connection, and after NOT_CONTROLLER it is repeated on
-   * one that has had an answer. Other clients without a handshake might never pass that refusal.
+   * A change can be the first request on its connection, and after a refusal it is repeated on one
+   * that has had an answer. sarama connects again for each attempt, and would never get past that.
    */
   REPEATS_FIRST_REQUEST,
 

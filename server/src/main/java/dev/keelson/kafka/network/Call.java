@@ -246,7 +246,7 @@ public final class Call extends Pipeline.Entry {
     if (clientHas(Quirk.SPREADS_ADMIN_CALLS) && api != ApiKeys.DELETE_TOPICS) {
       // Its own earlier call, on another connection, would put this one in doubt.
       return requester.sentSince(requester.arrivedNanos());
-    } else if (isUndated() && clientHas(Quirk.REPEATS_FIRST_REQUEST)) {
+    } else if (mustBeRepeated()) {
       return ofAnyAge(requester);
     }
     return clientHas(Quirk.CHANGES_METADATA_ONCE) ? requester.askingOnce() : requester;
@@ -260,10 +260,14 @@ public final class Call extends Pipeline.Entry {
     return !followsAnswer;
   }
 
-  /** The client of a request that takes something over, and that every client repeats. */
+  private boolean mustBeRepeated() {
+    return isUndated() && clientHas(Quirk.REPEATS_FIRST_REQUEST);
+  }
+
+  /** The client of a request that takes something over. */
   public Requester requesterOfTakeOver() {
     Requester requester = requester(List.of());
-    return isUndated() ? ofAnyAge(requester) : requester;
+    return mustBeRepeated() ? ofAnyAge(requester) : requester;
   }
 
   private Requester ofAnyAge(Requester requester) {

@@ -14,11 +14,14 @@ final class Acknowledged {
   /** Stands for the sequence number once the leader has said that nothing later is saved. */
   private static final int ALL = -1;
 
-  /** The epoch of each partition's last acknowledged batch, and the sequence number after it. */
+  /** For each partition, an epoch and the first of its numbers that was not acknowledged here. */
   private final Long2LongHashMap ends = new Long2LongHashMap(NONE);
 
-  void note(long partitionId, short epoch, int next) {
-    if (ends.size() < RetryDetector.MAX_PARTITIONS || ends.containsKey(partitionId)) {
+  /** A batch after a gap does not count: the one before it may still await its answer elsewhere. */
+  void note(long partitionId, short epoch, int first, int next) {
+    if (first > 0) {
+      ends.replace(partitionId, endOf(epoch, first), endOf(epoch, next));
+    } else if (ends.size() < RetryDetector.MAX_PARTITIONS || ends.containsKey(partitionId)) {
       ends.put(partitionId, endOf(epoch, next));
     }
   }

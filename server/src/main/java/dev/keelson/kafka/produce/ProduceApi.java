@@ -419,8 +419,10 @@ public final class ProduceApi implements Api<ProduceRequest> {
       private long position;
       private int resends;
 
-      /** Null unless the batch is numbered, and of no transaction. */
-      private ProducerSession.@Nullable Numbers numbers;
+      // These are kept after the batch's bytes have been let go.
+      private long producerId;
+      private int nextSequence;
+      private boolean mayBeRenumbered;
 
       /** Still null if the connection is dismissed before the outcome is known. */
       private @Nullable Errors error;
@@ -522,11 +524,9 @@ public final class ProduceApi implements Api<ProduceRequest> {
         }
         resends = producer.arrived(partitionId(), position);
         call.publishedTo(partitionId());
-        if (header().hasProducerId() && within == null) {
-          numbers =
-              new ProducerSession.Numbers(
-                  header().producerId(), header().producerEpoch(), header().lastSequence() + 1);
-        }
+        producerId = header().producerId();
+        nextSequence = header().lastSequence() + 1;
+        mayBeRenumbered = header().hasProducerId() && within == null;
         BatchSender sender = producer.senderOf(partitionId(), header());
         return call.shows(Quirk.REUSES_NUMBERS) && header().hasProducerId()
             ? sender.reusingNumbers()
@@ -551,7 +551,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
 
       @Override
       protected void onOutcome(Outcome given) {
-        Outcome outcome = numbers == null ? given : producer.review(given, partitionId(), numbers);
+        Outcome outcome = mayBeRenumbered ? producer.review(given, partitionId(), producerId, position, nextSequence) : given;
         // That error makes a client abort its transaction, and number from 0 in a new epoch.
         Errors error =
             within != null && (outcome instanceof Outcome.Used || outcome instanceof Outcome.Reused)

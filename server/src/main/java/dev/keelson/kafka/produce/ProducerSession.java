@@ -94,22 +94,23 @@ public final class ProducerSession {
         : sender;
   }
 
-  /** A batch's numbers, which are kept after its bytes have been let go. */
-  record Numbers(long producerId, short epoch, int next) {}
-
   /**
    * Tells the connection's {@link Acknowledged} of an outcome. A batch that only seems to be a
    * retry is to be sent again, and is then stored.
+   *
+   * @param position see {@link RetryDetector#position}
+   * @param after the sequence number after the batch's last
    */
-  Outcome review(Outcome outcome, long partitionId, Numbers batch) {
-    if (batch.producerId != id) {
+  Outcome review(Outcome outcome, long partitionId, long producerId, long position, int after) {
+    short epoch = (short) (position >>> 32);
+    if (producerId != id) {
       return outcome;
     } else if (outcome instanceof Outcome.Saved || outcome instanceof Outcome.Duplicate) {
       acknowledged = acknowledged == null ? new Acknowledged() : acknowledged;
-      acknowledged.note(partitionId, batch.epoch, batch.next);
+      acknowledged.note(partitionId, epoch, (int) position, after);
     } else if (outcome instanceof Outcome.Used(int next)
         && acknowledged != null
-        && acknowledged.vouchFor(partitionId, batch.epoch, next)) {
+        && acknowledged.vouchFor(partitionId, epoch, next)) {
       return new Outcome.Refused(Outcome.Reason.OVERLOADED);
     }
     return outcome;
