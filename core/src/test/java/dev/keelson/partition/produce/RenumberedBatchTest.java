@@ -70,7 +70,9 @@ class RenumberedBatchTest {
       answer(send(0, sequence, 1, "b"));
     }
 
-    assertThat(answer(send(1, 0, 1, "a"))).as("a renumbered retry").isInstanceOf(Outcome.Used.class);
+    assertThat(answer(send(1, 0, 1, "a")))
+        .as("a renumbered retry")
+        .isInstanceOf(Outcome.Used.class);
   }
 
   private List<Outcome> send(int epoch, int sequence, long timeMillis, String... texts) {

@@ -551,7 +551,10 @@ public final class ProduceApi implements Api<ProduceRequest> {
 
       @Override
       protected void onOutcome(Outcome given) {
-        Outcome outcome = mayBeRenumbered ? producer.review(given, partitionId(), producerId, position, nextSequence) : given;
+        Outcome outcome =
+            mayBeRenumbered
+                ? producer.review(given, partitionId(), producerId, position, nextSequence)
+                : given;
         // That error makes a client abort its transaction, and number from 0 in a new epoch.
         Errors error =
             within != null && (outcome instanceof Outcome.Used || outcome instanceof Outcome.Reused)
