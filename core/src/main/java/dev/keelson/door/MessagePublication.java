@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -36,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  *   <li>A {@link Survey} finds which numbers are used, and that none is left out.
  *   <li>Messages with used numbers are compared with their originals.
  *   <li>After a recovery or a restore, a {@link LossAudit} finds whether earlier ones were lost.
- *   <li>What may be a {@link ForgottenRetry} is refused.
  *   <li>The rest are stored, in each partition one piece at a time. The piece with the highest
  *       number goes last, so whoever finds that number knows that all before it are saved.
  * </ol>
@@ -64,7 +62,6 @@ public abstract class MessagePublication extends Publication {
   private boolean isOver;
   private boolean isAudited;
   private boolean hasLookedForReuse;
-  private boolean hasLookedForForgottenRetry;
 
   /** Some of the messages could not be compared, so they cannot be called saved. */
   private boolean hasUncompared;
@@ -249,8 +246,6 @@ public abstract class MessagePublication extends Publication {
       lookForGap();
     } else if (mayReuse(unsent.getFirst()) && unsent.stream().noneMatch(Piece::isQuestion)) {
       lookForReuse(unsent.getFirst());
-    } else if (mayRetryWhatIsForgotten()) {
-      lookForForgottenRetry();
     } else if (isAuditDue && unsent.stream().noneMatch(Piece::isQuestion)) {
       lookForLostNumbers();
     } else {
@@ -346,36 +341,6 @@ public abstract class MessagePublication extends Publication {
     // With no sign of an earlier number, a new device does not wait for a partition that is down.
     survey()
         .ask(isDoubted(piece) ? survey().allHomes() : survey().homesThatAreUp(), isEnough, then);
-  }
-
-  /** Whether a {@link ForgottenRetry} is possible, and has yet to be looked for. */
-  private boolean mayRetryWhatIsForgotten() {
-    return hasLookedForReuse
-        && !hasLookedForForgottenRetry
-        && stored == 0
-        && survey().highestNext() > 0
-        && survey().mayAskAnything()
-        && unsent.stream().noneMatch(Piece::isQuestion)
-        && forgetfulHome().isPresent();
-  }
-
-  private Optional<Home> forgetfulHome() {
-    return unsent.stream().map(Piece::home).filter(survey()::mayHaveForgotten).findFirst();
-  }
-
-  private void lookForForgottenRetry() {
-    awaitSurvey();
-    hasLookedForForgottenRetry = true;
-    var retry = new ForgottenRetry(survey(), forgetfulHome().orElseThrow(), MAX_MESSAGES);
-    Runnable then =
-        () -> {
-          if (retry.hasSkipped()) {
-            end(new Outcome.Used(retry.next()));
-          } else {
-            plan();
-          }
-        };
-    retry.run(ifAnswered(then));
   }
 
   /** The producer must not be sent past a message that can still be stored. */

@@ -26,7 +26,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
@@ -349,18 +348,6 @@ final class Survey {
             numbersTo((_, has) -> found.add(has)),
             isFound,
             _ -> done.accept(isFound.getAsBoolean()))
-        .askMore();
-  }
-
-  /** {@code done} gets the refusal if the home has given {@code taker} no answer. */
-  void askOne(
-      Home home, ProducerQuestion question, IntConsumer taker, Consumer<@Nullable Refusal> done) {
-    new Round(
-            List.of(home),
-            question,
-            numbersTo((_, value) -> taker.accept(value)),
-            () -> false,
-            done)
         .askMore();
   }
 

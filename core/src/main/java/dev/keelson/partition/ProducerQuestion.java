@@ -16,10 +16,9 @@ public record ProducerQuestion(Kind kind, int number) {
       new ProducerQuestion(Kind.MOST_MESSAGES, NO_NUMBER);
   public static final ProducerQuestion LEAST_MESSAGES =
       new ProducerQuestion(Kind.LEAST_MESSAGES, NO_NUMBER);
-  public static final ProducerQuestion IS_IDLE = new ProducerQuestion(Kind.IS_IDLE, NO_NUMBER);
 
   /**
-   * The answer is a {@link ProducerAnswer.Value}, unless a kind says otherwise. The last three need
+   * The answer is a {@link ProducerAnswer.Value}, unless a kind says otherwise. The last one needs
    * feature level 7.
    */
   public enum Kind {
@@ -46,19 +45,7 @@ public record ProducerQuestion(Kind kind, int number) {
     MESSAGES_FROM,
 
     /** 1 if a message with the number is found, and else 0. The producer must have passed it. */
-    HAS_NUMBER,
-
-    /**
-     * 1 if the producer has not written here for half the time for which producers are kept, and
-     * else 0. Partitions measure that time apart, so the other half is a margin.
-     */
-    IS_IDLE,
-
-    /**
-     * Gives the producer this next number, unless it is in the partition's memory. The answer is
-     * its next number afterwards.
-     */
-    SKIP_TO
+    HAS_NUMBER
   }
 
   /** Whether the answer needs a search of the log, and not just what is in memory. */

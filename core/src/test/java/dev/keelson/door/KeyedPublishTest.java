@@ -577,49 +577,11 @@ class KeyedPublishTest {
     return requests;
   }
 
-  @ParameterizedTest(name = "the last request has {0} messages")
-  @ValueSource(ints = {1, 2})
-  void aLastMessageIsNotStoredAgainThoughOnlyItsPartitionHasForgottenItsDevice(int messages) {
-    String[] texts = {keyIn(1, 0) + "=kept", keyIn(0, 0) + "=expired"};
-    String[] last = Arrays.copyOfRange(texts, 2 - messages, 2);
-    startWithProducersKeptForTwoMinutes();
-    if (messages == 1) {
-      stream.connect(1).publish(0, texts[0]);
-    }
-    stream.connect(1).publish(2 - messages, last);
-    stream.cluster.trimBefore(stream.topic().partitionId(0), 1);
-    stream.cluster.runFor(seconds(130));
-    dropAllFromMemoryIn(0);
-    var used = new Outcome.Used(1 + MessagePublication.MAX_MESSAGES);
-
-    assertThat(stream.connect(2).publish(2 - messages, last)).isEqualTo(used);
-    stream.cluster.nodes().forEach(SimNode::restart);
-    stream.cluster.awaitReady().runFor(seconds(5));
-    assertThat(stream.connect(3).publish(2 - messages, last)).isEqualTo(used);
-
-    assertThat(stream.connect(1).publish(used.next(), keyIn(2, 0) + "=a")).isEqualTo(new Saved(0));
-    String text = keyIn(0, 0) + "=b";
-    assertThat(stream.connect(2).publish(used.next() + 1, text)).isEqualTo(new Saved(1));
-    assertThat(stream.connect(3).publish(used.next() + 1, text)).isEqualTo(new Duplicate(1));
-    assertThat(stream.connect(3).publish(1, texts[1])).isEqualTo(new Outcome.Used(used.next() + 2));
-  }
-
-  @Test
-  void aForgottenLastMessageIsNotStoredAgainInAStreamThatWasOnceRecovered() {
-    startWithProducersKeptForTwoMinutes();
-    recoverFromNodeThree();
-    forgetOnlyTheSecondOfTwoMessages();
-
-    assertThat(stream.connect(2).publish(1, keyIn(0, 0) + "=expired"))
-        .isInstanceOf(Outcome.Used.class);
-  }
-
   @Test
   @KnownBug(id = "VS1", failsWith = "the answer to the retry")
-  void aLastMessageThatWasForgottenBeforeARecoveryIsNotStoredAgain() {
+  void aLastMessageThatOnlyItsPartitionHasForgottenIsNotStoredAgain() {
     startWithProducersKeptForTwoMinutes();
     forgetOnlyTheSecondOfTwoMessages();
-    recoverFromNodeThree();
 
     assertThat(stream.connect(2).publish(1, keyIn(0, 0) + "=expired"))
         .as("the answer to the retry")
@@ -632,6 +594,20 @@ class KeyedPublishTest {
     stream.cluster.trimBefore(stream.topic().partitionId(0), second.offset() + 1);
     stream.cluster.runFor(seconds(130));
     dropAllFromMemoryIn(0);
+  }
+
+  /** A device may take a retry that gets {@code sequence-used} for saved, and drop it. */
+  @Test
+  void anIdleDevicesNewMessageIsStoredByAPartitionThatHasForgottenOthers() {
+    startWithProducersKeptForTwoMinutes();
+    stream.connect(1).send(Numbering.of("user", "van", 0), List.of(keyIn(0, 0) + "=old"), _ -> {});
+    stream.cluster.runFor(seconds(70));
+    stream.connect(1).publish(0, keyIn(1, 0) + "=evening");
+    stream.cluster.runFor(seconds(70));
+    stream.cluster.trimBefore(stream.topic().partitionId(0), 1);
+    dropAllFromMemoryIn(0);
+
+    assertThat(stream.connect(2).publish(1, keyIn(0, 0) + "=morning")).isEqualTo(new Saved(1));
   }
 
   @Test
@@ -655,10 +631,10 @@ class KeyedPublishTest {
     return IntStream.rangeClosed(1, Integer.getInteger("keyed.seeds", 2));
   }
 
-  /** It gives up a message that is refused after a lost answer, so nothing may be stored twice. */
+  /** It retries only what has not expired, since the rest can be stored again (VS1). */
   @ParameterizedTest
   @MethodSource("seeds")
-  void aDeviceThatPartitionsKeepForgettingIsAlwaysToldAndAlwaysGetsOn(int seed) {
+  void aDeviceThatPartitionsKeepForgettingAlwaysGetsOn(int seed) {
     var random = new SplittableRandom(seed);
     startWithProducersKeptForTwoMinutes();
     var stored = new ArrayList<String>();
@@ -681,7 +657,7 @@ class KeyedPublishTest {
           dropIdleIn(partition);
         }
       }
-      if (first > 0 && random.nextBoolean()) {
+      if (first > 0 && random.nextBoolean() && Arrays.stream(texts).noneMatch(stored::contains)) {
         stream.connect(1 + random.nextInt(3)).publish(first, texts);
       }
     }

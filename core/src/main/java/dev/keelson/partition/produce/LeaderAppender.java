@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -340,13 +341,10 @@ public final class LeaderAppender {
       case SequenceCheck.Repeat repeat ->
           awaitOriginal(publish, new Outcome.Duplicate(repeat.offset()));
       case SequenceCheck.Fenced _ -> publish.refuse(Reason.FENCED);
-      case SequenceCheck.Early _ when mustRestart -> restartAt(0, publish);
+      case SequenceCheck.Early _ when mustRestart -> restartAfter(ProducerCommand.RestartProducer::new, publish);
       case SequenceCheck.Early _
           when finding.lastBatch() == null && othersMayKnow(publish.payload()) ->
-          restartAfter(
-              new ProducerCommand.ForgetProducer(Payload.producerKey(publish.payload())),
-              0,
-              publish);
+          restartAfter(ProducerCommand.ForgetProducer::new, publish);
       case SequenceCheck.Early(int expected) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
       case SequenceCheck.Overlap(int expected)
@@ -413,25 +411,16 @@ public final class LeaderAppender {
   /** The answer describes the whole log, so it waits until that has committed. */
   private void answer(ProducerQuestion question, PendingProduce publish, Finding finding) {
     ByteBuffer payload = publish.payload();
-    PartitionState state = replica.state();
-    if (question.kind() != ProducerQuestion.Kind.SKIP_TO
-        || !state.producers().isOfNewProducer(payload)) {
-      state.setTime(replica.log().serviceMillis());
-      ProducerAnswer answer =
-          state
-              .producers()
-              .answer(
-                  question,
-                  Payload.producerKey(payload),
-                  finding.lastBatch(),
-                  finding.mayLackLaterBatches(replica, payload),
-                  producers.keptMillis());
-      await(replica.log().lastIndex(), publish, QuestionCodec.outcomeOf(answer));
-    } else if (admit(payload)) {
-      restartAt(question.number(), publish);
-    } else {
-      publish.refuse(Reason.TOO_MANY_PRODUCERS);
-    }
+    ProducerAnswer answer =
+        replica
+            .state()
+            .producers()
+            .answer(
+                question,
+                Payload.producerKey(payload),
+                finding.lastBatch(),
+                finding.mayLackLaterBatches(replica, payload));
+    await(replica.log().lastIndex(), publish, QuestionCodec.outcomeOf(answer));
   }
 
   /**
@@ -542,22 +531,18 @@ public final class LeaderAppender {
         && replica.state().producers().isOfNewProducer(payload);
   }
 
-  private void restartAt(int next, PendingProduce publish) {
-    long key = Payload.producerKey(publish.payload());
-    restartAfter(new ProducerCommand.RestartProducer(key, next), next, publish);
-  }
-
   /**
-   * The producer will number its new messages from {@code next}, and a later leader that still knew
+   * The producer will number its new messages from 0, and a later leader that still knew
    * it would take them for duplicates.
    */
-  private void restartAfter(PartitionCommand command, int next, PendingProduce publish) {
+  private void restartAfter(LongFunction<PartitionCommand> commandForKey, PendingProduce publish) {
     if (listener.isOutOfSpace(publish.payload().remaining())) {
       publish.refuse(Reason.DISK_FULL);
       return;
     }
+    PartitionCommand command = commandForKey.apply(Payload.producerKey(publish.payload()));
     long index = replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
-    await(index, publish, new Outcome.OutOfSequence(next));
+    await(index, publish, new Outcome.OutOfSequence(0));
   }
 
   /** Takes room for a new producer, and has the log say whose it is. False if there is none. */

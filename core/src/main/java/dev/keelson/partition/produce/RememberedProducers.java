@@ -252,10 +252,6 @@ public final class RememberedProducers {
     }
   }
 
-  long keptMillis() {
-    return room.keptMillis();
-  }
-
   private void forgetIdleIfShort(Replica replica) {
     PartitionState state = replica.state();
     Assignment assignment = replica.assignment();

@@ -29,10 +29,10 @@ public sealed interface ProducerCommand extends PartitionCommand {
   record ProducersOf(int user) implements ProducerCommand {}
 
   /**
-   * This self-named producer's next number is {@code next}, whatever the log has of it, unless it
+   * This self-named producer's next number is 0, whatever the log has of it, unless it
    * is in memory. It needs feature level 7.
    */
-  record RestartProducer(long key, int next) implements ProducerCommand {}
+  record RestartProducer(long key) implements ProducerCommand {}
 
   @Override
   default ByteBuffer encode() {
@@ -43,8 +43,8 @@ public sealed interface ProducerCommand extends PartitionCommand {
       case ForgetIdle(ForgottenBelow below) ->
           PartitionCommand.of(
               6, new Encoder().number(below.issued()).number(below.selfNamed()).end());
-      case RestartProducer(long key, int next) ->
-          PartitionCommand.of(45, new Encoder().bits(key).number(next).end());
+      case RestartProducer(long key) ->
+          PartitionCommand.of(45, new Encoder().bits(key).end());
     };
   }
 
@@ -54,7 +54,7 @@ public sealed interface ProducerCommand extends PartitionCommand {
       case 4 -> new ProducersOf(Math.clamp(in.bits(), 0, BatchSender.MAX_USER));
       case 5 -> new ForgetProducer(in.bits());
       case 6 -> in.end(new ForgetIdle(new ForgottenBelow(in.number(), in.number())));
-      case 45 -> in.end(new RestartProducer(in.bits(), Math.max(0, in.integer())));
+      case 45 -> in.end(new RestartProducer(in.bits()));
       default -> null;
     };
   }

@@ -103,8 +103,8 @@ public final class ProducerSection implements Section {
       }
       case ProducerCommand.ForgetProducer(long key) ->
           new Change(() -> forgettingIndex = index, () -> saved().forget(key));
-      case ProducerCommand.RestartProducer(long key, int next) ->
-          Change.onCommit(() -> saved().restart(key, next, log.endOffset()));
+      case ProducerCommand.RestartProducer(long key) ->
+          Change.onCommit(() -> saved().restart(key, log.endOffset()));
       case ProducerCommand.ProducersOf(int user) -> Change.onCommit(() -> saved().declare(user));
     };
   }
@@ -335,14 +335,12 @@ public final class ProducerSection implements Section {
    *
    * @param recalled the producer's last batch from before it left memory
    * @param mayLackLater whether the partition may have forgotten later batches
-   * @param keptMillis for how long an idle producer is remembered
    */
   public ProducerAnswer answer(
       ProducerQuestion question,
       long key,
       @Nullable ByteBuffer recalled,
-      boolean mayLackLater,
-      long keptMillis) {
+      boolean mayLackLater) {
     indexUncommitted();
     Producer producer = recalled == null ? inLog(key) : Producer.endingWith(recalled);
     int next = producer == null ? 0 : producer.next();
@@ -359,10 +357,6 @@ public final class ProducerSection implements Section {
       }
       case MOST_MESSAGES -> new ProducerAnswer.Value(saved().mostMessagesOf(key));
       case LEAST_MESSAGES -> new ProducerAnswer.Value(saved().leastMessagesOf(key));
-      case IS_IDLE ->
-          new ProducerAnswer.Value(
-              newestUncommitted(key) == null && saved().isIdle(key, keptMillis / 2) ? 1 : 0);
-      case SKIP_TO -> new ProducerAnswer.Value(next); // The leader has found it in memory.
       case MESSAGES_FROM, HAS_NUMBER ->
           throw new IllegalArgumentException(question + " needs the log");
     };

@@ -347,9 +347,9 @@ final class ProducerStates {
   }
 
   /** Adds a row with an empty last batch for a self-named producer, unless it has a row. */
-  void restart(long key, int next, long offset) {
+  void restart(long key, long offset) {
     if (rowOf(key) < 0) {
-      record(key, true, 0, (short) 0, next, 0, offset);
+      record(key, true, 0, (short) 0, 0, 0, offset);
     }
   }
 
@@ -481,12 +481,6 @@ final class ProducerStates {
       }
     }
     return oldestSeconds < nowSeconds - idleSeconds - idleSeconds / 24 ? below : 0;
-  }
-
-  /** True too for a producer that is not in memory. */
-  boolean isIdle(long key, long idleMillis) {
-    int row = rowOf(key);
-    return row < 0 || 1000L * (nowSeconds - cell(row, SECONDS)) > idleMillis;
   }
 
   int countKeptBy(ForgottenBelow below) {

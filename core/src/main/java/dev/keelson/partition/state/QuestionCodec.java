@@ -39,8 +39,6 @@ public final class QuestionCodec {
       case NEXT -> 4;
       case LEAST_MESSAGES -> 5;
       case HAS_NUMBER -> 6;
-      case IS_IDLE -> 7;
-      case SKIP_TO -> 8;
     };
   }
 
