@@ -34,7 +34,23 @@ Gone with it: the survey of hidden partitions at each SUBSCRIBE and its two limi
 | A cursor in every hidden partition, as in live ones | Exact, but a day's deleted streams would fill each `#` session, and one that is down would refuse every SUBSCRIBE. |
 | Go on writing a milestone at each change of rules | It costs an entry in each busy partition for ever, for sessions of 0.5.0 that have yet to return. |
 
-**What is left.** With no opening (a topic rule, a merge, a grant after the upgrade), timestamps decide. A batch that is dated ahead brings older ones again. Batches that are dated before the moment are left out until the first that is not.
-The node dates what comes by MQTT, so this takes a producer with a wrong clock. Nothing in a log tells such a message from an old one. The guide states it.
+## Timestamps skipped messages
+
+Found by a model on real nodes, before the release. A topic rule, a merge and a grant after the upgrade made no opening, so timestamps alone decided. A command that was stored after the change, and dated before the subscription, was never sent.
+That takes no wrong clock, since an HTTP message's `timestamp` is its event's time. 0.5.0 had delivered it after a grant.
+
+Each of those now makes an opening (`LastOpening`), which a leader notes before its next batch:
+
+| change | opening |
+|---|---|
+| a topic rule | A node that starts with another digest than the metadata has puts its own there, once. |
+| a merge | The controller records one with it. |
+| a grant below level 7 | Each change of the accounts, much as in 0.5.0, whose nodes read these too. |
+| a grant at level 7 | The raise is one opening for them all, since only 0.5.0 saves a subscription that a grant can widen. |
+
+So a new cluster pays one entry for each busy partition at each change of topic rules, and nothing for a grant. The logs' ages would not do: they are known only for whole segments.
+
+**What is left.** Timestamps decide for what was stored before the opening. A batch that is dated ahead comes, with all after it (**open**). One that was stored between the subscription and the change, and is dated earlier, may not.
+Below level 7 a topic rule and a merge make no opening, and a partition keeps only its last 16.
 
 Tests: `MqttGrantTest`, `MqttLostStreamsTest`.

@@ -62,6 +62,7 @@ public final class MqttBroker {
     this.parts = parts;
     Loop control = parts.control();
     topics = settings.topics();
+    new RulesAnnouncement(control, parts.cluster(), topics).start();
     var creator = new StreamCreator(control, parts.cluster(), settings.newStreamPartitions());
     Loops loops = control.loops();
     Accounts accounts = parts.accounts();

@@ -10,6 +10,7 @@ public enum Feature {
   LATE_WRITES(7, "a late write of kafkajs cannot be committed, and an abort hangs no older client"),
   HIDDEN_STREAMS(7, "with an archive, a deleted stream keeps its replicas until its grace ends"),
   SHARED_LOSSES(7, "a node that finds that the bucket has lost objects has all nodes check theirs"),
+  OPENINGS(7, "a new topic rule or a merge skips no MQTT message, whatever its timestamp"),
   REQUIRED_IF_MATCH(7, "an HTTP change that deletes or replaces something needs If-Match"),
   SPARES(7, "a bad replica has a spare within seconds"),
   RECOVERED_PARTICIPANTS(

@@ -4,6 +4,7 @@ import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.cluster.placement.Placer.USUAL_REPLICAS;
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
@@ -804,6 +805,8 @@ final class ControllerLogic {
   private Verdict changeValue(String key, Change change) {
     if (AccountKeys.userOf(key) != null) {
       deletions.accountChanged();
+    } else if (ValueFamily.TOPIC_RULES.owns(key)) {
+      LastOpening.recordIn(delta);
     }
     return done(change);
   }

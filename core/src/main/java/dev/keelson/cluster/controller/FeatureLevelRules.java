@@ -2,6 +2,7 @@ package dev.keelson.cluster.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.PausedCleanup;
@@ -48,6 +49,9 @@ final class FeatureLevelRules {
       }
     } else if (level.isRising() && delta.committed().unpreparedNodes().isEmpty()) {
       settleAt(level.target());
+      if (level.target() == Feature.OPENINGS.level()) {
+        LastOpening.recordIn(delta);
+      }
       if (Migration.isFromBeforeGrants(delta.committed())) {
         delta.add(delta.committed().cleanupGrantedToAll(delta.version()));
       }

@@ -2,6 +2,8 @@ package dev.keelson.cluster.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.schema.Feature;
+import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.History;
@@ -103,6 +105,9 @@ final class HistoryMerge {
 
   private void finish() {
     listOtherChanges();
+    if (!report.isEmpty() && ours.isOn(Feature.OPENINGS)) {
+      LastOpening.recordIn(delta);
+    }
     if (!report.isEmpty()) {
       delta.add(MergeReport.FAMILY.put(delta.version(), MergeReport.of(delta.version(), report)));
     }

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.controller.ControllerClient;
@@ -144,7 +145,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     Metadata metadata = cluster.metadata();
     Topic topic = metadata.topicOf(partitionId);
     return new Milestone(
-        0, topic == null || topic.earlierCounts().isEmpty() ? 0 : topic.partitions());
+        LastOpening.versionFor(partitionId, metadata), topic == null || topic.earlierCounts().isEmpty() ? 0 : topic.partitions());
   }
 
   @Override

@@ -164,6 +164,14 @@ public final class ValueFamily<V> {
   public static final ValueFamily<Long> LAST_RENAMING =
       of("last-renaming", Codec.LONG, MergeRule.NOTE);
 
+  /** The digest of the last new {@code --mqtt-rules} with which a node has started. */
+  public static final ValueFamily<Long> TOPIC_RULES =
+      of("topic-rules", Codec.LONG, MergeRule.OF_ONE_HISTORY);
+
+  /** A {@link LastOpening}. */
+  static final ValueFamily<ByteBuffer> LAST_OPENING =
+      of("last-opening", Codec.BYTES, MergeRule.OF_ONE_HISTORY);
+
   /** Only release 0.5.0 wrote this, to make a new version. */
   static final ValueFamily<Long> KEPT_COMMITS =
       of("kept-commits", Codec.LONG, MergeRule.OF_ONE_HISTORY);

@@ -6,8 +6,8 @@ import dev.keelson.schema.Encoder;
 /**
  * What a partition's leader knows of its stream.
  *
- * @param version of the metadata, if the stream may just have been opened to saved subscriptions,
- *     and else 0. A restore does that. Release 0.5.0 also notes each change of the access rules.
+ * @param version of the metadata at which the stream may last have been opened to saved
+ *     subscriptions, as by a restore or by new rules, or 0
  * @param partitions how many the stream has, or 0 if its keys have never moved between them
  */
 public record Milestone(long version, int partitions) {

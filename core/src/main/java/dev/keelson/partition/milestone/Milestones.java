@@ -20,19 +20,27 @@ public record Milestones(List<Opening> openings, List<Growth> growths) {
   public record Growth(long offset, int partitions) {}
 
   public boolean lack(Milestone milestone) {
+    return lackOpeningOf(milestone) || lackGrowthOf(milestone);
+  }
+
+  private boolean lackOpeningOf(Milestone milestone) {
+    return milestone.version() > (openings.isEmpty() ? 0 : openings.getLast().version);
+  }
+
+  private boolean lackGrowthOf(Milestone milestone) {
     return milestone.partitions() > (growths.isEmpty() ? 0 : growths.getLast().partitions);
   }
 
   public Milestones with(Milestone milestone, long offset) {
     var allOpenings = new ArrayList<>(openings);
     var allGrowths = new ArrayList<>(growths);
-    if (milestone.version() > (openings.isEmpty() ? 0 : openings.getLast().version)) {
+    if (lackOpeningOf(milestone)) {
       allOpenings.add(new Opening(offset, milestone.version()));
     }
     if (allOpenings.size() > MAX_OPENINGS) {
       allOpenings.removeFirst();
     }
-    if (lack(milestone)) {
+    if (lackGrowthOf(milestone)) {
       allGrowths.add(new Growth(offset, milestone.partitions()));
     }
     return new Milestones(List.copyOf(allOpenings), List.copyOf(allGrowths));

@@ -8,6 +8,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.schema.Feature;
+import dev.keelson.schema.Release;
+import dev.keelson.KnownBug;
 import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
@@ -37,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,12 +48,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What subscriptions bring when rules change, and what becomes of those that 0.5.0 has saved. */
 class MqttGrantTest {
-  private final Simulation cluster;
-  private final SimMqtt mqtt;
+  private Simulation cluster;
+  private SimMqtt mqtt;
+  private int maxLevel = Feature.LEVELS.max();
 
-  MqttGrantTest() {
+  @BeforeEach
+  void start() {
     cluster =
         Simulation.setup(3)
+            .releases(_ -> Release.ofThisBuild("simulated").limitedTo(maxLevel))
             .archive(bucket -> bucket.graceNanos = Nanos.seconds(600))
             .archive(true)
             .start()
@@ -524,6 +531,53 @@ class MqttGrantTest {
     produce("orders", "new", 0);
 
     assertThat(truck(3).takeAll()).containsExactly("PUBLISH fleet/7/orders new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fleet/7/orders", "$share/g/fleet/7/orders"})
+  void aNewTopicRuleSkipsNoCommandThatIsDatedInThePast(String filter) {
+    change(StoredAccounts.put(reading("*")));
+    produce("orders", "old", 0);
+    truck(2).subscribe(1, filter).leave();
+
+    mapOrders();
+    produce("orders", "owed", -60_000);
+
+    assertThat(truck(3).takeAll()).containsExactly("PUBLISH fleet/7/orders owed");
+  }
+
+  @Test
+  @KnownBug(id = "MT1", failsWith = "what the session gets")
+  void aNewTopicRuleReplaysNoCommandThatIsDatedAhead() {
+    change(StoredAccounts.put(reading("*")));
+    produce("orders", "old", 60_000);
+    truck(2).subscribe(1, "fleet/7/orders").leave();
+
+    mapOrders();
+
+    assertThat(truck(3).takeAll()).as("what the session gets").isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"+/7,6", "+/7,7", "$share/g/+/7,6", "$share/g/+/7,7"})
+  void aGrantAfterTheUpgradeSkipsNoCommandThatIsDatedInThePast(String filter, int level) {
+    maxLevel = 6;
+    start();
+    produce("payroll", "old", 0);
+    saveAsOldRelease(filter);
+    if (level == 7) {
+      maxLevel = 7;
+      cluster.nodes().forEach(SimNode::restart);
+      cluster.runFor(Nanos.seconds(12));
+      change(new Command.SetFeatureLevel(7));
+      cluster.await("the raise", () -> cluster.metadata().isOn(Feature.OPENINGS));
+    }
+
+    change(StoredAccounts.put(reading("*/7")));
+    produce("payroll", "owed", -60_000);
+    cluster.runFor(Nanos.seconds(7));
+
+    assertThat(truck(2).takeAll()).containsExactly("PUBLISH payroll/7 owed");
   }
 
   private void mapOrders() {

@@ -169,6 +169,17 @@ class MqttLostStreamsTest {
         .contains("PUBLISH orders/7 after the merge");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"orders/#", "$share/g/orders/#"})
+  void aMergeSkipsNoMessageThatIsDatedInThePast(String filter) {
+    SimMqtt mqtt =
+        loseAndMergeOrders(lacking -> lacking.resume(4, "van", 9).subscribe(1, filter).leave());
+    mqtt.cluster.runFor(seconds(12));
+
+    assertThat(mqtt.resume(4, "van", 9).takeAll())
+        .containsExactly("PUBLISH orders/7 after the merge");
+  }
+
   private static SimMqtt loseAndMergeOrders(Consumer<SimMqtt> whileLacking) {
     Simulation cluster = Simulation.setup(6).start().awaitReady();
     var mqtt = new SimMqtt(cluster);
@@ -195,7 +206,7 @@ class MqttLostStreamsTest {
     cluster.await("the merge", () -> cluster.node(4).metadata().topic("orders") != null);
     operator.awaitWhole();
     operator.resumeCleanup(cluster.node(4));
-    mqtt.publish("orders/7", "after the merge");
+    mqtt.produce("orders", new SimpleRecord(1, "7".getBytes(UTF_8), "after the merge".getBytes(UTF_8)));
     return mqtt;
   }
 
