@@ -39,7 +39,8 @@ final class RulesAnnouncement {
     Metadata metadata = cluster.metadata();
     if (!metadata.isOn(Feature.OPENINGS)) {
       start();
-    } else if (digest != requireNonNullElse(TOPIC_RULES.get(metadata, ONLY), TopicMap.DEFAULT.digest())) {
+    } else if (digest
+        != requireNonNullElse(TOPIC_RULES.get(metadata, ONLY), TopicMap.DEFAULT.digest())) {
       var put = new Command.PutValue(TOPIC_RULES.key(ONLY), TOPIC_RULES.encode(digest), false);
       cluster.submit(Actor.KEELSON, put, _ -> start());
     }

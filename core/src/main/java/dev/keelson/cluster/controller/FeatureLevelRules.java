@@ -2,12 +2,12 @@ package dev.keelson.cluster.controller;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.FeatureLevel;
+import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Verdict;

@@ -2,14 +2,13 @@ package dev.keelson.cluster.controller;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.schema.Feature;
-import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
@@ -25,6 +24,7 @@ import dev.keelson.loop.Steps;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.Assignment.Spare;
 import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,12 +1,12 @@
 package dev.keelson.cluster.member;
 
-import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.gossip.Gossip;
 import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
@@ -145,7 +145,8 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     Metadata metadata = cluster.metadata();
     Topic topic = metadata.topicOf(partitionId);
     return new Milestone(
-        LastOpening.versionFor(partitionId, metadata), topic == null || topic.earlierCounts().isEmpty() ? 0 : topic.partitions());
+        LastOpening.versionFor(partitionId, metadata),
+        topic == null || topic.earlierCounts().isEmpty() ? 0 : topic.partitions());
   }
 
   @Override

@@ -17,7 +17,8 @@ public record LastOpening(long version, long nextPartitionId) {
 
   /** Makes the delta's version the last opening. It needs {@link Feature#OPENINGS}. */
   public static void recordIn(MetadataDelta delta) {
-    delta.add(FAMILY.put(ValueFamily.ONLY, new LastOpening(delta.version(), delta.nextPartitionId())));
+    delta.add(
+        FAMILY.put(ValueFamily.ONLY, new LastOpening(delta.version(), delta.nextPartitionId())));
   }
 
   /**

@@ -341,7 +341,8 @@ public final class LeaderAppender {
       case SequenceCheck.Repeat repeat ->
           awaitOriginal(publish, new Outcome.Duplicate(repeat.offset()));
       case SequenceCheck.Fenced _ -> publish.refuse(Reason.FENCED);
-      case SequenceCheck.Early _ when mustRestart -> restartAfter(ProducerCommand.RestartProducer::new, publish);
+      case SequenceCheck.Early _ when mustRestart ->
+          restartAfter(ProducerCommand.RestartProducer::new, publish);
       case SequenceCheck.Early _
           when finding.lastBatch() == null && othersMayKnow(publish.payload()) ->
           restartAfter(ProducerCommand.ForgetProducer::new, publish);
@@ -532,8 +533,8 @@ public final class LeaderAppender {
   }
 
   /**
-   * The producer will number its new messages from 0, and a later leader that still knew
-   * it would take them for duplicates.
+   * The producer will number its new messages from 0, and a later leader that still knew it would
+   * take them for duplicates.
    */
   private void restartAfter(LongFunction<PartitionCommand> commandForKey, PendingProduce publish) {
     if (listener.isOutOfSpace(publish.payload().remaining())) {

@@ -29,8 +29,8 @@ public sealed interface ProducerCommand extends PartitionCommand {
   record ProducersOf(int user) implements ProducerCommand {}
 
   /**
-   * This self-named producer's next number is 0, whatever the log has of it, unless it
-   * is in memory. It needs feature level 7.
+   * This self-named producer's next number is 0, whatever the log has of it, unless it is in
+   * memory. It needs feature level 7.
    */
   record RestartProducer(long key) implements ProducerCommand {}
 
@@ -43,8 +43,7 @@ public sealed interface ProducerCommand extends PartitionCommand {
       case ForgetIdle(ForgottenBelow below) ->
           PartitionCommand.of(
               6, new Encoder().number(below.issued()).number(below.selfNamed()).end());
-      case RestartProducer(long key) ->
-          PartitionCommand.of(45, new Encoder().bits(key).end());
+      case RestartProducer(long key) -> PartitionCommand.of(45, new Encoder().bits(key).end());
     };
   }
 

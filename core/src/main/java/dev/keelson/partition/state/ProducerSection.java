@@ -337,10 +337,7 @@ public final class ProducerSection implements Section {
    * @param mayLackLater whether the partition may have forgotten later batches
    */
   public ProducerAnswer answer(
-      ProducerQuestion question,
-      long key,
-      @Nullable ByteBuffer recalled,
-      boolean mayLackLater) {
+      ProducerQuestion question, long key, @Nullable ByteBuffer recalled, boolean mayLackLater) {
     indexUncommitted();
     Producer producer = recalled == null ? inLog(key) : Producer.endingWith(recalled);
     int next = producer == null ? 0 : producer.next();

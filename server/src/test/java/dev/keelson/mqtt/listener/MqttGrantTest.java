@@ -8,8 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.schema.Feature;
-import dev.keelson.schema.Release;
 import dev.keelson.KnownBug;
 import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Actor;
@@ -31,6 +29,8 @@ import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.raft.Entry;
 import dev.keelson.schema.Encoder;
+import dev.keelson.schema.Feature;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.status.NodeStatus.Notice;

@@ -206,7 +206,8 @@ class MqttLostStreamsTest {
     cluster.await("the merge", () -> cluster.node(4).metadata().topic("orders") != null);
     operator.awaitWhole();
     operator.resumeCleanup(cluster.node(4));
-    mqtt.produce("orders", new SimpleRecord(1, "7".getBytes(UTF_8), "after the merge".getBytes(UTF_8)));
+    mqtt.produce(
+        "orders", new SimpleRecord(1, "7".getBytes(UTF_8), "after the merge".getBytes(UTF_8)));
     return mqtt;
   }
 
