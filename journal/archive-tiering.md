@@ -151,3 +151,8 @@ The machine had four times more work than cores, so its 21, 23 and 24 MB/s settl
 4. A reader gets 1 MB a request, with up to 32 more ahead of it.
 5. Once in each 45 s in which the partition has changed, the leader writes a *restore point*: its state, with the producers and the objects up to that instant. The controller's leader stores the metadata each 15 s.
 6. Once in each period of grace, the leader lists the partition's oldest objects, and deletes the expired ones. Once in 24 it lists them all. An orphan goes once another object has been named in its place.
+
+## The estimate of a month's cost
+
+[The guide's table](../docs/archive.md#what-it-costs) is extrapolated from a run of three nodes at their share of 350,000 messages a second, which made 1,011 PUTs, 1,779 GETs and 45 LISTs in 350 s.
+The GETs are doubled there, for the checks that the bucket has not gone back, which that run lacked.

@@ -128,3 +128,5 @@ The controller takes new partitions only as fast as those before them get leader
 Each node registers how many replicas it can run, and the controller gives it no more. When more than 1,000
 replicas have work at once, they take turns at ticks and at hearing that a link has changed. A node runs at
 most 256 elections at a time. Each shard has an equal part of both limits. The controller's replica waits for neither.
+
+The guide's figures are of `keelson bench scale --streams 13`, which has 250,000 partitions on twelve nodes, and so 62,500 replicas on each. A failover after a crash took 0.5 to 0.6 s, and other clients were held up for 0.2 to 0.3 s.

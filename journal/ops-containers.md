@@ -23,7 +23,7 @@ the zone to the pod, so the manifest uses that, and has no racks before 1.35.
 **Names.** The JVM keeps a looked-up address for 30 s, and a restarted pod has a new one. The launcher now sets 2 s. In `bin/check-image` the cluster was
 well again 2.2 to 3.9 s after each of twelve restarts at a new address, on a busy machine. Its names are in a hosts file, not in DNS.
 
-No engine was at hand. [The guide](../docs/containers.md#what-was-tested) says what was run instead.
+No engine was at hand. [The guide](../docs/containers.md) says what was run instead.
 
 ## What the check covers
 
@@ -34,3 +34,8 @@ that a renewed secret is loaded, and that a Kafka client reads what was publishe
 JSON schemas, and `docker-compose config` (1.29).
 
 The script builds on an empty base, with the machine's own Debian and Temurin 25 in its place. The memory limit is only shown to the node, as a control group's file, and the reading of CPU limits has only a unit test.
+
+## Two things that are left out
+
+The image has no cache for starting sooner, since only the Java that will use a cache can make it.
+The manifests have no job for `keelson init`, since one that ran again after the seeds' volumes were lost could found a second cluster.

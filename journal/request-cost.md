@@ -100,3 +100,8 @@ Without `--security` all clients count as one user.
 | sends HTTP in tiny TLS records | beyond 16 in one read, they wait for [turns](../docs/security.md#unauthenticated-connections), as a stranger's do |
 | sends Kafka requests in tiny TLS records | it is disconnected, if over 256 in one read hold less than 32 bytes on average |
 | sends an HTTP body in tiny chunks, or pipelines requests | it takes turns with others that do, 64 chunks or one request at a time |
+
+## A class under Kafka's name
+
+Kafka's messages keep their keyed lists in a hash table that a client could make take cubic time. So `core` has a class of its own under that table's name,
+`ImplicitLinkedHashMultiCollection`, which is a list, and Keelson's jars come first on a node's class path.

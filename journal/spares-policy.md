@@ -36,7 +36,7 @@ The only stored state is each placement's spares, so a new controller needs noth
 
 ## Figures
 
-These are single runs of real processes on a machine that others kept busy, with a load of 50 to 90 on 32 cores.
+These are single runs of real processes on a busy machine, with a load of 50 to 90 on 32 cores.
 
 | five nodes on five cores, 2,519 replicas on each | |
 |---|---|
