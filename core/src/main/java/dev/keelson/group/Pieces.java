@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a request for many offsets or groups to its coordinator in pieces, each after the previous
- * one's answer, and joins the answers. So no cycle of a control loop is long, and other groups'
- * requests go in between.
+ * one's answer, and joins the answers. So no cycle of a shard is long, and other groups' requests
+ * go in between.
  */
 final class Pieces {
   /** The offsets, or the groups, in one piece: about a millisecond of the coordinator's work. */

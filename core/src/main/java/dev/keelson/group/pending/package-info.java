@@ -1,6 +1,6 @@
 /**
- * Offsets that are committed within transactions. It runs on the control loop, inside a group's
- * coordinator.
+ * Offsets that are committed within transactions. It runs inside a group's coordinator, on that
+ * coordinator's shard.
  */
 @NullMarked
 package dev.keelson.group.pending;
