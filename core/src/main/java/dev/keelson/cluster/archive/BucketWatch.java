@@ -118,11 +118,13 @@ public final class BucketWatch {
 
   /**
    * Whether this node has looked for its objects since then, or reports that it cannot. If not, it
-   * soon does.
+   * soon does. A node that has been removed has none, and never looks.
    */
   boolean requireCheckSince(long sinceNanos) {
     long patienceNanos = ArchiveHealth.RETRIES_BEFORE_REPORT * client.settings().retryNanos();
-    if (checkedSinceNanos >= sinceNanos || client.isDistrustedFor(patienceNanos)) {
+    if (checkedSinceNanos >= sinceNanos
+        || cluster.metadata().node(cluster.self()) == null
+        || client.isDistrustedFor(patienceNanos)) {
       return true;
     }
     checkAtTick = ticks;
