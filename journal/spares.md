@@ -84,3 +84,8 @@ On real processes, one run each of three outside workloads with two faults gave 
 - Two *lost* disks. What a spare lacks is on the two other voters and on the old replica, as far as that had come.
 - The loss of the leader's disk while the other whole voter copies compacted data, if the spare was down or lagging when that copy began. To wait for such a spare would stop all commits, perhaps for good.
 - A compacted stream keeps its tombstones for as long as a spare lacks history.
+
+## What a spare can set off
+
+When a spare ends a stall, its partition's waiting publishes all come at once. In `NeighboursTest`, whose nodes have a very small budget for unanswered publishes, one publish to another stream through the same node then waited 27 ms.
+That test is about the neighbours of a stall that lasts, so it runs without spares. The burst is not paced.

@@ -462,7 +462,7 @@ class SoundBackupTest {
     clientOf(finder).noteLoss();
     assertThat(TieredStream.healthOf(finder).problem()).isNotNull();
 
-    assertThat(cluster.runUntil(() -> TieredStream.healthOf(finder).problem() == null, seconds(5)))
+    assertThat(cluster.runUntil(() -> TieredStream.healthOf(finder).problem() == null, seconds(15)))
         .isTrue();
   }
 

@@ -109,8 +109,10 @@ class NeighboursTest {
     assertThat(shared.store().roomBytes()).as("room").isLessThan(STORE_BYTES / 2);
   }
 
+  /** A spare would end the stall beside which these stories measure the other partitions. */
   private static Simulation start(long unansweredBytes) {
     return Simulation.setup(5)
+        .withoutSpares()
         .store(NeighboursTest::store)
         .unansweredBytes(unansweredBytes)
         .start()
