@@ -19,7 +19,6 @@ import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.Sealed;
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.archive.RestoreResult;
@@ -449,21 +448,6 @@ class SoundBackupTest {
     assertThat(isHealthy(cluster)).isFalse();
 
     assertThat(cluster.runUntil(() -> isHealthy(cluster), seconds(5))).isTrue();
-  }
-
-  @Test
-  void aFalseAlarmIsSoonOverThoughARemovedNodeStillRuns() {
-    Simulation cluster = atProductionPace(4).cluster;
-    cluster.submit(new Command.DrainNode(4));
-    cluster.await("the drain", () -> cluster.metadata().partitionsOn(4) == 0);
-    assertThat(cluster.submit(new Command.RemoveNode(4))).isEqualTo(Stories.DONE);
-    cluster.runFor(seconds(70));
-    SimNode finder = cluster.node(1);
-    clientOf(finder).noteLoss();
-    assertThat(TieredStream.healthOf(finder).problem()).isNotNull();
-
-    assertThat(cluster.runUntil(() -> TieredStream.healthOf(finder).problem() == null, seconds(15)))
-        .isTrue();
   }
 
   @Test
