@@ -7,7 +7,7 @@ A cluster had five only if it was founded with five seeds, and such a cluster of
 |---|---|
 | spares for the controller too | A spare is ordered by the controller, so it could not order its own. |
 | five only at the founding | Most clusters grow from three seeds. |
-| five wherever there are five nodes, and otherwise three | Built, in `ControllerReplicas`. 0.5.0 can run five, so this needs no feature level. |
+| five wherever there are five nodes, and otherwise three | Built, in `ControllerReplicas`. It grows only from level 7. At first it grew in the middle of an upgrade, and after a downgrade 0.5.0, which cannot shrink it, refused to drain any of five nodes. |
 | four on four nodes | They survive no more failures than three, and every commit needs one more disk. |
 
 In the simulator, with the leader's disk frozen and another replica frozen or dead, each of 100 changes of the metadata took under 50 ms (`ControllerReplicasTest`). With three replicas none would commit.

@@ -16,7 +16,7 @@ public enum Feature {
   RECOVERED_PARTICIPANTS(
       7, "after a recovery, a transaction can outlive a change of its coordinator"),
   WIDE_COORDINATORS(
-      7, "groups, transactions and MQTT get five replicas where there are five nodes"),
+      7, "with five nodes, the controller, groups, transactions and MQTT get five replicas"),
   ;
 
   /** The level of the oldest data folders. */

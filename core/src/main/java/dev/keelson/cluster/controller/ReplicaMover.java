@@ -64,6 +64,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   private final Map<Integer, Long> unfitSinceNanos = new HashMap<>();
   private List<Integer> unfit = List.of();
   private List<Integer> stalled = List.of();
+  private int featureLevel;
   private long planAtNanos;
   private long checkAtNanos;
   private ReplicaSizes sizes = ReplicaSizes.UNKNOWN;
@@ -181,6 +182,10 @@ final class ReplicaMover implements TrafficBalancer.Mover {
       replanSoon();
     }
     unfit = unfitNow;
+    if (featureLevel != delta.committed().featureLevel().current()) {
+      featureLevel = delta.committed().featureLevel().current();
+      replanSoon(); // The controller may grow.
+    }
     if (planned.isEmpty()
         && !CoordinatorReplicas.plan(delta.committed(), health::isUp, health::keepsUp).isEmpty()) {
       replanSoon();
