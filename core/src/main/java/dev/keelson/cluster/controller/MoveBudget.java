@@ -77,7 +77,15 @@ final class MoveBudget {
   boolean hasRoomFor(Placement move) {
     return receiversOf(move).stream().allMatch(node -> starts.get(node) < allowedStarts(node))
         && chargesFor(move).keySet().stream()
-            .allMatch(account -> chargedBytes.getOrDefault(account, 0L) < BUDGET_BYTES);
+            .allMatch(account -> bytesAheadIn(account) < BUDGET_BYTES);
+  }
+
+  /** A doubtful node gets no new replica while the moves that keep it use up their budget. */
+  private long bytesAheadIn(Account account) {
+    Lane lane = account.lane();
+    var keeping = new Account(account.node(), new Lane(lane.isRepair(), lane.doubtfulNode(), false));
+    return chargedBytes.getOrDefault(keeping, 0L)
+        + (lane.joinsDoubtfulNode() ? chargedBytes.getOrDefault(account, 0L) : 0);
   }
 
   void start(Placement move) {
