@@ -8,6 +8,8 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,15 +86,28 @@ class ManyFailuresTest {
     load.runFor(REBUILD_AFTER_NANOS);
 
     var moving = new LongSummaryStatistics();
+    var started = new ArrayList<Integer>();
+    var seen = new HashSet<Long>();
     cluster.world.every(
         millis(100),
-        () ->
-            moving.accept(
-                cluster.metadata().placements().stream().filter(Placement::isMoving).count()));
+        () -> {
+          List<Long> now =
+              cluster.metadata().placements().stream()
+                  .filter(Placement::isMoving)
+                  .map(Placement::partitionId)
+                  .toList();
+          moving.accept(now.size());
+          int before = seen.size();
+          if (seen.addAll(now)) {
+            started.add(seen.size() - before);
+          }
+        });
     OpenLoad.Span rebuild = load.runFor(seconds(25));
     report("rebuilding, " + moving.getMax() + " at once", rebuild, load.partitions);
 
     assertThat(load.partitionsOn(rack)).isEmpty();
+    assertThat(started.getFirst()).as("the first moves").isLessThanOrEqualTo(8);
+    assertThat(started).as("moves begun together").allMatch(n -> n < load.partitions.size() / 5);
     assertThat(rebuild.mostLeaderChanges()).isLessThanOrEqualTo(2);
     assertThat(rebuild.acks(load.partitions).maxNanos()).isLessThan(seconds(1));
   }

@@ -817,7 +817,7 @@ class RestartRuleTest extends OnePartition {
   /** The registration of the first boot waits in a paused seed until the second has a record. */
   @Test
   void nodeDoesNotTakeItsEarlierBootForAClone() {
-    cluster = Simulation.setup(5).smallController().start();
+    cluster = Simulation.setup(5).start();
     suspect = cluster.node(4);
     cluster.runFor(seconds(3));
     cluster.node(1).pause();
@@ -855,7 +855,7 @@ class RestartRuleTest extends OnePartition {
 
   /** The limit passes before the node can register. */
   private void rebootWithALimitAndRemoveIt(long inTouchNanos) {
-    Setup setup = Simulation.setup(5).smallController();
+    Setup setup = Simulation.setup(5);
     formWithScansOnOneFourAndFive(setup);
     suspect.cutPower();
     suspect.start();
@@ -932,7 +932,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   void nodeThatHasFoundACloneWaitsForNobodyAtItsNextCleanStart() {
-    formWithScansOnOneFourAndFive(Simulation.setup(5).smallController());
+    formWithScansOnOneFourAndFive(Simulation.setup(5));
     var clone =
         new RecordedStart(
             suspect.store().incarnation(),
@@ -979,7 +979,7 @@ class RestartRuleTest extends OnePartition {
   /** The record of its own reboot is no clone's, however often the process starts again. */
   @Test
   void nodeThatWasOnlyDownWhileAPartitionWasCreatedWaitsForNobody() {
-    cluster = Simulation.setup(5).smallController().start();
+    cluster = Simulation.setup(5).start();
     suspect = cluster.node(4);
     suspect.cutPower();
     suspect.start();
@@ -1023,7 +1023,7 @@ class RestartRuleTest extends OnePartition {
   @ParameterizedTest
   @ValueSource(ints = {300, 600, 1_000, 2_000})
   void firstNodeThatRebootsBeforeTheControllerHasOthersCallsAllThatItKnows(int afterMillis) {
-    cluster = Simulation.setup(12).smallController().seedNodes(1).startUnformed();
+    cluster = Simulation.setup(12).seedNodes(1).startUnformed();
     suspect = cluster.node(1);
     cluster.await("the others", () -> suspect.metadata().nodes().size() == 12);
     cluster.runFor(millis(afterMillis));
@@ -1208,7 +1208,6 @@ class RestartRuleTest extends OnePartition {
   void powerCutDoesNotMakeAClusterWaitForNodesThatItHadAlreadyReplaced() {
     cluster =
         Simulation.setup(5)
-            .smallController()
             .rebuildAfterNanos(seconds(5))
             .start()
             .withStreams("s", 10);
@@ -1349,7 +1348,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   void replicaOfFiveThatHasNoWitnessStopsNothingAndTakesPartOnTheOperatorsWord() {
-    cluster = Simulation.setup(5).smallController().start().withStream("scans", 5);
+    cluster = Simulation.setup(5).start().withStream("scans", 5);
     List<SimNode> followers = cluster.followersOf("scans");
     leader = cluster.leaderOf("scans");
     followers.get(0).cutPower();

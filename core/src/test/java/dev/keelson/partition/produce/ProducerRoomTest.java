@@ -36,7 +36,6 @@ class ProducerRoomTest {
 
   private static Simulation start(int nodes, long keptNanos) {
     return Simulation.setup(nodes)
-        .smallController()
         .maxProducers(100)
         .keepProducersNanos(keptNanos)
         .start();
@@ -205,7 +204,8 @@ class ProducerRoomTest {
    */
   @Test
   void producersThatANodeStillHasOfAPartitionDoNotKeepThatPartitionOut() {
-    cluster = start(5, seconds(600)).withStream("s0").withStream("s1", 1);
+    var setup = Simulation.setup(5).maxProducers(100).keepProducersNanos(seconds(600));
+    cluster = setup.smallController().start().withStream("s0").withStream("s1", 1);
     move(List.of("s0"), 1, 2, 3);
     move(List.of("s1"), 5);
     assertThat(fill("s0", 0)).isGreaterThan(50);
