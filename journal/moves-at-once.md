@@ -43,4 +43,5 @@ The last column is `ManyFailuresTest`, where a third of 30 simulated nodes are l
 ## A drain's estimate
 
 It divided the bytes left by their rate so far, and said 19 seconds with half an hour to go, since small replicas take time and have no bytes. Each replica now counts as 1 MB more.
-One drain of 2,511 empty replicas on processes took 31 s. It said 15 seconds with about three reports to come, and 6 with two, which are 5 to 6 s apart. No drain with data was timed.
+One drain of 2,511 empty replicas on processes took 31 s. It said 15 seconds with about three reports to come, and 6 with two, which are 5 to 6 s apart. A drain of 500 MB in 204 replicas said 10 seconds with 6 to go, and 2 with 1. That of a slow node with spares said 10 with 8 to go, and then 14 with 2.
+Bytes then counted as copied while their replica had no vote. So a spare that was becoming whole did not count, and a replica that a spare had replaced did. They now count while a move is bringing their replica.

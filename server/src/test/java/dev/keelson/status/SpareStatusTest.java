@@ -1,5 +1,6 @@
 package dev.keelson.status;
 
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,6 +70,21 @@ class SpareStatusTest {
     assertThat(later.text("/reason")).endsWith("older messages there have one copy fewer");
     assertThat(later.text("/safe")).isEqualTo("true");
     assertThat(get("/v1/status").text("/reason")).doesNotContain("too few replicas");
+  }
+
+  /** A drain's estimate takes what has been copied from what the drained node holds. */
+  @Test
+  void aReplicaThatASpareReplacesDoesNotCountAsCopied() {
+    cluster.producer("scans").sendSteadily(50, 100);
+    cluster.runFor(seconds(16));
+    bad.disk().setSyncNanos(millis(200));
+    cluster.runFor(seconds(15));
+
+    JsonNode row = get("/v1/status").json().at("/nodes/" + (bad.id() - 1));
+
+    assertThat(row.path("replaced").asInt()).isOne();
+    assertThat(row.at("/disk/storedBytes").asLong()).isPositive();
+    assertThat(row.at("/disk/copiedBytes").asText()).isEqualTo("0");
   }
 
   private ReceivedResponse get(String path) {

@@ -28,6 +28,15 @@ class StopCheckTest {
   }
 
   @Test
+  void theOnlyNodeThatReachesBothOthersIsNotSafeToStop() {
+    cluster.runFor(seconds(2));
+    cluster.node(2).cutFrom(cluster.node(3));
+    cluster.runFor(seconds(60));
+
+    assertThat(check(1)).startsWith("false");
+  }
+
+  @Test
   void aNodeThatHasReturnedIsMissingUntilItHasCaughtUp() {
     SimNode late = cluster.node(2);
     late.crash();

@@ -27,7 +27,7 @@ public final class ReplicaCounts {
 
   public void add(ReplicaStatus replica) {
     storedBytes += replica.sizeBytes();
-    copiedBytes += replica.voter() ? 0 : replica.sizeBytes();
+    copiedBytes += isNewInAMove(replica) ? replica.sizeBytes() : 0;
     boolean leading = replica.leader() == cluster.self();
     if (replica.partitionId() == Cluster.CONTROLLER_PARTITION) {
       leadsController = leading;
@@ -43,6 +43,11 @@ public final class ReplicaCounts {
       follows++;
       leaderless += lacksLeader(replica) ? 1 : 0;
     }
+  }
+
+  private boolean isNewInAMove(ReplicaStatus replica) {
+    Placement placement = cluster.metadata().placement(replica.partitionId());
+    return placement != null && placement.joining().contains(cluster.self());
   }
 
   private void tally(ReplicaStatus led) {
@@ -94,7 +99,7 @@ public final class ReplicaCounts {
     return storedBytes;
   }
 
-  /** Of the replicas that have no vote yet. */
+  /** Of the replicas that a move is bringing here. */
   public long copiedBytes() {
     return copiedBytes;
   }

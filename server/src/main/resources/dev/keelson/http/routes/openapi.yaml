@@ -1591,7 +1591,7 @@ components:
         latencyMillis: {type: number, description: "How long a sync has lately taken, or the present one has, if that is more."}
         freeBytes: {type: integer}
         storedBytes: {type: integer, description: The size of the node's replicas.}
-        copiedBytes: {type: integer, description: "The part of that in replicas that have no vote, such as those still being copied here."}
+        copiedBytes: {type: integer, description: "The part of that in replicas that a move is bringing here."}
     Traffic:
       type: object
       description: The last whole second of publishing, over both Kafka and HTTP.
