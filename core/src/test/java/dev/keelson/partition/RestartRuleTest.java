@@ -1206,11 +1206,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   void powerCutDoesNotMakeAClusterWaitForNodesThatItHadAlreadyReplaced() {
-    cluster =
-        Simulation.setup(5)
-            .rebuildAfterNanos(seconds(5))
-            .start()
-            .withStreams("s", 10);
+    cluster = Simulation.setup(5).rebuildAfterNanos(seconds(5)).start().withStreams("s", 10);
     List<SimNode> left = cluster.nodes().subList(2, 5);
     for (SimNode lost : cluster.nodes().subList(0, 2)) {
       lost.cutPower();

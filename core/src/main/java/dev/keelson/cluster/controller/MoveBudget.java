@@ -83,7 +83,8 @@ final class MoveBudget {
   /** A doubtful node gets no new replica while the moves that keep it use up their budget. */
   private long bytesAheadIn(Account account) {
     Lane lane = account.lane();
-    var keeping = new Account(account.node(), new Lane(lane.isRepair(), lane.doubtfulNode(), false));
+    var keeping =
+        new Account(account.node(), new Lane(lane.isRepair(), lane.doubtfulNode(), false));
     return chargedBytes.getOrDefault(keeping, 0L)
         + (lane.joinsDoubtfulNode() ? chargedBytes.getOrDefault(account, 0L) : 0);
   }

@@ -35,10 +35,7 @@ class ProducerRoomTest {
   private Simulation cluster = start(3, KEPT_NANOS).withStreams("s", 3);
 
   private static Simulation start(int nodes, long keptNanos) {
-    return Simulation.setup(nodes)
-        .maxProducers(100)
-        .keepProducersNanos(keptNanos)
-        .start();
+    return Simulation.setup(nodes).maxProducers(100).keepProducersNanos(keptNanos).start();
   }
 
   @Test
