@@ -50,6 +50,8 @@ Each of those now makes an opening (`LastOpening`), which a leader notes before 
 
 So a new cluster pays one entry for each busy partition at each change of topic rules, and nothing for a grant. The logs' ages would not do: they are known only for whole segments.
 
+The same test found a replay during an upgrade. A cursor that awaited its search was saved with offset 0, and a node of 0.5.0 read from there. Such a cursor is now left out, and the fields 5 and 7 tell that node where to search.
+
 **What is left.** Timestamps decide for what was stored before the opening. A batch that is dated ahead comes, with all after it (**open**). One that was stored between the subscription and the change, and is dated earlier, may not.
 Below level 7 a topic rule and a merge make no opening, and a partition keeps only its last 16.
 

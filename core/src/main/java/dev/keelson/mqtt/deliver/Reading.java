@@ -12,6 +12,7 @@ import dev.keelson.partition.ReadHistory;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +130,13 @@ final class Reading {
     /** Whether every subscription knows where it begins. Until then nothing new is read. */
     boolean isPlaced() {
       return !starts.containsValue(UNPLACED);
+    }
+
+    /** Whether it has only begun its searches, so that a later review would make it the same. */
+    boolean isBlank() {
+      return !isPlaced()
+          && sentBelow == 0
+          && matching(stream).allMatch(text -> starts.getOrDefault(text, 0L) == UNPLACED);
     }
 
     /** The subscriptions that need a search, with the moments that they must search for. */
@@ -416,10 +424,20 @@ final class Reading {
     }
   }
 
+  /** The earliest moment for which a blank cursor has to search, or null. */
+  @Nullable Since earliestUnsaved() {
+    return cursors.values().stream()
+        .filter(Cursor::isBlank)
+        .flatMap(each -> each.unplaced().values().stream())
+        .min(Comparator.comparingLong(Since::version).thenComparingLong(Since::millis))
+        .orElse(null);
+  }
+
+  /** Leaves out blank cursors, which a node of 0.5.0 would read from offset 0. */
   void writeCursors(Encoder out, ToLongFunction<Cursor> offsetOf) {
     catchUp();
     out.list(
-        cursors.values(),
+        cursors.values().stream().filter(each -> isShared || !each.isBlank()).toList(),
         cursor ->
             out.number(cursor.partitionId)
                 .text(cursor.stream)

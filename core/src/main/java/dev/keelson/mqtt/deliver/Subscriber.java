@@ -651,12 +651,15 @@ public final class Subscriber {
     out.list(owed, out::text);
     own.writeCursors(out, cursor -> cursor.sentBelow);
     unacknowledged.write(out, own);
+    Since unsaved = own.earliestUnsaved(); // A node of 0.5.0 takes up the search from there.
     out.ignorable(1, owed.isEmpty() && begun.isEmpty(), true, _ -> writeRetained(out))
         .ignorable(2, outflow.keyOrder.isEmpty(), true, _ -> outflow.keyOrder.write(out))
         .ignorable(3, own.endedFilters.isEmpty(), true, _ -> out.list(own.endedFilters, out::text))
         .ignorable(
             4, unacknowledged.isOfFirstHistory(), true, _ -> unacknowledged.writeHistory(out))
+        .ignorable(5, unsaved, null, each -> out.number(each.millis()))
         .ignorable(6, bookmarks.isEmpty(), true, _ -> bookmarks.write(out))
+        .ignorable(7, unsaved, null, each -> out.number(each.version()))
         .ignorable(8, shares.isEmpty(), true, _ -> shares.values().forEach(each -> each.write(out)))
         .ignorable(9, true, false, _ -> out.list(interests(), each -> sinceOf(each).write(out)))
         .end();
