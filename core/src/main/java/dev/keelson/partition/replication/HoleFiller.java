@@ -46,6 +46,7 @@ public final class HoleFiller {
   private static final Logger LOG = LoggerFactory.getLogger(HoleFiller.class);
   private static final long PAUSE_NANOS = Nanos.seconds(1);
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
+  private static final long PATIENCE_WITH_A_SPARE_NANOS = Nanos.seconds(3);
 
   /** Asks for a {@link Range}, once any messages below the offset have been set aside. */
   private record Question(long partitionId, long setAsideBelow) {
@@ -120,8 +121,7 @@ public final class HoleFiller {
           && other.member() != voter.member()
           && other.isVoter()
           && !other.hasAllUpTo(spare.index())
-          && raft.isInTouch(other)
-          && !other.isLagging()) {
+          && keepsUp(leader, other)) {
         if (underWay.add(leader)) {
           ask(nodeOf(other.member()), new Question(leader.partitionId(), 0), _ -> endLater(leader));
         }
@@ -129,6 +129,14 @@ public final class HoleFiller {
       }
     }
     return false;
+  }
+
+  /** A follower that every commit needs is never behind the commit index, even if it is frozen. */
+  private static boolean keepsUp(Replica leader, Progress follower) {
+    return leader.raft().isInTouch(follower)
+        && !follower.isLagging()
+        && (leader.raft().stuckNanos() < PATIENCE_WITH_A_SPARE_NANOS
+            || follower.durableIndex() > leader.log().commitIndex());
   }
 
   void review(Replica replica) {

@@ -359,17 +359,22 @@ class SpareTest {
     assertHistoryThen(newer);
   }
 
-  @Test
-  void voterGetsItsSnapshotThoughTheSpareIsDown() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void voterGetsItsSnapshotThoughTheSpareIsDown(boolean isFrozen) {
     startCompacted();
     String newer = keyed("newer") + "value";
     String newest = keyed("newest") + "value";
     replaceOld();
     leaveOtherBehindACompaction(newer);
 
-    spare.crash();
+    if (isFrozen) {
+      spare.disk().freeze();
+    } else {
+      spare.crash();
+    }
     other.start();
-    cluster.runFor(seconds(5));
+    cluster.runFor(seconds(10));
 
     save(newest);
     assertHistoryThen(newer, newest);
