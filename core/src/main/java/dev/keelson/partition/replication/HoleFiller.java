@@ -16,7 +16,6 @@ import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
-import dev.keelson.raft.Raft;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,6 +46,7 @@ public final class HoleFiller {
   private static final long PAUSE_NANOS = Nanos.seconds(1);
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
   private static final long PATIENCE_WITH_A_SPARE_NANOS = Nanos.seconds(3);
+  private static final long FAR_BEHIND_NANOS = Nanos.seconds(10);
 
   /** Asks for a {@link Range}, once any messages below the offset have been set aside. */
   private record Question(long partitionId, long setAsideBelow) {
@@ -68,6 +68,9 @@ public final class HoleFiller {
   private final Directory directory;
   private final RetainedDataCopier copier;
   private final Set<Replica> underWay = new HashSet<>();
+
+  /** The leaders that are about to look for voters which are far behind. */
+  private final Set<Replica> watched = new HashSet<>();
 
   /** The leaders whose hole is to become the start of their partition. */
   private final Set<Replica> settled = new HashSet<>();
@@ -114,21 +117,44 @@ public final class HoleFiller {
    * that is down or lags is not waited for, since then nothing commits without that voter.
    */
   boolean mustFillASpareFirst(Replica leader, Progress voter) {
-    Raft raft = leader.raft();
-    for (Progress other : raft.followers()) {
-      Membership.Spare spare = raft.membership().spare(other.member());
-      if (spare != null
-          && other.member() != voter.member()
-          && other.isVoter()
-          && !other.hasAllUpTo(spare.index())
-          && keepsUp(leader, other)) {
-        if (underWay.add(leader)) {
-          ask(nodeOf(other.member()), new Question(leader.partitionId(), 0), _ -> endLater(leader));
-        }
-        return true;
+    Progress spare = voterWithoutHistory(leader);
+    if (spare == null || spare.member() == voter.member() || !keepsUp(leader, spare)) {
+      return false;
+    }
+    if (underWay.add(leader)) {
+      ask(nodeOf(spare.member()), new Question(leader.partitionId(), 0), _ -> endLater(leader));
+    }
+    return true;
+  }
+
+  /** Compaction waits minutes for a voter that is behind. By then the spare may be down. */
+  private void fillASpareEarly(Replica leader) {
+    Assignment assignment = leader.assignment();
+    long commitIndex = leader.log().commitIndex();
+    if (assignment != null
+        && assignment.policy().compacts()
+        && voterWithoutHistory(leader) != null
+        && watched.add(leader)) {
+      loop.schedule(
+          FAR_BEHIND_NANOS,
+          () -> {
+            watched.remove(leader);
+            leader.raft().followers().stream()
+                .filter(each -> each.isVoter() && each.durableIndex() < commitIndex)
+                .filter(each -> !keepsUp(leader, each))
+                .forEach(each -> mustFillASpareFirst(leader, each));
+          });
+    }
+  }
+
+  private static @Nullable Progress voterWithoutHistory(Replica leader) {
+    for (Progress follower : leader.raft().followers()) {
+      Membership.Spare spare = leader.raft().membership().spare(follower.member());
+      if (spare != null && follower.isVoter() && !follower.hasAllUpTo(spare.index())) {
+        return follower;
       }
     }
-    return false;
+    return null;
   }
 
   /** A follower that every commit needs is never behind the commit index, even if it is frozen. */
@@ -148,6 +174,9 @@ public final class HoleFiller {
       survey(replica);
     } else if (!settled.isEmpty()) {
       settled.remove(replica);
+    }
+    if (!replica.raft().membership().spares().isEmpty() && replica.raft().isAccepting()) {
+      fillASpareEarly(replica);
     }
   }
 

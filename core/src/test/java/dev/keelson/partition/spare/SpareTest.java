@@ -47,6 +47,7 @@ class SpareTest {
   private static final String STREAM = "scans";
   private static final List<String> HISTORY =
       IntStream.range(0, 50).mapToObj(key -> keyed(key) + "history" + " ".repeat(200)).toList();
+  private static final String NEWER = keyed("newer") + "value";
 
   private Simulation cluster = Simulation.ofNodes(1);
   private SimNode leader = cluster.node(1);
@@ -326,63 +327,86 @@ class SpareTest {
   @Test
   void wipedVoterDoesNotCopyCompactedHistoryFromTheSpare() {
     startCompacted();
-    String newer = keyed("newer") + "value";
     replaceOld();
-    save(newer);
+    save(NEWER);
     cluster.await("a compaction", () -> replicaOn(leader).log().base().offset() > 0);
     other.wipe();
     other.start();
     cluster.await("its snapshot", this::isOtherCopyingCompactedData);
 
     leader.cutFrom(other);
-    cluster.runFor(seconds(20));
-    assertThat(replicaOn(other).log().lacksRetainedData()).isTrue();
+    boolean hasCopiedAGap =
+        cluster.runUntil(
+            () -> !isOtherCopyingCompactedData() && replicaOn(spare).lacksHistory(), seconds(20));
+    assertThat(hasCopiedAGap).isFalse();
 
     cluster.network().heal();
     cluster.runFor(seconds(20));
     leader.crash();
-    assertHistoryThen(newer);
+    assertHistoryThen(NEWER);
   }
 
   /** A snapshot takes the other voter's log from it, until it has copied the compacted data. */
   @Test
   void leaderIsLostJustAsTheOtherVoterGetsASnapshot() {
-    startCompacted();
-    String newer = keyed("newer") + "value";
-    replaceOld();
-    leaveOtherBehindACompaction(newer);
+    compactBeforeTheSpareIsWhole();
 
     other.start();
     cluster.await("its snapshot", this::isOtherCopyingCompactedData);
     leader.cutPower();
 
-    assertHistoryThen(newer);
+    assertHistoryThen(NEWER);
+  }
+
+  @Test
+  void spareCopiesItsHistoryWhileCompactionWaitsForTheOtherVoter() {
+    leaveOtherBehind();
+    awaitCompaction();
+    spare.crash();
+
+    other.start();
+    cluster.await("its snapshot", this::isOtherCopyingCompactedData);
+    leader.cutPower();
+    spare.start();
+
+    assertHistoryThen(NEWER);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void voterGetsItsSnapshotThoughTheSpareIsDown(boolean isFrozen) {
-    startCompacted();
-    String newer = keyed("newer") + "value";
     String newest = keyed("newest") + "value";
-    replaceOld();
-    leaveOtherBehindACompaction(newer);
-
+    compactBeforeTheSpareIsWhole();
     if (isFrozen) {
       spare.disk().freeze();
     } else {
       spare.crash();
     }
+
     other.start();
     cluster.runFor(seconds(10));
 
     save(newest);
-    assertHistoryThen(newer, newest);
+    assertHistoryThen(NEWER, newest);
   }
 
-  private void leaveOtherBehindACompaction(String message) {
+  private void leaveOtherBehind() {
+    startCompacted();
+    replaceOld();
     other.crash();
-    save(message);
+    save(NEWER);
+  }
+
+  private void compactBeforeTheSpareIsWhole() {
+    leaveOtherBehind();
+    spare.crash();
+    cluster.runFor(seconds(300));
+    spare.start();
+    awaitCompaction();
+    assertThat(replicaOn(spare).lacksHistory()).isTrue();
+  }
+
+  private void awaitCompaction() {
     cluster.await("a compaction", () -> replicaOn(leader).log().base().offset() > HISTORY.size());
   }
 
