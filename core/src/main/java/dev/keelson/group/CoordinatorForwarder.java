@@ -132,11 +132,12 @@ final class CoordinatorForwarder {
   /**
    * A request must not overtake others on a new path, so they are then all sent again. Nor is a
    * change sent after a coordinator that may be dead, which would leave its outcome in doubt.
+   * Nothing is sent to a node that is known to be down, since a call waits seconds for its link.
    */
   private void dispatchInOrder(PendingRequest request, Target to) {
     PeerRpc.Path now = pathTo(to);
     boolean isBlind =
-        now == null && to.node() != cluster.self() && request.encoded.ifUnknown() != null;
+        now == null && to.node() != cluster.self() && (request.encoded.ifUnknown() != null || !cluster.isUp(to.node()));
     if (!isBlind && (pending.size() == 1 || Objects.equals(now, path))) {
       path = now;
       dispatch(request, to);
