@@ -50,8 +50,8 @@ final class NodeTroubles {
     Trouble worst = Trouble.NONE;
     long worstUntilNanos;
 
-    Watch(boolean isCovered) {
-      holdDown = new HoldDown(isCovered);
+    Watch(boolean isHeldDown) {
+      holdDown = new HoldDown(isHeldDown);
     }
 
     void observe(Trouble trouble, long elapsedNanos) {
@@ -128,8 +128,12 @@ final class NodeTroubles {
     return health.fitnessOf(node) == Fitness.SICK ? Trouble.UNWELL : Trouble.NONE;
   }
 
+  /**
+   * A new controller does not know how long a covered node has been well. One that calls itself fit
+   * has served a hold-down of its own. Any other begins one now.
+   */
   private Watch watchOf(int node) {
-    return watches.computeIfAbsent(node, _ -> new Watch(covered.contains(node)));
+    return watches.computeIfAbsent(node, _ -> new Watch(covered.contains(node) && !health.canBePreferred(node)));
   }
 
   /** Whether the node is dead, frozen, slow or sick, if only since a moment ago. */

@@ -435,6 +435,7 @@ public final class LeaderBalancer {
     DiskReport disk = links.diskOf(first);
     Trial trial = trialOf(first);
     if (disk == null
+        || (trial != null && replica.isController()) // A trial must risk little.
         || (trial == null ? disk.fitness() != Fitness.FIT : !shared.hasHandBackLeft(first, trial))
         || links.health().isFarBehindPeers(disk.pendingNanos())
         || !historyOf(first).isSteady(loop.nanos())) {
