@@ -19,6 +19,7 @@ import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.Transaction;
 import dev.keelson.record.RecordBatches;
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -868,7 +869,22 @@ class TransactionsTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void lostMessagesAreReturnedOnlyIfTheirTransactionCommittedBeforeTheRecovery(boolean isBefore) {
-    Holder holder = initAwayFromTheStreamsMajority();
+    Operator operator = recoverAroundACommit(Simulation.setup(6).withoutSpares(), isBefore);
+
+    assertThat(operator.returnedOf("placed")).isEqualTo(isBefore ? List.of("invoice") : List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void messagesThatASpareKeptAreReadOnlyIfTheirTransactionCommittedBeforeTheRecovery(boolean isBefore) {
+    Operator operator = recoverAroundACommit(Simulation.setup(6), isBefore);
+
+    assertThat(read()).isEqualTo(isBefore ? List.of("invoice") : List.of());
+    assertThat(operator.returnedOf("placed")).isEmpty();
+  }
+
+  private Operator recoverAroundACommit(Setup setup, boolean isBefore) {
+    Holder holder = initAwayFromTheStreamsMajority(setup);
     List<SimNode> majority = cluster.nodes().subList(4, 6);
     cluster.node(4).crash();
     cluster.runFor(seconds(3));
@@ -888,13 +904,12 @@ class TransactionsTest {
         .isEqualTo(isBefore ? Errors.NONE : Errors.UNKNOWN_PRODUCER_ID);
     after(end(holder, isBefore));
     operator.awaitReturns();
-
-    assertThat(operator.returnedOf("placed")).isEqualTo(isBefore ? List.of("invoice") : List.of());
+    return operator;
   }
 
   @Test
   void aTransactionInDoubtCommitsByItselfOnceADiskReturnsWithItsMarker() {
-    Holder holder = initAwayFromTheStreamsMajority();
+    Holder holder = initAwayFromTheStreamsMajority(Simulation.setup(6));
     List<SimNode> majority = cluster.nodes().subList(4, 6);
     write(holder, 0, "kept");
     cluster.runFor(seconds(1));
@@ -920,8 +935,8 @@ class TransactionsTest {
   }
 
   /** Nodes 5 and 6 are the majority of the stream, and have no coordinator. */
-  private Holder initAwayFromTheStreamsMajority() {
-    use(Simulation.ofNodes(6));
+  private Holder initAwayFromTheStreamsMajority(Setup setup) {
+    use(setup.start());
     cluster.runFor(seconds(3));
     List<SimNode> majority = cluster.nodes().subList(4, 6);
     majority.forEach(SimNode::crash);
