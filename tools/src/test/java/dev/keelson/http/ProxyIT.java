@@ -3,12 +3,14 @@ package dev.keelson.http;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.Route;
 import dev.keelson.cli.Ran;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -62,6 +64,10 @@ class ProxyIT {
       tab.press("Show older");
       assertThat(tab.page.locator("#messages .value")).hasCount(100);
 
+      // Otherwise the page's own refresh may find the new stream before the button is pressed.
+      var heldRefreshes = new ArrayList<Route>();
+      tab.page.route("**/v1/streams/notes", heldRefreshes::add);
+      tab.page.waitForCondition(() -> !heldRefreshes.isEmpty());
       makeAgain("notes");
       publish("notes", "new", 300);
       tab.press("Show older");

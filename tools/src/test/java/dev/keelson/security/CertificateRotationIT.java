@@ -45,9 +45,9 @@ class CertificateRotationIT {
 
       Files.writeString(folder.resolve("node.key"), Pem.of(renewed.key()));
       for (LocalNode node : cluster.nodes().nodes()) {
-        while (!shownAt(node.kafka(), clientsTrust).equals(renewed.certificate())) {}
-        assertThat(shownAt(node.http(), clientsTrust)).isEqualTo(renewed.certificate());
-        assertThat(shownAt(node.peer(), clientsTrust)).isEqualTo(renewed.certificate());
+        while (!shownAt(node.kafka(), clientsTrust, renewed).equals(renewed.certificate())) {}
+        assertThat(shownAt(node.http(), clientsTrust, renewed)).isEqualTo(renewed.certificate());
+        assertThat(shownAt(node.peer(), clientsTrust, renewed)).isEqualTo(renewed.certificate());
       }
 
       Files.writeString(folder.resolve("ca.pem"), Pem.of(next.certificate()));
@@ -67,9 +67,10 @@ class CertificateRotationIT {
     cluster.nodes().nodes().forEach(node -> node.awaitLog(text));
   }
 
-  /** Under TLS 1.3 a client has the certificate before the peer port can ask for its own. */
-  private static Certificate shownAt(Address port, Path trust) throws Exception {
-    var sockets = Tls.trusting(trust).getSocketFactory();
+  /** The peer port hangs up on a client with no identity, perhaps before its handshake has ended. */
+  private static Certificate shownAt(Address port, Path trust, Authority.Issued identity) throws Exception {
+    var keys = Tls.keyManagers(List.of(identity.certificate()), identity.key());
+    var sockets = Tls.context(keys, Tls.trustIn(trust)).getSocketFactory();
     try (var socket = (SSLSocket) sockets.createSocket(port.host(), port.port())) {
       socket.startHandshake();
       return socket.getSession().getPeerCertificates()[0];
