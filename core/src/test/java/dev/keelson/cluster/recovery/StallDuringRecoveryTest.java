@@ -104,9 +104,12 @@ class StallDuringRecoveryTest {
     crowded.runFor(seconds(3));
     assertThat(longestNanos.getAsLong()).isLessThan(millis(200));
 
-    new Operator(crowded).recoverWithoutResuming(crowded.node(3), Recoveries.Scope.ALL);
+    var operator = new Operator(crowded);
+    Outcome outcome = operator.confirm(crowded.node(3), Scope.ALL, operator.plan(crowded.node(3)));
     crowded.runFor(seconds(5));
 
     assertThat(longestNanos.getAsLong()).as("the longest wait").isLessThan(millis(200));
+    // This comes second, since the same stall can outlast the recovery's wait for its answer.
+    assertThat(outcome).isInstanceOf(Recoveries.Done.class);
   }
 }
