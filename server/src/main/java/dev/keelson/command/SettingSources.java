@@ -36,7 +36,7 @@ public final class SettingSources implements IDefaultValueProvider {
           fill-rate gigabytes steps
           audience authority by days device devices fleet issued-before issuer name-claim name-from
           renew serial starts-before token-id token-keys restore as
-          total under user version warmup watch window write yes
+          allow-few-replicas total under user version wait warmup watch window write yes
           """
               .strip()
               .split("\\s+"));
