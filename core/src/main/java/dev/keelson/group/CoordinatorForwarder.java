@@ -137,7 +137,9 @@ final class CoordinatorForwarder {
   private void dispatchInOrder(PendingRequest request, Target to) {
     PeerRpc.Path now = pathTo(to);
     boolean isBlind =
-        now == null && to.node() != cluster.self() && (request.encoded.ifUnknown() != null || !cluster.isUp(to.node()));
+        now == null
+            && to.node() != cluster.self()
+            && (request.encoded.ifUnknown() != null || !cluster.isUp(to.node()));
     if (!isBlind && (pending.size() == 1 || Objects.equals(now, path))) {
       path = now;
       dispatch(request, to);

@@ -81,6 +81,23 @@ class SparePolicyTest {
     stopAndExpectAllSaved(cluster, producers);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SLOW", "SICK"})
+  void nodeThatIsHandedTheControllerBackIsHeldDownOnlyOnce(Fault fault) {
+    start(Simulation.setup(6), 60);
+    SimNode bad = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    fault.begin.accept(bad);
+    cover.awaitVotersOff(bad);
+
+    fault.end.accept(bad);
+    cluster.await(
+        "the controller's return",
+        () -> bad.equals(cluster.currentLeaderOf(Cluster.CONTROLLER_PARTITION)));
+    cluster.runFor(seconds(5));
+
+    assertThat(cover.wanted()).isEmpty();
+  }
+
   @Test
   void twoDisksThatTurnSlowTogetherAreHidden() {
     start(Simulation.setup(5), 10);

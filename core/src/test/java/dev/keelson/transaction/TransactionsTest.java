@@ -876,7 +876,8 @@ class TransactionsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void messagesThatASpareKeptAreReadOnlyIfTheirTransactionCommittedBeforeTheRecovery(boolean isBefore) {
+  void messagesThatASpareKeptAreReadOnlyIfTheirTransactionCommittedBeforeTheRecovery(
+      boolean isBefore) {
     Operator operator = recoverAroundACommit(Simulation.setup(6), isBefore);
 
     assertThat(read()).isEqualTo(isBefore ? List.of("invoice") : List.of());

@@ -67,8 +67,11 @@ class CertificateRotationIT {
     cluster.nodes().nodes().forEach(node -> node.awaitLog(text));
   }
 
-  /** The peer port hangs up on a client with no identity, perhaps before its handshake has ended. */
-  private static Certificate shownAt(Address port, Path trust, Authority.Issued identity) throws Exception {
+  /**
+   * The peer port hangs up on a client with no identity, perhaps before its handshake has ended.
+   */
+  private static Certificate shownAt(Address port, Path trust, Authority.Issued identity)
+      throws Exception {
     var keys = Tls.keyManagers(List.of(identity.certificate()), identity.key());
     var sockets = Tls.context(keys, Tls.trustIn(trust)).getSocketFactory();
     try (var socket = (SSLSocket) sockets.createSocket(port.host(), port.port())) {

@@ -133,7 +133,8 @@ final class NodeTroubles {
    * has served a hold-down of its own. Any other begins one now.
    */
   private Watch watchOf(int node) {
-    return watches.computeIfAbsent(node, _ -> new Watch(covered.contains(node) && !health.canBePreferred(node)));
+    return watches.computeIfAbsent(
+        node, _ -> new Watch(covered.contains(node) && !health.canBePreferred(node)));
   }
 
   /** Whether the node is dead, frozen, slow or sick, if only since a moment ago. */
