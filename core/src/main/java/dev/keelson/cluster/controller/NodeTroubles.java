@@ -50,8 +50,17 @@ final class NodeTroubles {
     Trouble worst = Trouble.NONE;
     long worstUntilNanos;
 
-    Watch(boolean isHeldDown) {
-      holdDown = new HoldDown(isHeldDown);
+    /** Whether the hold-down is only for a trouble that an earlier controller saw. */
+    boolean isInherited;
+
+    Watch(boolean isCovered) {
+      holdDown = new HoldDown(isCovered);
+      isInherited = isCovered;
+    }
+
+    void holdDown() {
+      holdDown.onUnwell();
+      isInherited = false;
     }
 
     void observe(Trouble trouble, long elapsedNanos) {
@@ -60,7 +69,7 @@ final class NodeTroubles {
       isBad = isFaulty() && (isBad || loop.nanos() - faultySinceNanos >= patienceNanos);
       remember(isBad ? trouble : Trouble.NONE);
       if (isBad) {
-        holdDown.onUnwell();
+        holdDown();
       } else if (!isFaulty()) {
         holdDown.onWell(elapsedNanos);
       }
@@ -128,13 +137,8 @@ final class NodeTroubles {
     return health.fitnessOf(node) == Fitness.SICK ? Trouble.UNWELL : Trouble.NONE;
   }
 
-  /**
-   * A new controller does not know how long a covered node has been well. One that calls itself fit
-   * has served a hold-down of its own. Any other begins one now.
-   */
   private Watch watchOf(int node) {
-    return watches.computeIfAbsent(
-        node, _ -> new Watch(covered.contains(node) && !health.canBePreferred(node)));
+    return watches.computeIfAbsent(node, _ -> new Watch(covered.contains(node)));
   }
 
   /** Whether the node is dead, frozen, slow or sick, if only since a moment ago. */
@@ -147,9 +151,14 @@ final class NodeTroubles {
     return watchOf(node).isBad;
   }
 
-  /** Whether it is well, and has been for a time that doubles with each relapse. */
+  /**
+   * Whether it is well, and has been for a time that doubles with each relapse. A new controller
+   * has not seen that time, so it believes a node that has served its own hold-down and is fit.
+   */
   boolean isTrusted(int node) {
-    return !isFaulty(node) && !watchOf(node).holdDown.holds();
+    Watch watch = watchOf(node);
+    return !watch.isFaulty()
+        && (!watch.holdDown.holds() || (watch.isInherited && health.canBePreferred(node)));
   }
 
   boolean isAnyBad() {
@@ -216,7 +225,7 @@ final class NodeTroubles {
 
   /** Notes that a spare is wanted for the node. Returns whether it is the first. */
   boolean cover(int node) {
-    watchOf(node).holdDown.onUnwell();
+    watchOf(node).holdDown();
     return covered.add(node);
   }
 }
