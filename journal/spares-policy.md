@@ -57,6 +57,10 @@ In the first two runs that was when the first spares were made. In the first, th
 - A repair that stalled on a node without room looked for a substitute only among nodes with no replica. The spare's node was the only other one, so nine replicas stayed on a dead node.
 - Repairs go by least slack, and a spare counted as slack. It has no history, so it no longer does.
 - A spare could not take the vote of another spare that was well, so the drain of a spare's node never ended.
+- A recovered node that was the controller's preferred leader got the controller back as its hold-down ended, and the new controller began that hold-down again. So its spares stayed 10 s longer.
+  A node on trial was even handed the controller first, as the quietest partition, and then had too few votes to be tried with.
+  A trial now leaves the controller alone, and a new controller believes a covered node that says it is fit. Asking that only once, as the controller began, was too early for the gossip.
+- A test with spares showed that a node sent a group's request to its last coordinator, which had been dead for 24 s, and waited 2 s for a link. It now searches first if that node is known to be down.
 
 ## Limits
 
