@@ -53,9 +53,13 @@ My first trial with Java still stored it twice. Its proxy had changed an acknowl
 **At first a connection noted only its last acknowledgment,** and a tester, a model, found that wrong. Java goes on with a new leader while a batch awaits the old one's answer. The new connection then vouched for that batch too, and Java 4.4 stored it twice.
 A connection now counts only an unbroken run from number 0. So the innocent producer also gets the error after a change of leader, or if it has raised its epoch twice.
 
+**At first the error also never ended.** The same tester had a program send each event, with its own timestamp, until it was acknowledged. Once a saved event had timed out, every attempt got the error, and the program was stuck.
+No client repeats a batch after that error. So a connection notes the checksum of the batch that failed, and if the next one there is the same, the program has sent it, and it is stored. Only an epoch's first batch pays for the checksum.
+The price is that if two saved and unanswered batches are equal in every byte and timestamp, the second is stored twice. A program that resends two such failures by turns, in separate batches and with nothing new before them, is still refused.
+
 **Still open.** Java does not limit how many batches follow an unanswered one. With nine, the same trial stored it twice. A search of the log by time could find it, and was not built.
 
 **Limits.** If the last batches are only in the bucket, the new epoch's first batch waits for it. Only the last batch is known of a producer that has been idle or has left memory. A batch that compaction has removed cannot be compared. Clients that take a new producer ID, as Java before 2.5 does, are new producers.
-A producer that only ever sends one message with one timestamp is refused until it is made again. The fix needs the leader to run 0.6.0.
+The fix needs the leader to run 0.6.0.
 
 **Tests.** `RenumberedBatchTest`, `SequenceErrorsTest.connectionDoesNotVouchForABatchThatWentThroughAnother`, and `RenumberingIT`, which now expects that error in both worlds, and has a third with an unbroken connection.

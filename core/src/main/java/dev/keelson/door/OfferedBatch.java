@@ -20,6 +20,7 @@ import dev.keelson.record.Refusal;
 import dev.keelson.record.SenderRules;
 import dev.keelson.record.SequenceQuestion;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
@@ -171,6 +172,13 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
       view = RecordBatches.view(bytes);
     }
     return view;
+  }
+
+  /** Of the records and their timestamps, and so the same under any producer's numbers. */
+  protected final int checksumOfRecords() {
+    var checksum = new CRC32C();
+    checksum.update(bytes.duplicate().position(bytes.position() + DefaultRecordBatch.RECORD_BATCH_OVERHEAD));
+    return (int) checksum.getValue() ^ Long.hashCode(header().baseTimestamp());
   }
 
   /** Null if there is no such stream. */

@@ -8,6 +8,7 @@ import static org.apache.kafka.common.protocol.Errors.INVALID_RECORD;
 import static org.apache.kafka.common.protocol.Errors.NOT_ENOUGH_REPLICAS;
 import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
 import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
@@ -94,6 +95,26 @@ class SequenceErrorsTest {
     answer(java, 0, 1, new Outcome.Saved(1));
 
     assertThat(answer(java, 1, 0, new Outcome.Used(2))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
+  void batchThatItsProgramSendsAgainAfterItHasFailedIsStored() {
+    assertThat(isTakenAsNew(1, 1_000, "parcel")).as("the client's retry").isFalse();
+    assertThat(isTakenAsNew(2, 1_000, "letter")).as("its next batch").isFalse();
+    assertThat(isTakenAsNew(3, 1_001, "letter")).as("one of another time").isFalse();
+
+    assertThat(isTakenAsNew(4, 1_001, "letter")).as("the program's retry").isTrue();
+  }
+
+  /** The leader finds each batch in the log, unless it is told not to look. */
+  private boolean isTakenAsNew(int epoch, long timeMillis, String text) {
+    var record = new SimpleRecord(timeMillis, text.getBytes(UTF_8));
+    var records = MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) epoch, 0, record);
+    java.send(12, produce("scans", records.buffer()));
+    var publish = node.memoryPartitions.publishes.getLast();
+    boolean isNew = publish.sender().hadAllAnswers();
+    publish.done().accept(isNew ? new Outcome.Saved(2) : new Outcome.Used(2));
+    return errorOf(java.answer(ProduceResponseData.class)) == Errors.NONE;
   }
 
   @Test

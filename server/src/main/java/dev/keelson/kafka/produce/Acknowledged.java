@@ -6,13 +6,17 @@ import org.agrona.collections.Long2LongHashMap;
  * How far one connection has acknowledged its producer's batches in each partition. A client reads
  * a connection's answers before it renumbers, and sends no acknowledged message again. So if it has
  * had all its saved batches acknowledged here, its next epoch's first batch is new, even if that
- * equals a saved one.
+ * equals a saved one. Nor does a client repeat a batch that has failed for good, so if that comes
+ * again, its program wants it stored.
  */
 final class Acknowledged {
   private static final long NONE = -1;
 
   /** Stands for the sequence number once the leader has said that nothing later is saved. */
   private static final int ALL = -1;
+
+  /** Stands for the epoch after a failure, when the batch's checksum takes the number's place. */
+  private static final int FAILED = Integer.MIN_VALUE;
 
   /** For each partition, an epoch and the first of its numbers that was not acknowledged here. */
   private final Long2LongHashMap ends = new Long2LongHashMap(NONE);
@@ -21,8 +25,18 @@ final class Acknowledged {
   void note(long partitionId, short epoch, int first, int next) {
     if (first > 0) {
       ends.replace(partitionId, endOf(epoch, first), endOf(epoch, next));
-    } else if (ends.size() < RetryDetector.MAX_PARTITIONS || ends.containsKey(partitionId)) {
-      ends.put(partitionId, endOf(epoch, next));
+    } else {
+      put(partitionId, endOf(epoch, next));
+    }
+  }
+
+  void noteFailure(long partitionId, int checksum) {
+    put(partitionId, endOf(FAILED, checksum));
+  }
+
+  private void put(long partitionId, long end) {
+    if (ends.size() < RetryDetector.MAX_PARTITIONS || ends.containsKey(partitionId)) {
+      ends.put(partitionId, end);
     }
   }
 
@@ -34,8 +48,10 @@ final class Acknowledged {
     return ends.replace(partitionId, endOf(epoch - 1, next), endOf(epoch - 1, ALL));
   }
 
-  boolean hasVouchedFor(long partitionId, short epoch) {
-    return epoch > 0 && ends.get(partitionId) == endOf(epoch - 1, ALL);
+  /** Whether the first batch of this raised epoch is known to be no renumbered retry. */
+  boolean isNew(long partitionId, short epoch, int checksum) {
+    long end = ends.get(partitionId);
+    return end == endOf(epoch - 1, ALL) || end == endOf(FAILED, checksum);
   }
 
   private static long endOf(int epoch, int next) {

@@ -63,7 +63,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
   private static final int FIRST_VERSION_THAT_REPEATS_SAFELY = 8;
 
   private static final String MAY_BE_SAVED =
-      "These messages may be a retry of saved ones, so they were not stored again. If they are new, send them with a new producer.";
+      "These messages may be a retry of saved ones, so they were not stored again. If they are new, send them again, or with a new producer.";
 
   private static final Refusal NOT_OF_TRANSACTION =
       new Refusal(
@@ -422,6 +422,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
       // These are kept after the batch's bytes have been let go.
       private long producerId;
       private int nextSequence;
+      private int checksum;
       private boolean mayBeRenumbered;
 
       /** Still null if the connection is dismissed before the outcome is known. */
@@ -527,7 +528,10 @@ public final class ProduceApi implements Api<ProduceRequest> {
         producerId = header().producerId();
         nextSequence = header().lastSequence() + 1;
         mayBeRenumbered = header().hasProducerId() && within == null;
-        BatchSender sender = producer.senderOf(partitionId(), header());
+        if (mayBeRenumbered && ProducerSession.beginsRaisedEpoch(header())) {
+          checksum = checksumOfRecords();
+        }
+        BatchSender sender = producer.senderOf(partitionId(), header(), checksum);
         return call.shows(Quirk.REUSES_NUMBERS) && header().hasProducerId()
             ? sender.reusingNumbers()
             : sender;
@@ -553,7 +557,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
       protected void onOutcome(Outcome given) {
         Outcome outcome =
             mayBeRenumbered
-                ? producer.review(given, partitionId(), producerId, position, nextSequence)
+                ? producer.review(given, partitionId(), producerId, position, nextSequence, checksum)
                 : given;
         // That error makes a client abort its transaction, and number from 0 in a new epoch.
         Errors error =

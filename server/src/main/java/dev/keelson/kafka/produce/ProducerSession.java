@@ -41,7 +41,7 @@ public final class ProducerSession {
   /** The partitions whose last answer was an error, so that the client may be retrying there. */
   private @Nullable LongHashSet failing;
 
-  /** Null until the present producer's first acknowledgment. */
+  /** Null until the present producer's first final answer. */
   private @Nullable Acknowledged acknowledged;
 
   public ProducerSession(ClientContext client) {
@@ -85,11 +85,18 @@ public final class ProducerSession {
     };
   }
 
-  /** The sender of the batch for which {@link #keyOf} was last called. */
-  BatchSender senderOf(long partitionId, RecordBatch batch) {
+  static boolean beginsRaisedEpoch(RecordBatch batch) {
+    return batch.baseSequence() == 0 && batch.producerEpoch() > 0;
+  }
+
+  /**
+   * The sender of the batch for which {@link #keyOf} was last called. The checksum of its records is
+   * needed only if it {@link #beginsRaisedEpoch}.
+   */
+  BatchSender senderOf(long partitionId, RecordBatch batch, int checksum) {
     return acknowledged != null
-            && batch.baseSequence() == 0
-            && acknowledged.hasVouchedFor(partitionId, batch.producerEpoch())
+            && beginsRaisedEpoch(batch)
+            && acknowledged.isNew(partitionId, batch.producerEpoch(), checksum)
         ? sender.afterAllAnswers()
         : sender;
   }
@@ -101,19 +108,24 @@ public final class ProducerSession {
    * @param position see {@link RetryDetector#position}
    * @param after the sequence number after the batch's last
    */
-  Outcome review(Outcome outcome, long partitionId, long producerId, long position, int after) {
+  Outcome review(Outcome outcome, long partitionId, long producerId, long position, int after, int checksum) {
     short epoch = (short) (position >>> 32);
     if (producerId != id) {
       return outcome;
     } else if (outcome instanceof Outcome.Saved || outcome instanceof Outcome.Duplicate) {
-      acknowledged = acknowledged == null ? new Acknowledged() : acknowledged;
-      acknowledged.note(partitionId, epoch, (int) position, after);
-    } else if (outcome instanceof Outcome.Used(int next)
-        && acknowledged != null
-        && acknowledged.vouchFor(partitionId, epoch, next)) {
-      return new Outcome.Refused(Outcome.Reason.OVERLOADED);
+      acknowledged().note(partitionId, epoch, (int) position, after);
+    } else if (outcome instanceof Outcome.Used(int next)) {
+      if (acknowledged().vouchFor(partitionId, epoch, next)) {
+        return new Outcome.Refused(Outcome.Reason.OVERLOADED);
+      }
+      acknowledged().noteFailure(partitionId, checksum);
     }
     return outcome;
+  }
+
+  private Acknowledged acknowledged() {
+    acknowledged = acknowledged == null ? new Acknowledged() : acknowledged;
+    return acknowledged;
   }
 
   /** The batch was refused before it reached its partition. The client may send it again. */
