@@ -20,11 +20,11 @@ import dev.keelson.record.Refusal;
 import dev.keelson.record.SenderRules;
 import dev.keelson.record.SequenceQuestion;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -177,7 +177,8 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
   /** Of the records and their timestamps, and so the same under any producer's numbers. */
   protected final int checksumOfRecords() {
     var checksum = new CRC32C();
-    checksum.update(bytes.duplicate().position(bytes.position() + DefaultRecordBatch.RECORD_BATCH_OVERHEAD));
+    checksum.update(
+        bytes.duplicate().position(bytes.position() + DefaultRecordBatch.RECORD_BATCH_OVERHEAD));
     return (int) checksum.getValue() ^ Long.hashCode(header().baseTimestamp());
   }
 

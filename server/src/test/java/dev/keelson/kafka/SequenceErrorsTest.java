@@ -3,12 +3,12 @@ package dev.keelson.kafka;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.produce;
 import static dev.keelson.partition.ReplicaManager.CONTROLLER_PARTITION;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.protocol.Errors.INVALID_PRODUCER_EPOCH;
 import static org.apache.kafka.common.protocol.Errors.INVALID_RECORD;
 import static org.apache.kafka.common.protocol.Errors.NOT_ENOUGH_REPLICAS;
 import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
 import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
@@ -109,7 +109,8 @@ class SequenceErrorsTest {
   /** The leader finds each batch in the log, unless it is told not to look. */
   private boolean isTakenAsNew(int epoch, long timeMillis, String text) {
     var record = new SimpleRecord(timeMillis, text.getBytes(UTF_8));
-    var records = MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) epoch, 0, record);
+    var records =
+        MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) epoch, 0, record);
     java.send(12, produce("scans", records.buffer()));
     var publish = node.memoryPartitions.publishes.getLast();
     boolean isNew = publish.sender().hadAllAnswers();

@@ -557,7 +557,8 @@ public final class ProduceApi implements Api<ProduceRequest> {
       protected void onOutcome(Outcome given) {
         Outcome outcome =
             mayBeRenumbered
-                ? producer.review(given, partitionId(), producerId, position, nextSequence, checksum)
+                ? producer.review(
+                    given, partitionId(), producerId, position, nextSequence, checksum)
                 : given;
         // That error makes a client abort its transaction, and number from 0 in a new epoch.
         Errors error =

@@ -90,8 +90,8 @@ public final class ProducerSession {
   }
 
   /**
-   * The sender of the batch for which {@link #keyOf} was last called. The checksum of its records is
-   * needed only if it {@link #beginsRaisedEpoch}.
+   * The sender of the batch for which {@link #keyOf} was last called. The checksum of its records
+   * is needed only if it {@link #beginsRaisedEpoch}.
    */
   BatchSender senderOf(long partitionId, RecordBatch batch, int checksum) {
     return acknowledged != null
@@ -108,7 +108,8 @@ public final class ProducerSession {
    * @param position see {@link RetryDetector#position}
    * @param after the sequence number after the batch's last
    */
-  Outcome review(Outcome outcome, long partitionId, long producerId, long position, int after, int checksum) {
+  Outcome review(
+      Outcome outcome, long partitionId, long producerId, long position, int after, int checksum) {
     short epoch = (short) (position >>> 32);
     if (producerId != id) {
       return outcome;
