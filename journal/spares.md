@@ -75,7 +75,7 @@ On real processes, one run each of three outside workloads with two faults gave 
 - **The first tests missed four broken rules.** Two needed the old replica to be alive: with it dead, nobody asks a spare for a snapshot, and no survey of holes ends. One needed a wiped voter that is cut off from its leader. In the fourth, two whole voters elected each other before the spare had campaigned.
 - **A snapshot left the history on one disk.** A model that read the code found this. A voter that has fallen behind a compaction gives up its log, and then copies the compacted data. That was safe because a majority without it had all of that, which is untrue beside a spare.
   If the leader's disk was lost during the copy, no voter could serve: on real processes, none of 4,001 keys could be read. The model has no compaction, and the simulator's check counts a log that is being copied as whole. Now the spare copies its history once another voter of a compacted partition is 10 to 20 s behind, and a snapshot waits for that copy.
-  The first fix had only the wait. It would have waited for ever for a frozen spare, and did nothing if the spare was down just then.
+  The first fix did not wait for a spare that was down, so that commits would go on. That left the same loss, with one more crash.
   To compact nothing while a spare votes would be simpler, but a full disk needs compaction.
 
 ## What is not hidden
@@ -83,7 +83,7 @@ On real processes, one run each of three outside workloads with two faults gave 
 - Two disks that freeze together. The swap must commit on the old majority, and memory is no disk.
 - A second fault on three nodes, in a rack with no free node, or while the controller is down.
 - Two *lost* disks. What a spare lacks is on the two other voters and on the old replica, as far as that had come.
-- The loss of the leader's disk while the other whole voter copies compacted data, if the spare failed before it had copied its own history, and had not come back by then. To wait for such a spare would stop all commits, perhaps for good.
+- In a compacted partition, a spare that fails before it has copied its history, while the other whole voter is behind a compaction. Publishes wait until the spare is back, has lost its disk, or is declared dead.
 - A compacted stream keeps its tombstones for as long as a spare lacks history.
 
 ## What a spare can set off

@@ -45,7 +45,6 @@ public final class HoleFiller {
   private static final Logger LOG = LoggerFactory.getLogger(HoleFiller.class);
   private static final long PAUSE_NANOS = Nanos.seconds(1);
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
-  private static final long PATIENCE_WITH_A_SPARE_NANOS = Nanos.seconds(3);
   private static final long FAR_BEHIND_NANOS = Nanos.seconds(10);
 
   /** Asks for a {@link Range}, once any messages below the offset have been set aside. */
@@ -113,18 +112,19 @@ public final class HoleFiller {
 
   /**
    * A snapshot takes a voter's log until it has copied the compacted data. Beside a spare, that
-   * would leave the history on the leader alone. So this tells the spare to copy it first. A spare
-   * that is down or lags is not waited for, since then nothing commits without that voter.
+   * would leave the history on the leader alone. So this tells the spare to copy it first. Even if
+   * nothing can commit meanwhile, only a spare that is gone for good is not waited for.
    */
   boolean mustFillASpareFirst(Replica leader, Progress voter) {
     Progress spare = voterWithoutHistory(leader);
-    if (spare == null || spare.member() == voter.member() || !keepsUp(leader, spare)) {
+    if (spare == null || spare.member() == voter.member()) {
       return false;
     }
-    if (underWay.add(leader)) {
-      ask(nodeOf(spare.member()), new Question(leader.partitionId(), 0), _ -> endLater(leader));
+    int node = nodeOf(spare.member());
+    if (links.isUp(node) && underWay.add(leader)) {
+      ask(node, new Question(leader.partitionId(), 0), _ -> endLater(leader));
     }
-    return true;
+    return !leader.hasLostItsDisk(spare.member()) && !directory.isDead(node);
   }
 
   /** Compaction waits minutes for a voter that is behind. By then the spare may be down. */
@@ -141,7 +141,6 @@ public final class HoleFiller {
             watched.remove(leader);
             leader.raft().followers().stream()
                 .filter(each -> each.isVoter() && each.durableIndex() < commitIndex)
-                .filter(each -> !keepsUp(leader, each))
                 .forEach(each -> mustFillASpareFirst(leader, each));
           });
     }
@@ -150,19 +149,11 @@ public final class HoleFiller {
   private static @Nullable Progress voterWithoutHistory(Replica leader) {
     for (Progress follower : leader.raft().followers()) {
       Membership.Spare spare = leader.raft().membership().spare(follower.member());
-      if (spare != null && follower.isVoter() && !follower.hasAllUpTo(spare.index())) {
+      if (spare != null && spare.offset() > leader.state().unarchivedOffset() && follower.isVoter() && !follower.hasAllUpTo(spare.index())) {
         return follower;
       }
     }
     return null;
-  }
-
-  /** A follower that every commit needs is never behind the commit index, even if it is frozen. */
-  private static boolean keepsUp(Replica leader, Progress follower) {
-    return leader.raft().isInTouch(follower)
-        && !follower.isLagging()
-        && (leader.raft().stuckNanos() < PATIENCE_WITH_A_SPARE_NANOS
-            || follower.durableIndex() > leader.log().commitIndex());
   }
 
   void review(Replica replica) {

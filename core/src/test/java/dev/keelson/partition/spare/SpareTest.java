@@ -13,6 +13,7 @@ import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Cover;
 import dev.keelson.cluster.Operator;
@@ -372,18 +373,35 @@ class SpareTest {
     assertHistoryThen(NEWER);
   }
 
+  @Test
+  void voterKeepsItsLogWhileTheSpareIsDown() {
+    compactBeforeTheSpareIsWhole();
+    spare.crash();
+
+    other.start();
+    assertThat(cluster.runUntil(this::isOtherCopyingCompactedData, seconds(30))).isFalse();
+    leader.cutPower();
+    spare.start();
+
+    assertHistoryThen(NEWER);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void voterGetsItsSnapshotThoughTheSpareIsDown(boolean isFrozen) {
+  void voterGetsItsSnapshotOnceTheSpareIsGoneForGood(boolean isWiped) {
     String newest = keyed("newest") + "value";
     compactBeforeTheSpareIsWhole();
-    if (isFrozen) {
-      spare.disk().freeze();
-    } else {
-      spare.crash();
+    spare.crash();
+    if (isWiped) {
+      spare.wipe();
+      spare.start();
     }
 
     other.start();
+    cluster.runFor(seconds(20));
+    if (!isWiped) {
+      cluster.submit(new Command.DeclareDead(spare.id()));
+    }
     cluster.runFor(seconds(10));
 
     save(newest);
