@@ -149,7 +149,10 @@ public final class HoleFiller {
   private static @Nullable Progress voterWithoutHistory(Replica leader) {
     for (Progress follower : leader.raft().followers()) {
       Membership.Spare spare = leader.raft().membership().spare(follower.member());
-      if (spare != null && spare.offset() > leader.state().unarchivedOffset() && follower.isVoter() && !follower.hasAllUpTo(spare.index())) {
+      if (spare != null
+          && spare.offset() > leader.state().unarchivedOffset()
+          && follower.isVoter()
+          && !follower.hasAllUpTo(spare.index())) {
         return follower;
       }
     }
