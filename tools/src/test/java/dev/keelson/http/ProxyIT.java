@@ -74,6 +74,9 @@ class ProxyIT {
 
       assertThat(tab.page.locator("main")).containsText("an earlier stream with this name");
       assertThat(tab.page.locator("#messages")).not().containsText("new");
+
+      tab.page.unrouteAll();
+      assertThat(tab.page.locator("main")).containsText("has been deleted and made again");
     }
   }
 
