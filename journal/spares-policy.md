@@ -61,10 +61,13 @@ In the first two runs that was when the first spares were made. In the first, th
   A node on trial was even handed the controller first, as the quietest partition, and then had too few votes to be tried with.
   A trial now leaves the controller alone, and a new controller believes a covered node that says it is fit. Asking that only once, as the controller began, was too early for the gossip.
 - A test with spares showed that a node sent a group's request to its last coordinator, which had been dead for 24 s, and waited 2 s for a link. It now searches first if that node is known to be down.
+- Moves that only waited for a slow disk to recover kept their share of the budget for moves. So 210 of a dead node's 700 replicas were never rebuilt. `HeldMoves` now takes such moves off the budget.
 
 ## Limits
 
 - While a spare votes, no whole replica is deleted. So beside a slow disk a dead node's replicas are rebuilt, but its drain ends only when that disk has recovered or been drained too.
+- A sound node's drain waits in the same way, which it did not on 0.5.0. `keelson node drain` names the node that it waits for.
+- A partition has one wanted spare at most. With two bad replicas it has two sound voters, and no slack.
 - A slow node is never rebuilt unasked, so its spares stay as long as it is slow.
 - A recovery does not join a spare's log to an older whole one. What only the spare has comes back in a stream of its own.
 - A spare's node is chosen by its number of replicas and by not being full, and not by its free bytes.

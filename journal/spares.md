@@ -77,6 +77,9 @@ On real processes, one run each of three outside workloads with two faults gave 
   If the leader's disk was lost during the copy, no voter could serve: on real processes, none of 4,001 keys could be read. The model has no compaction, and the simulator's check counts a log that is being copied as whole. Now the spare copies its history once another voter of a compacted partition is 10 to 20 s behind, and a snapshot waits for that copy.
   The first fix did not wait for a spare that was down, so that commits would go on. That left the same loss, with one more crash.
   To compact nothing while a spare votes would be simpler, but a full disk needs compaction.
+- **A compacted stream's spare grew without limit** beside a disk that stayed slow, since it neither compacts nor expires. A model found this by reading.
+  Now a spare that holds more than the leader's whole log, and 1 MiB at least, copies the history and compacts. That copy is smaller than what it has taken already.
+  A fixed size would be simpler, but would copy a large table for a short fault.
 
 ## What is not hidden
 

@@ -9,11 +9,14 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -109,6 +112,29 @@ class SparesAndMovesTest {
         .allMatch(node -> requireNonNull(node.log(partitionId)).startOffset() == 0);
     scene.other.disk().setSyncNanos(millis(1));
     scene.expectWholeReplicas();
+  }
+
+  /** More moves than may be under way at once cannot end while the disk is slow. */
+  @Test
+  void everyDeadReplicaIsRebuiltBesideASlowOne() {
+    List<List<Integer>> byHand = Collections.nCopies(700, List.of(1, 4, 5));
+    Simulation cluster =
+        Simulation.setup(5)
+            .rebuildAfterNanos(seconds(20))
+            .start()
+            .withTopics(
+                List.of(new NewTopic("scans", byHand.size(), 3, TopicSettings.DEFAULT, byHand)));
+    cluster.runFor(seconds(10));
+
+    cluster.node(4).disk().setSyncNanos(seconds(2));
+    cluster.runFor(seconds(15));
+    cluster.node(5).cutPower();
+    cluster.runFor(seconds(100));
+
+    assertThat(Stories.partitionsOf(cluster))
+        .filteredOn(placement -> placement.replicas().contains(5))
+        .size()
+        .isZero();
   }
 
   @Test

@@ -41,7 +41,7 @@ public final class Words {
   }
 
   /** As in "node 4", or "nodes 1, 2, 3, 5, 8 and 14 more". */
-  static String nodes(List<Integer> ids) {
+  public static String nodes(List<Integer> ids) {
     return (ids.size() == 1 ? "node " : "nodes ") + list(ids, "and");
   }
 

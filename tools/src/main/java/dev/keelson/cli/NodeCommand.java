@@ -267,7 +267,12 @@ final class NodeCommand {
     if (status.health() == ClusterStatus.Health.UNAVAILABLE) {
       left += ". A partition with no leader cannot move: see 'keelson status'.";
     }
-    return replicas == 0 ? null : left;
+    List<Integer> replaced =
+        status.nodes().stream()
+            .filter(node -> node.replaced() > 0 && node.state() == Node.State.ACTIVE)
+            .map(NodeView::id)
+            .toList();
+    return replicas == 0 ? null : DrainProgress.besideSpares(left, replaced);
   }
 
   private static Map<Integer, NodeStatus.Disk> disksOf(ClusterStatus status) {

@@ -155,7 +155,7 @@ public final class Controller {
     this.absences = absences;
     log = new ControllerLog(loop, leadership, cache);
     placer = new Placer(node -> health.canTakeReplicas(node) && rollCall.isPresent(node));
-    mover = new ReplicaMover(loop, health, placer, leaders, settings);
+    mover = new ReplicaMover(loop, health, placer, leaders, gossip::rosterOf, settings);
     spares = new SparePolicy(loop, health, gossip);
     makesSpares = settings.makesSpares();
     balancer =

@@ -25,6 +25,7 @@ import dev.keelson.cluster.placement.SpreadRepairs;
 import dev.keelson.cluster.placement.StalledRepairs;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Roster;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   private final NodeHealth health;
   private final Placer placer;
   private final LeaderlessMoves leaderless;
+  private final HeldMoves held;
   private final MoveBudget budget;
   private final long rebuildAfterNanos;
   private final boolean growsController;
@@ -74,6 +77,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
       NodeHealth health,
       Placer placer,
       Controller.Leaders leaders,
+      LongFunction<Roster> rosters,
       ClusterSettings settings) {
     this.loop = loop;
     this.health = health;
@@ -81,6 +85,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     budget =
         new MoveBudget(health::isUp, node -> stalled.contains(node), health::keepsMovesWaiting);
     leaderless = new LeaderlessMoves(loop, leaders);
+    held = new HeldMoves(loop, rosters);
     rebuildAfterNanos = settings.rebuildAfterNanos();
     growsController = settings.growsController();
     planAtNanos = loop.nanos() + QUIET_NANOS;
@@ -326,13 +331,13 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   private void startMoves(MetadataDelta delta) {
     forgetEndedMoves(delta);
     // A move that cannot finish is no load on anybody, and must not hold up the others.
-    budget.beginRound(
+    List<Placement> underWay =
         moving.stream()
             .filter(partitionId -> !leaderless.contains(partitionId))
             .map(partitionId -> requireNonNull(delta.placement(partitionId)))
             .filter(this::canFinish)
-            .toList(),
-        sizes);
+            .toList();
+    budget.beginRound(held.removeFrom(underWay), sizes);
     var racks = new Racks(delta.committed().nodes());
     var later = new ArrayList<Move>();
     var capacity = new Capacity(delta, health::keepsUp);

@@ -46,6 +46,8 @@ public final class HoleFiller {
   private static final long PAUSE_NANOS = Nanos.seconds(1);
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
   private static final long FAR_BEHIND_NANOS = Nanos.seconds(10);
+  private static final long WEIGH_GAP_NANOS = Nanos.seconds(10);
+  private static final long LEAST_WEIGHED_BYTES = 1 << 20;
 
   /** Asks for a {@link Range}, once any messages below the offset have been set aside. */
   private record Question(long partitionId, long setAsideBelow) {
@@ -59,14 +61,19 @@ public final class HoleFiller {
     }
   }
 
-  /** Where a node's log starts, and where its partition starts and ends as far as it knows. */
-  private record Range(int node, long logStartOffset, long startOffset, long endOffset) {}
+  /**
+   * Where a node's log starts, and where its partition starts and ends as far as it knows. Only a
+   * spare is told the log's size.
+   */
+  private record Range(
+      int node, long logStartOffset, long startOffset, long endOffset, long sizeBytes) {}
 
   private final Loop loop;
   private final LoopLinks links;
   private final Directory directory;
   private final RetainedDataCopier copier;
   private final Set<Replica> underWay = new HashSet<>();
+  private final Set<Replica> latelyWeighed = new HashSet<>();
 
   /** The leaders that are about to look for voters which are far behind. */
   private final Set<Replica> watched = new HashSet<>();
@@ -163,6 +170,8 @@ public final class HoleFiller {
     if (replica.lacksHistory()) {
       if (isToStay(replica)) {
         copyHistory(replica);
+      } else {
+        copyHistoryIfSmaller(replica);
       }
     } else if (hasHole(replica)) {
       survey(replica);
@@ -180,6 +189,30 @@ public final class HoleFiller {
     return assignment != null
         && (assignment.slots().contains(new ReplicaSlot(links.self(), spare.log().generation()))
             || (members.contains(spare.member()) && !members.isSpare(spare.member())));
+  }
+
+  /**
+   * A spare does not compact, so beside a disk that stays slow it could fill its node. Once it has
+   * outgrown the leader's whole log, it costs less to copy the history and compact.
+   */
+  private void copyHistoryIfSmaller(Replica spare) {
+    Assignment assignment = spare.assignment();
+    if (assignment == null
+        || !assignment.policy().compacts()
+        || spare.log().sizeBytes() < LEAST_WEIGHED_BYTES
+        || !links.isUp(spare.leaderNode())
+        || !latelyWeighed.add(spare)) {
+      return;
+    }
+    loop.schedule(WEIGH_GAP_NANOS, () -> latelyWeighed.remove(spare));
+    ask(
+        spare.leaderNode(),
+        new Question(spare.partitionId(), 0),
+        range -> {
+          if (range != null && !spare.isDeleted() && range.sizeBytes < spare.log().sizeBytes()) {
+            copyHistory(spare);
+          }
+        });
   }
 
   /** The spare goes on voting meanwhile. */
@@ -244,10 +277,12 @@ public final class HoleFiller {
       reply.accept(ByteBuffer.allocate(0));
       return;
     }
-    var range = ByteBuffer.allocate(3 * Long.BYTES).putLong(replica.log().startOffset());
-    range.putLong(replica.state().unarchivedOffset()).putLong(replica.state().endOffset()).flip();
+    boolean isForSpare = replica.assignment().hasSpareOn(from);
+    var range = ByteBuffer.allocate(4 * Long.BYTES).putLong(replica.log().startOffset());
+    range.putLong(replica.state().unarchivedOffset()).putLong(replica.state().endOffset());
+    (isForSpare ? range.putLong(replica.log().sizeBytes()) : range).flip();
     setAside(replica, question.setAsideBelow, () -> reply.accept(range));
-    if (replica.raft().isLeader()) {
+    if (replica.raft().isLeader() && !isForSpare) {
       survey(replica); // The caller has a hole, though this log may have none.
     }
   }
@@ -312,7 +347,7 @@ public final class HoleFiller {
     private void compare() {
       long ownStart = replica.log().startOffset();
       ranges.add(
-          new Range(links.self(), ownStart, replica.state().unarchivedOffset(), Long.MAX_VALUE));
+          new Range(links.self(), ownStart, replica.state().unarchivedOffset(), Long.MAX_VALUE, Long.MAX_VALUE));
       ranges.sort(Comparator.comparingLong(Range::logStartOffset));
       // Once the migration is over, the stream has kept the messages, and a tie cannot undo that.
       int middle = (ranges.size() - (directory.isComparingLogs() ? 0 : 1)) / 2;
@@ -376,7 +411,7 @@ public final class HoleFiller {
   private static Optional<Range> decodeRange(int node, ByteBuffer in) {
     return in.hasRemaining()
         ? Optional.of(
-            new Range(node, RaftCodec.natural(in), RaftCodec.natural(in), RaftCodec.natural(in)))
+            new Range(node, RaftCodec.natural(in), RaftCodec.natural(in), RaftCodec.natural(in), in.hasRemaining() ? RaftCodec.natural(in) : Long.MAX_VALUE))
         : Optional.empty();
   }
 }

@@ -326,6 +326,29 @@ class SpareTest {
   }
 
   @Test
+  void spareThatOutgrowsTheCompactedLogCopiesItsHistoryAndCompacts() {
+    startCompacted();
+    old.disk().freeze();
+    new Cover(cluster).awaitVotersOff(old);
+    String update = keyed("busy") + " ".repeat(20_000);
+    for (int i = 0; i < 300; i++) {
+      save(update);
+      cluster.runFor(millis(200));
+    }
+    cluster.runFor(seconds(30));
+
+    assertThat(replicaOn(spare).log().sizeBytes()).isLessThan(1 << 20);
+    leader.cutPower();
+    cluster.runFor(seconds(5));
+    assertThat(cluster.readAll(STREAM)).startsWith(HISTORY.toArray(String[]::new)).endsWith(update);
+
+    leader.start();
+    old.disk().thaw();
+    new Cover(cluster).awaitNoSpares();
+    assertThat(cluster.readAll(STREAM)).startsWith(HISTORY.toArray(String[]::new)).endsWith(update);
+  }
+
+  @Test
   void wipedVoterDoesNotCopyCompactedHistoryFromTheSpare() {
     startCompacted();
     replaceOld();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.status.NodeStatus.Disk;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,23 @@ class DrainProgressTest {
     assertThat(progress.describe(90, Map.of(2, disk(90, 10)), 0)).isEqualTo("90 replicas left");
     assertThat(progress.describe(60, Map.of(2, disk(90, 10)), seconds(10)))
         .isEqualTo("60 replicas left: about 20 seconds");
+  }
+
+  @Test
+  void aDrainThatStandsStillGivesNoTime() {
+    progress.describe(90, Map.of(), 0);
+
+    assertThat(progress.describe(4, Map.of(), seconds(10))).contains("about");
+    assertThat(progress.describe(4, Map.of(), seconds(20))).isEqualTo("4 replicas left");
+  }
+
+  @Test
+  void aDrainThatMayWaitForASpareSaysSo() {
+    assertThat(DrainProgress.besideSpares("4 replicas left", List.of()))
+        .isEqualTo("4 replicas left");
+    assertThat(DrainProgress.besideSpares("4 replicas left", List.of(6)))
+        .startsWith("4 replicas left. Spares vote in place of node 6.")
+        .endsWith("or drain node 6 too.");
   }
 
   private static Disk disk(long storedGigabytes, long copiedGigabytes) {
