@@ -46,6 +46,8 @@ These are single runs of real processes on a busy machine, with a load of 50 to 
 
 Five nodes on five cores were offered 150,000 messages a second for 30 s, saved about 56,000, and made no spare.
 
+On nine nodes, one was killed, and a disk beside it turned to 2 s a sync three seconds later. The last publish that waited over a second on their 17 shared partitions was due 11 s after the kill. On 0.5.0 such waits lasted 635 s.
+
 Six nodes on ten cores took 5,000 messages a second on 300 streams, before the changes were spread. Streams with two bad replicas had a p99 of 14, 12 and 10 ms
 once their spares voted: beside a frozen disk, with two slow disks, and beside a dead node. The worst second of each run had a p99 of 176, 57 and 308 ms, where the aim is 20.
 In the first two runs that was when the first spares were made. In the first, the spares for its second fault cost 43 ms, so cold code is a likely part of it. That was not profiled.
