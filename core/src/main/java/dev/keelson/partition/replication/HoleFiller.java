@@ -347,7 +347,12 @@ public final class HoleFiller {
     private void compare() {
       long ownStart = replica.log().startOffset();
       ranges.add(
-          new Range(links.self(), ownStart, replica.state().unarchivedOffset(), Long.MAX_VALUE, Long.MAX_VALUE));
+          new Range(
+              links.self(),
+              ownStart,
+              replica.state().unarchivedOffset(),
+              Long.MAX_VALUE,
+              Long.MAX_VALUE));
       ranges.sort(Comparator.comparingLong(Range::logStartOffset));
       // Once the migration is over, the stream has kept the messages, and a tie cannot undo that.
       int middle = (ranges.size() - (directory.isComparingLogs() ? 0 : 1)) / 2;
@@ -411,7 +416,12 @@ public final class HoleFiller {
   private static Optional<Range> decodeRange(int node, ByteBuffer in) {
     return in.hasRemaining()
         ? Optional.of(
-            new Range(node, RaftCodec.natural(in), RaftCodec.natural(in), RaftCodec.natural(in), in.hasRemaining() ? RaftCodec.natural(in) : Long.MAX_VALUE))
+            new Range(
+                node,
+                RaftCodec.natural(in),
+                RaftCodec.natural(in),
+                RaftCodec.natural(in),
+                in.hasRemaining() ? RaftCodec.natural(in) : Long.MAX_VALUE))
         : Optional.empty();
   }
 }
