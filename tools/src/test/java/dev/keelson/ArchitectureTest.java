@@ -29,7 +29,7 @@ class ArchitectureTest {
       """
       cli cli.access cli.bench cli.init cli.merge cli.train cli.common
       demo
-      bench.groups bench.doors
+      bench.groups bench.doors bench.starved
       bench.crowd bench.scale bench bench.flood bench.load bench.socket bench.audit bench.job bench.plot bench.result
       local
       http.client

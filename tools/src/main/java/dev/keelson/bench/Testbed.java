@@ -1,6 +1,9 @@
 package dev.keelson.bench;
 
 import dev.keelson.bench.flood.Flooder;
+import dev.keelson.bench.job.ClientSettings;
+import dev.keelson.bench.job.ClientSettings.Consumers;
+import dev.keelson.bench.job.Job;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.Tick;
 import dev.keelson.bench.result.Workload;
@@ -70,6 +73,27 @@ public final class Testbed {
     nodes.flags("--security", keyring.issueNode(List.of("127.0.0.1")).toString());
     String password = Files.readString(keyring.passwordFile()).strip();
     return new ClientAccess(keyring.authorityFile(), keyring.administrator(), password);
+  }
+
+  /** Creates the streams for a load of Kafka producers and one consumer, with each fault watched. */
+  public Job plainJob(
+      Workload workload, int requestTimeoutMillis, int connectTimeoutMillis, long seed)
+      throws IOException, InterruptedException {
+    try (var topics = new Topics(cluster.bootstrapServers(), access, "bench", workload.streams())) {
+      topics.create(3, Map.of());
+      var readers = new Consumers(1, null, null, true);
+      return new Job(
+          Job.Protocol.KAFKA,
+          workload,
+          new ClientSettings(
+              requestTimeoutMillis, connectTimeoutMillis, 45, List.of(), access, readers),
+          Fault.watches(faults, true),
+          topics.brokers(),
+          List.of(),
+          topics.targets(workload, 0, 1),
+          seed,
+          (int) Math.ceil(workload.rate() / 16_000));
+    }
   }
 
   public Testbed floodedBy(Flooder flooder) {

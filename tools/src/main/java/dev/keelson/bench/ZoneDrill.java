@@ -1,7 +1,5 @@
 package dev.keelson.bench;
 
-import dev.keelson.bench.job.ClientSettings;
-import dev.keelson.bench.job.ClientSettings.Consumers;
 import dev.keelson.bench.job.Job;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.Workload;
@@ -15,7 +13,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -59,14 +56,16 @@ public final class ZoneDrill {
     for (LocalNode node : cluster.nodes()) {
       api(node).delayPackets(node.id(), DELAY_MILLIS);
     }
+    var testbed = new Testbed(cluster, null, List.of(), say);
+    long seed = RandomGenerator.getDefault().nextLong();
+    Job job = testbed.plainJob(workload, REQUEST_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS, seed);
     var threads = Executors.newSingleThreadExecutor();
-    try (var generator = new Generator(job())) {
+    try (var generator = new Generator(job)) {
       Instant start = Instant.now().plusMillis(200);
       end = start.plusSeconds(workload.totalSeconds());
       var drilled = threads.submit(() -> drill(start.plusSeconds(workload.warmupSeconds() + 3L)));
       Result result =
-          new Testbed(cluster, null, List.of(), say)
-              .run(
+          testbed.run(
                   generator,
                   workload,
                   start,
@@ -77,24 +76,6 @@ public final class ZoneDrill {
       throw new IOException("the drill failed: " + e.getCause(), e);
     } finally {
       threads.shutdownNow();
-    }
-  }
-
-  private Job job() throws IOException, InterruptedException {
-    try (var topics = new Topics(cluster.bootstrapServers(), null, "bench", workload.streams())) {
-      topics.create(3, Map.of());
-      var readers = new Consumers(1, null, null, true);
-      return new Job(
-          Job.Protocol.KAFKA,
-          workload,
-          new ClientSettings(
-              REQUEST_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS, 45, List.of(), null, readers),
-          List.of(),
-          topics.brokers(),
-          List.of(),
-          topics.targets(workload, 0, 1),
-          RandomGenerator.getDefault().nextLong(),
-          (int) Math.ceil(workload.rate() / 16_000));
     }
   }
 

@@ -65,6 +65,17 @@ class BenchIT {
   }
 
   @Test
+  void starvedNodesLoseTimeAndASlowDiskIsComparedWithTheWindowBefore() throws Exception {
+    String output =
+        bench("starved", "--nodes=4", "--rounds=1", "--window=4", "--rate=300", "--seed=1");
+
+    assertThat(output).contains("check=PASS", "> slow ", "> heal ", "lateness_p99_ms=");
+    assertThat(output.lines().toList().getLast())
+        .containsPattern("^median_ratio=[0-9.]+ ")
+        .containsPattern(" stopped_percent=[1-9][0-9]");
+  }
+
+  @Test
   void mqttDevicesWithCertificatesRideOutAPauseAndACutAndEveryAnswerChecks() throws Exception {
     String output =
         bench(

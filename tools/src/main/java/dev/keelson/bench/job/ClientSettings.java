@@ -25,6 +25,8 @@ public record ClientSettings(
   /** The default of the Java client's {@code socket.connection.setup.timeout.ms}. */
   public static final int JAVA_CONNECT_TIMEOUT_MILLIS = 10_000;
 
+  public static final int JAVA_REQUEST_TIMEOUT_MILLIS = 30_000;
+
   /**
    * How the publishers behave that do not speak Kafka's protocol.
    *

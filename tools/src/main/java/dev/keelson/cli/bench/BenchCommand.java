@@ -52,6 +52,7 @@ import picocli.CommandLine.Parameters;
       BenchCompactionCommand.class,
       BenchScaleCommand.class,
       BenchZonesCommand.class,
+      BenchStarvedCommand.class,
       BenchHistoryCommand.class
     })
 public final class BenchCommand implements Callable<Integer> {
@@ -150,7 +151,7 @@ public final class BenchCommand implements Callable<Integer> {
   boolean reread;
 
   @Option(names = "--request-timeout", paramLabel = "MS", description = "Default: 30000.")
-  int requestTimeoutMillis = 30_000;
+  int requestTimeoutMillis = ClientSettings.JAVA_REQUEST_TIMEOUT_MILLIS;
 
   @Option(names = "--connect-timeout", paramLabel = "MS", description = "Default: 10000.")
   int connectTimeoutMillis = ClientSettings.JAVA_CONNECT_TIMEOUT_MILLIS;
