@@ -67,7 +67,7 @@ class BenchIT {
   @Test
   void starvedNodesLoseTimeAndASlowDiskIsComparedWithTheWindowBefore() throws Exception {
     String output =
-        bench("starved", "--nodes=4", "--rounds=1", "--window=4", "--rate=300", "--seed=1");
+        bench("starved", "--nodes=4", "--rounds=1", "--window=3", "--rate=300", "--seed=1");
 
     assertThat(output).contains("check=PASS", "> slow ", "> heal ", "lateness_p99_ms=");
     assertThat(output.lines().toList().getLast())

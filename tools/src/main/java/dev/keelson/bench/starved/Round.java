@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * Three windows of equal length. The first has no fault. In the second, one node's disk is slow. In
- * the third it is well again, and takes back its votes and its partitions.
+ * Four windows of equal length. The first has no fault. In the second, one node's disk is slow. In
+ * the last two it is well again, and takes back its votes and its partitions.
  *
  * @param index counts from 0, and is also that of the round's watch
  */
 record Round(int index, int node, int windowSeconds) {
-  static final int WINDOWS = 3;
+  static final int WINDOWS = 4;
   private static final int SLOW_MILLIS = 2_000;
 
   int fromSecond() {
@@ -31,7 +31,7 @@ record Round(int index, int node, int windowSeconds) {
   }
 
   int toSecond() {
-    return healAtSecond() + windowSeconds;
+    return fromSecond() + WINDOWS * windowSeconds;
   }
 
   List<Fault> faults() {
