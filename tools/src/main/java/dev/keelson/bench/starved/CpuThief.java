@@ -21,7 +21,7 @@ final class CpuThief {
   private static final long LONGEST_SPELL_NANOS = Nanos.seconds(6);
 
   /** Stops are exponential, so 8% are longer than 10 ms, and 0.7% longer than 20. */
-  private static final long MEAN_STOP_NANOS = Nanos.millis(4);
+  private static final double MEAN_STOP_NANOS = (double) Nanos.millis(4);
 
   // LocalNode.pause starts a shell, which takes longer than a stop.
   private static final Libc KILL = new Libc("kill", JAVA_INT, JAVA_INT);
