@@ -75,7 +75,9 @@ public final class Testbed {
     return new ClientAccess(keyring.authorityFile(), keyring.administrator(), password);
   }
 
-  /** Creates the streams for a load of Kafka producers and one consumer, with each fault watched. */
+  /**
+   * Creates the streams for a load of Kafka producers and one consumer, with each fault watched.
+   */
   public Job plainJob(
       Workload workload, int requestTimeoutMillis, int connectTimeoutMillis, long seed)
       throws IOException, InterruptedException {

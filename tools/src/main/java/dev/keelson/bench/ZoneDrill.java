@@ -66,10 +66,7 @@ public final class ZoneDrill {
       var drilled = threads.submit(() -> drill(start.plusSeconds(workload.warmupSeconds() + 3L)));
       Result result =
           testbed.run(
-                  generator,
-                  workload,
-                  start,
-                  tick -> say.accept(ProgressLine.line(tick, List.of())));
+              generator, workload, start, tick -> say.accept(ProgressLine.line(tick, List.of())));
       drilled.get();
       return result;
     } catch (ExecutionException e) {

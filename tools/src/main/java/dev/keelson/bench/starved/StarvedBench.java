@@ -47,7 +47,8 @@ public final class StarvedBench {
   private final Workload workload;
 
   /** The seed chooses the nodes whose disks turn slow, the shares of CPU and the load. */
-  public StarvedBench(LocalCluster cluster, int roundCount, int windowSeconds, int rate, long seed) {
+  public StarvedBench(
+      LocalCluster cluster, int roundCount, int windowSeconds, int rate, long seed) {
     this.cluster = cluster;
     this.seed = seed;
     var nodes = new ArrayList<>(cluster.nodes());

@@ -37,7 +37,8 @@ final class BenchStarvedCommand implements Callable<Integer> {
   @Option(
       names = "--window",
       paramLabel = "SECONDS",
-      description = "A round has one with no fault, one with a slow disk, and two for its return (default: 20).")
+      description =
+          "A round has one with no fault, one with a slow disk, and two for its return (default: 20).")
   int windowSeconds = 20;
 
   @Option(names = "--rate", paramLabel = "N", description = "Messages a second (default: 12000).")
