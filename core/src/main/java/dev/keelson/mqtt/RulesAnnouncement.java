@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.loop.Loop;
@@ -42,7 +43,13 @@ final class RulesAnnouncement {
     } else if (digest
         != requireNonNullElse(TOPIC_RULES.get(metadata, ONLY), TopicMap.DEFAULT.digest())) {
       var put = new Command.PutValue(TOPIC_RULES.key(ONLY), TOPIC_RULES.encode(digest), false);
-      cluster.submit(Actor.KEELSON, put, _ -> start());
+      cluster.submit(Actor.KEELSON, put, this::retryUnlessDecided);
+    }
+  }
+
+  private void retryUnlessDecided(CommandResult result) {
+    if (!(result instanceof CommandResult.Decided)) {
+      start();
     }
   }
 }

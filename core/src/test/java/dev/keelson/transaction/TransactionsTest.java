@@ -634,7 +634,7 @@ class TransactionsTest {
   @CsvSource({"true, true", "true, false", "false, true"})
   void aTransactionCannotCommitOnceARecoveryHasDroppedAPartOfIt(
       boolean isOfGroup, boolean raisesEpoch) {
-    use(Simulation.ofNodes(6));
+    use(Simulation.setup(6).withoutSpares().start());
     Holder holder = init("a", 10 * TIMEOUT_MILLIS);
     stableOffset();
     long coordinator = nodes.on(cluster.node(1)).partitionOf("a");

@@ -580,6 +580,21 @@ class MqttGrantTest {
     assertThat(truck(2).takeAll()).containsExactly("PUBLISH payroll/7 owed");
   }
 
+  @Test
+  void nodesWithDifferentTopicRulesAnnounceThemOnlyOnce() {
+    for (int id = 1; id <= 2; id++) {
+      var rule = TopicRule.parse("fleet" + id + "/{key}/orders=orders");
+      mqtt.settings = new MqttSettings(new TopicMap(List.of(rule)), 1);
+      cluster.node(id).restart();
+    }
+    cluster.runFor(Nanos.seconds(10));
+    long version = cluster.metadata().version();
+
+    cluster.runFor(Nanos.seconds(10));
+
+    assertThat(cluster.metadata().version()).isEqualTo(version);
+  }
+
   private void mapOrders() {
     var rules = new TopicMap(List.of(TopicRule.parse("fleet/{key}/orders=orders")));
     mqtt.settings = new MqttSettings(rules, 1);
