@@ -80,6 +80,9 @@ On real processes, one run each of three outside workloads with two faults gave 
 - **A compacted stream's spare grew without limit** beside a disk that stayed slow, since it neither compacts nor expires. A model found this by reading.
   Now a spare that holds more than the leader's whole log, and 1 MiB at least, copies the history and compacts. That copy is smaller than what it has taken already.
   A fixed size would be simpler, but would copy a large table for a short fault.
+- **A wiped spare could stop its partition for good.** One seed of `bin/simulate --spares --archive`, in about 2,500 with spares, showed it. The old replica goes on receiving entries as a learner, so its log can be the longest after a power cut.
+  The spare's new, empty log named the partition's first voters, so the rebooted voters took the old replica for one, and waited for its log. But nobody asked it for a vote, so it never campaigned. An empty newcomer's report now names no voters.
+  A member that has been renamed with an old log could do the same, by reading. That is not shown, and not changed.
 
 ## What is not hidden
 

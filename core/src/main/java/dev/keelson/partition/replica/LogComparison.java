@@ -510,8 +510,16 @@ public final class LogComparison {
             report ->
                 report.member() == replica.raft().self()
                     || all.stream()
+                        .filter(any -> !isOfAnEmptyNewcomer(any))
                         .anyMatch(any -> any.membership().voters().contains(report.member())))
         .toList();
+  }
+
+  /** It takes the first voters for the present ones, but asks none of them for a vote. */
+  private boolean isOfAnEmptyNewcomer(LogReport report) {
+    return report.member() != replica.raft().self()
+        && report.end().index() == 0
+        && !report.membership().contains(report.member());
   }
 
   private LogReport best() {

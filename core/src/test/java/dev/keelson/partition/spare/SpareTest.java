@@ -245,6 +245,29 @@ class SpareTest {
   }
 
   @Test
+  void wipedSpareMakesNoVoterWaitForWhatOnlyTheOldReplicaHas() {
+    start();
+    old.disk().freeze();
+    new Cover(cluster).awaitVotersOff(old);
+    old.disk().thaw();
+    cluster.runFor(seconds(1));
+    List.of(leader, other, spare).forEach(node -> node.disk().freeze());
+    cluster.publish(leader, STREAM, "never saved");
+    cluster.runFor(millis(50));
+    assertThat(replicaOn(old).log().durableIndex())
+        .isGreaterThan(replicaOn(leader).log().durableIndex());
+    List.of(leader, other, spare).forEach(SimNode::cutPower);
+    List.of(leader, other, spare).forEach(node -> node.disk().thaw());
+    spare.wipe();
+
+    spare.start();
+    other.start();
+    cluster.runFor(seconds(10));
+    leader.start();
+    assertHistoryThen();
+  }
+
+  @Test
   void damagedHistoryIsNotGivenUpBecauseTheSpareLacksIt() {
     start();
     replaceOld();
