@@ -37,6 +37,7 @@ The last column is `ManyFailuresTest`, where a third of 30 simulated nodes are l
 
 ## Not done
 
+- `ManyFailuresTest` no longer bounds the moves at once, since that bound was the limit to be lifted. It bounds how many start together, which is weaker: 332 of its 480 partitions now move at once, and its p99 meanwhile is 125 ms against 61, with no limit on it.
 - With an archive a move copies little, but is charged the replica's whole size. It then goes eight to a receiver.
 - A dead node still has at most [twelve receivers](store-paced-by-publishes.md#a-rebuild-on-many-nodes), since its six surviving peers feed no more.
 

@@ -68,6 +68,17 @@ On real processes, one run each of three outside workloads with two faults gave 
 
 **When nothing is wrong** there is no spare, and so no replica, link or byte for one. A follower reads one field for each commit and each acknowledgment, and a leader stores two for each acknowledgment. That was not timed by itself.
 
+The outside workload with one slow disk, in three alternating runs on 32 cores. f926271d has spares, and all the other changes of this release.
+
+| | 28b409d9 | f926271d |
+|---|---|---|
+| p99 before the fault, ms | 5.8; 5.6; 5.7 | 5.8; 5.6; 5.5 |
+| p99 on the slow disk's streams | 6.8; 7.0; 6.9 | 6.9; 7.2; 6.7 |
+| the worst second's p99 | 8.2; 9.0; 7.8 | 9.0; 10.5; 8.9 |
+| messages a CPU-second, over the whole run | 3,821; 3,881; 3,605 | 3,596; 3,412; 3,828 |
+
+The medians differ by 6% in CPU, and the ranges overlap. Some cost is to be expected: during the fault, half of the partitions have a fourth replica, and their leaders leave the short path for three voters.
+
 ## What went wrong on the way
 
 - **The model's lead about ordinary moves was a real loss,** in the rule of 0.5.0: [a witness did not cover a newcomer](bugs/witness-does-not-cover-a-newcomer.md).
@@ -91,6 +102,13 @@ On real processes, one run each of three outside workloads with two faults gave 
 - Two *lost* disks. What a spare lacks is on the two other voters and on the old replica, as far as that had come.
 - In a compacted partition, a spare that fails before it has copied its history, while the other whole voter is behind a compaction. Publishes wait until the spare is back, has lost its disk, or is declared dead.
 - A compacted stream keeps its tombstones for as long as a spare lacks history.
+
+## Older tests that changed
+
+- A few stories need a bad replica to keep its vote, and so run `withoutSpares()`. Two of them, in `RegivenSlotTest` and `RestartWaitTest`, are about rollbacks, which are therefore not tried there with spares.
+- `ArchiveChecker` lets any log without an ordinary slot begin where it was started. That is more than the spares: it also covers a log that awaits its deletion.
+- `SavedCopies` counts a log that is copying compacted data as whole, and a dead learner too. So it cannot see the loss by a snapshot above, and scripted tests hold that rule.
+- `FolderFixture` has no spare yet.
 
 ## What a spare can set off
 

@@ -28,7 +28,7 @@ With a message that timed out in place of the refusal, the real client sent the 
 **What a program can do.** With `enable.gapless.guarantee=true`, librdkafka stops with a fatal error at a refusal, and the message was stored once. That setting does not cover timeouts, which `message.timeout.ms=0` turns off.
 
 **Test.** `RenumberingIT` plays both worlds with the real librdkafka, behind a proxy that keeps back one answer, and checks that the node gets the same batches.
-`messageWhoseAnswerWasLostIsStoredOnceThoughAnotherIsRefused` shows the bug, and `equalMessageAfterARefusalIsNotTakenForARetry` is the second world.
+`messageWhoseAnswerWasLostIsStoredOnceThoughAnotherIsRefused` shows the bug, and `equalMessageAfterABrokenConnectionFailsRatherThanPassForARetry` is the second world.
 
 **Checked again** by another model, by reading. The argument holds: the node gets the same bytes in both worlds, and each answer is wrong in one.
 

@@ -23,7 +23,7 @@ class RenumberingIT {
   }
 
   @Test
-  void equalMessageAfterARefusalIsNotTakenForARetry() throws Exception {
+  void equalMessageAfterABrokenConnectionFailsRatherThanPassForARetry() throws Exception {
     assertThat(outcomeOf("repeated")).isEqualTo("acknowledged 1 failed 1 stored 1");
   }
 
