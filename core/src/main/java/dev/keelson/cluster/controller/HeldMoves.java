@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 
 /**
@@ -23,9 +24,11 @@ final class HeldMoves {
 
   private final Loop loop;
   private final LongFunction<Roster> rosters;
+  private final IntPredicate lacksRoom;
   private Map<Key, Long> sinceNanos = Map.of();
 
-  HeldMoves(Loop loop, LongFunction<Roster> rosters) {
+  HeldMoves(Loop loop, LongFunction<Roster> rosters, IntPredicate lacksRoom) {
+    this.lacksRoom = lacksRoom;
     this.loop = loop;
     this.rosters = rosters;
   }
@@ -49,8 +52,9 @@ final class HeldMoves {
     return others;
   }
 
+  /** Moves that keep a node with no room have a budget of their own, which keeps them few. */
   private boolean looksHeld(Placement move) {
-    if (move.spares().isEmpty()) {
+    if (move.spares().isEmpty() || move.replicas().stream().anyMatch(lacksRoom::test)) {
       return false;
     }
     Roster roster = rosters.apply(move.partitionId());

@@ -85,7 +85,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     budget =
         new MoveBudget(health::isUp, node -> stalled.contains(node), health::keepsMovesWaiting);
     leaderless = new LeaderlessMoves(loop, leaders);
-    held = new HeldMoves(loop, rosters);
+    held = new HeldMoves(loop, rosters, health::keepsMovesWaiting);
     rebuildAfterNanos = settings.rebuildAfterNanos();
     growsController = settings.growsController();
     planAtNanos = loop.nanos() + QUIET_NANOS;
