@@ -67,14 +67,14 @@ public final class Audit {
     nextOffset = offset + 1;
     if (message == null
         || !payloads.isIntact(target.index(), message)
-        || Payloads.producer(message) >= nextSequences.length) {
+        || payloads.producer(message) >= nextSequences.length) {
       report(Violation.CORRUPT, 1, "offset %d holds bytes that were not sent".formatted(offset));
       return false;
     }
-    int producer = Payloads.producer(message);
-    int sequence = Payloads.sequence(message);
+    int producer = payloads.producer(message);
+    int sequence = payloads.sequence(message);
     int expected = nextSequences[producer];
-    latestDueNanos = Math.max(latestDueNanos, Payloads.dueNanos(message));
+    latestDueNanos = Math.max(latestDueNanos, payloads.dueNanos(message));
     if (sequence > expected && resuming.get(producer)) {
       partlyRead.set(producer);
       spareSkippedOffsets -= sequence - expected;

@@ -2,67 +2,63 @@ package dev.keelson.bench.audit;
 
 import dev.keelson.bench.result.Workload.Sizes;
 import java.nio.ByteBuffer;
-import java.util.SplittableRandom;
 
 /**
- * The bytes of messages. A message names its producer, sequence number and due time, and its length
- * and the noise that fills it follow from those. So it can be sent again, or checked to the last
- * byte, without having been kept, and no two messages compress or deduplicate.
+ * The bytes of messages. A message names its producer, sequence number and due time, and all its
+ * other bytes follow from those. So it can be sent again, or checked to the last byte, without
+ * having been kept.
  */
-public final class Payloads {
-  private static final int HEADER_BYTES = 16;
-  private static final int MIN_BYTES = HEADER_BYTES + Long.BYTES;
-  private static final int SAMPLED_SIZES = 1 << 14;
+public abstract sealed class Payloads permits Noise, JsonEvents {
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
   private final long seed;
-  private final int[] sizes = new int[SAMPLED_SIZES];
-  private final ByteBuffer scratch;
+  private final int minBytes;
+  private long state;
 
-  public Payloads(long seed, Sizes distribution) {
+  Payloads(long seed, int minBytes) {
     this.seed = seed;
-    int maxBytes = Math.max(MIN_BYTES, distribution.maxBytes());
-    double sigma = distribution.sigma();
-    double mu = Math.log(distribution.meanBytes()) - sigma * sigma / 2;
-    var random = new SplittableRandom(seed);
-    for (int i = 0; i < sizes.length; i++) {
-      long size = Math.round(Math.exp(mu + sigma * random.nextGaussian()));
-      sizes[i] = Math.clamp(size, MIN_BYTES, maxBytes);
-    }
-    scratch = ByteBuffer.allocate(maxBytes + Long.BYTES);
+    this.minBytes = minBytes;
   }
 
-  public int maxBytes() {
-    return scratch.capacity();
+  public static Payloads of(long seed, Sizes sizes) {
+    return sizes.jsonEvents() ? new JsonEvents(seed) : new Noise(seed, sizes);
   }
+
+  public abstract int maxBytes();
 
   /** The message, in a buffer that the next call reuses. */
-  public ByteBuffer message(int stream, int producer, int sequence, long dueNanos) {
-    long state = mix(mix(mix(seed + stream) + ((long) producer << 32) + sequence) + dueNanos);
-    int size = sizes[(int) (state & (SAMPLED_SIZES - 1))];
-    scratch.clear().putInt(producer).putInt(sequence).putLong(dueNanos);
-    for (int at = HEADER_BYTES; at < size; at += Long.BYTES) {
-      state += GOLDEN_RATIO;
-      scratch.putLong(at, mix(state));
-    }
-    return scratch.limit(size).position(0);
+  public final ByteBuffer message(int stream, int producer, int sequence, long dueNanos) {
+    long name = ((long) producer << 32) + sequence;
+    state = mix(mix(mix(seed + stream) + name) + dueNanos);
+    return write(stream, name, dueNanos);
   }
 
-  boolean isIntact(int stream, ByteBuffer message) {
-    return message.remaining() >= MIN_BYTES
+  /**
+   * @param name the producer in the high half, and the sequence number in the low half
+   */
+  abstract ByteBuffer write(int stream, long name, long dueNanos);
+
+  abstract long name(ByteBuffer message);
+
+  public abstract long dueNanos(ByteBuffer message);
+
+  /** The next random bits of the message that is being written. */
+  final long nextBits() {
+    state += GOLDEN_RATIO;
+    return mix(state);
+  }
+
+  final boolean isIntact(int stream, ByteBuffer message) {
+    return message.remaining() >= minBytes
         && message.equals(message(stream, producer(message), sequence(message), dueNanos(message)));
   }
 
-  static int producer(ByteBuffer message) {
-    return message.getInt(message.position());
+  final int producer(ByteBuffer message) {
+    return (int) (name(message) >>> 32);
   }
 
-  static int sequence(ByteBuffer message) {
-    return message.getInt(message.position() + 4);
-  }
-
-  public static long dueNanos(ByteBuffer message) {
-    return message.getLong(message.position() + 8);
+  final int sequence(ByteBuffer message) {
+    return (int) name(message);
   }
 
   /** The finalizer of SplitMix64: each bit of the input flips about half of the output. */

@@ -47,7 +47,7 @@ final class ClientLoop {
     this.random = random;
     this.measurements = new Measurements(job.workload());
     this.clientDelays = job.watches().stream().filter(w -> w.clientDelayMillis() > 0).toList();
-    this.payloads = new Payloads(job.seed(), job.workload().sizes());
+    this.payloads = Payloads.of(job.seed(), job.workload().sizes());
     this.produceFrames =
         new ProduceFrames(payloads.maxBytes(), job.clients().requestTimeoutMillis());
     int batchBytes = 2 * Math.max(HttpPublisher.MAX_BATCH_BYTES, payloads.maxBytes());

@@ -24,6 +24,7 @@ final class ConsumerPosition {
   private final int exposure;
   private final boolean live;
   private final Audit audit;
+  private final Payloads payloads;
   private KnownLeader leader;
   private long highWatermark = -1;
   private int batchEpoch = -1;
@@ -43,7 +44,8 @@ final class ConsumerPosition {
     this.topicId = Uuid.fromString(target.topicId());
     this.exposure = loop.job().exposure(target);
     this.live = live;
-    this.audit = new Audit(target, loop.payloads(), recentAcks, measurements.findings());
+    this.payloads = loop.payloads();
+    this.audit = new Audit(target, payloads, recentAcks, measurements.findings());
     this.leader = target.leader();
     this.validatedEpoch = leader.epoch();
   }
@@ -70,7 +72,7 @@ final class ConsumerPosition {
       for (var record : batch) {
         ByteBuffer message = record.value();
         if (audit.read(record.offset(), message) && live) {
-          delivered(Payloads.dueNanos(message), batch.partitionLeaderEpoch());
+          delivered(payloads.dueNanos(message), batch.partitionLeaderEpoch());
         }
         batchEpoch = Math.max(batchEpoch, batch.partitionLeaderEpoch());
         readEndOffset = offset();

@@ -1,6 +1,5 @@
 package dev.keelson.bench.load;
 
-import dev.keelson.bench.audit.Payloads;
 import dev.keelson.bench.job.Target;
 import dev.keelson.bench.socket.EchoServer;
 import io.netty.buffer.ByteBuf;
@@ -49,7 +48,7 @@ final class EchoClient extends SimpleChannelInboundHandler<ByteBuf> implements S
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    loop.measurements().acknowledged(0, Payloads.dueNanos(frame.nioBuffer()));
+    loop.measurements().acknowledged(0, loop.payloads().dueNanos(frame.nioBuffer()));
   }
 
   @Override

@@ -18,9 +18,10 @@ public record Workload(
     Sizes sizes,
     Bursts bursts) {
 
-  /** Log-normal sizes of messages. */
-  public record Sizes(int meanBytes, double sigma, int maxBytes) {
-    public static final Sizes USUAL = new Sizes(1024, 0.5, 65_536);
+  /** Log-normal sizes of messages of noise, or else JSON events, whose size is their own. */
+  public record Sizes(int meanBytes, double sigma, int maxBytes, boolean jsonEvents) {
+    public static final Sizes USUAL = new Sizes(1024, 0.5, 65_536, false);
+    public static final Sizes JSON_EVENTS = new Sizes(810, 0, 1024, true);
   }
 
   /** The last {@code lengthSeconds} of every {@code everySeconds} run at a multiple of the rate. */

@@ -126,6 +126,13 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--size-max", paramLabel = "BYTES", description = "Default: 65536.")
   int maxBytes = Sizes.USUAL.maxBytes();
 
+  // This shows what compression gains. It is off since noise is the worst case, and can have any
+  // size. Turn it on if the real messages are text. See journal/store-shares-of-a-volume.md.
+  @Option(
+      names = "--json-events",
+      description = "Send tracking events of 810 bytes, which compress, instead of noise.")
+  boolean jsonEvents;
+
   @Option(
       names = "--burst",
       paramLabel = "EVERY,LENGTH,FACTOR",
@@ -352,7 +359,15 @@ public final class BenchCommand implements Callable<Integer> {
         skew,
         run.warmupSeconds,
         run.seconds,
-        new Sizes(run.meanBytes, sizeSigma, maxBytes),
+        sizes(),
         burst == null ? Bursts.NONE : Bursts.parse(burst));
+  }
+
+  private Sizes sizes() {
+    var noise = new Sizes(run.meanBytes, sizeSigma, maxBytes, false);
+    if (jsonEvents && !noise.equals(Sizes.USUAL)) {
+      throw new CommandFailure("--json-events have a size of their own. Leave out the sizes.");
+    }
+    return jsonEvents ? Sizes.JSON_EVENTS : noise;
   }
 }

@@ -80,7 +80,7 @@ final class BenchEchoCommand implements Callable<Integer> {
    * any other benchmark.
    */
   private Job job() {
-    var sizes = new Sizes(run.meanBytes, 0, run.meanBytes);
+    var sizes = new Sizes(run.meanBytes, 0, run.meanBytes, false);
     var workload =
         new Workload(
             connections,

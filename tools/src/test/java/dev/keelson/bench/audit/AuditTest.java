@@ -32,7 +32,7 @@ class AuditTest {
   private static final long KEPT_MILLIS = 5000;
   private static final long OLD_ENOUGH_NANOS = 6_000_000_000L;
 
-  private final Payloads payloads = new Payloads(42, Sizes.USUAL);
+  private final Payloads payloads = Payloads.of(42, Sizes.USUAL);
   private final Findings findings = new Findings();
   private RecentAcks recentAcks = new RecentAcks(target(-1), payloads.maxBytes());
   private Audit audit = new Audit(target(-1), payloads, recentAcks, findings);

@@ -71,7 +71,7 @@ class OfferedLoadTest {
 
   @Test
   void messagesHaveTheMeanSizeAndDoNotCompress() throws IOException {
-    var payloads = new Payloads(1, Sizes.USUAL);
+    var payloads = Payloads.of(1, Sizes.USUAL);
     var compressed = new ByteArrayOutputStream();
     int totalBytes = 0;
     try (var out = new GZIPOutputStream(compressed)) {
