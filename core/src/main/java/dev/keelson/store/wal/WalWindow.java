@@ -21,6 +21,9 @@ public final class WalWindow {
    */
   private static final long STALL_NANOS = Nanos.millis(200);
 
+  /** On a volume at its cap, a write that is twice as large, or behind a piece, takes less. */
+  private static final int STALL_FACTOR = 4;
+
   /** A write to such a disk may take three syncs, if it makes a file. */
   private static final int STALLED_QUEUES = 2;
 
@@ -43,6 +46,7 @@ public final class WalWindow {
   private volatile boolean isSlow;
   private volatile long bytes = WIDEST_BYTES;
   private volatile long sentBytes;
+  private volatile long lastTookNanos;
   private volatile long saturatedUntilNanos;
 
   WalWindow() {}
@@ -66,9 +70,12 @@ public final class WalWindow {
         : records.endOfRecords(from, filled, share);
   }
 
-  /** How much was on its way to the device as the latest finished sync began. */
+  /**
+   * How much was on its way to the device as the latest finished sync began. A probe counts as
+   * small even if its records are large, so that no large piece of the segments is timed with it.
+   */
   public long sentBytes() {
-    return sentBytes;
+    return isProbing() ? Math.min(PROBE_BYTES, sentBytes) : sentBytes;
   }
 
   /** Whether the log has lately had more to write than the disk would take. */
@@ -79,14 +86,16 @@ public final class WalWindow {
   /** Records have waited this long for a place in the window. */
   void onWaited(long waitedNanos, long nowNanos) {
     if (waitedNanos >= QUEUE_NANOS) {
-      saturatedUntilNanos = nowNanos + SATURATED_FOR_NANOS;
+      saturatedUntilNanos = nowNanos + Math.max(SATURATED_FOR_NANOS, 2 * lastTookNanos);
     }
   }
 
   /** {@code sent} includes what earlier syncs had yet to finish as this one began. */
   void onSynced(long sent, boolean wasProbe, long tookNanos, long nowNanos) {
     long sentBefore = sentBytes;
+    long tookBeforeNanos = lastTookNanos;
     sentBytes = sent;
+    lastTookNanos = tookNanos;
     if (isProbing()) {
       if (wasProbe) {
         quickestProbeNanos = Math.min(quickestProbeNanos, tookNanos);
@@ -98,9 +107,11 @@ public final class WalWindow {
       }
       return;
     }
-    // Either the write is small, or it is hardly larger than one that was quick.
+    // Either the write is small, or it is hardly larger than one that was far quicker.
     boolean isStall =
-        tookNanos > STALL_NANOS && latencyNanos < STALL_NANOS && sent <= 2 * sentBefore;
+        tookNanos > Math.max(STALL_NANOS, STALL_FACTOR * tookBeforeNanos)
+            && latencyNanos < STALL_NANOS
+            && sent <= 2 * sentBefore;
     if (!isSaturated(nowNanos) && (sent <= NARROWEST_BYTES || isStall)) {
       latencyNanos = tookNanos;
       isStalling = true;
@@ -110,9 +121,10 @@ public final class WalWindow {
               : probeDueNanos;
     }
     latencyNanos = Math.min(latencyNanos, tookNanos);
-    isStalling &= latencyNanos > STALL_NANOS;
     isSlow = latencyNanos > QUEUE_NANOS;
     double queues = (double) Math.max(1, tookNanos) / (double) queueNanos();
+    // A large write that takes far longer still shows that it is the bytes which take the time.
+    isStalling &= latencyNanos > STALL_NANOS && (queues < STALLED_QUEUES || sent <= NARROWEST_BYTES);
     // On a slow disk a window takes long to grow back, so only a queue narrows it.
     long leastBytes = isSlow && queues < 1 ? bytes : NARROWEST_BYTES;
     bytes =

@@ -43,6 +43,18 @@ class CappedVolumeTest {
     assertThat(saved).allMatch(bytes -> bytes >= bestLastingBytes * 8 / 10);
   }
 
+  @ParameterizedTest
+  @CsvSource({"300000", "500000", "700000", "1000000"})
+  void largeEntriesThatOverloadTheVolumeAreNotTakenForAStall(int entryBytes) {
+    start(StoreSettings.of(1, 160 << 20), 30);
+    rig.disk.setCaps(CAP, 3_000);
+    savedEachSecond(5, CAP / 4, entryBytes);
+
+    List<Long> saved = savedEachSecond(30, 3 * CAP, entryBytes);
+
+    assertThat(saved).allMatch(bytes -> bytes > 0);
+  }
+
   @Test
   void theScrubLeavesTheSegmentsTheirShare() {
     start(20);
