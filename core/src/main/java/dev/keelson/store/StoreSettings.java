@@ -46,6 +46,11 @@ public record StoreSettings(
     return (int) Math.min(memoryBytes / 4, 128 << 20);
   }
 
+  /** A log's newest entries cost less in a checkpoint than in a segment, up to this size. */
+  public int smallTailBytes() {
+    return chunkBytes / 256;
+  }
+
   /** The settings for a real disk. */
   public static StoreSettings of(int nodeId, long memoryBytes) {
     return new StoreSettings(

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 
 /**
  * Bounds the write-ahead log, and so the time that a start takes. A checkpoint collects snapshots,
- * applies retention, records the store at one position, syncs the segments that this refers to, and
- * only then lets log files and dropped segments go.
+ * applies retention, records the store at one position, flushes what the snapshots cover, syncs the
+ * segments that it refers to, and only then lets log files and dropped segments go.
  *
  * <p>It belongs to the control loop, and each shard does its part in a {@link ShardCheckpoint}.
  */
@@ -29,7 +29,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   private static final long MAX_IDLE_NANOS = Nanos.seconds(3_600);
 
   /**
-   * Segments are written back at this multiple of the write-ahead log's rate: just fast enough for
+   * Segments are written back at this multiple of the rate at which they grow: just fast enough for
    * a checkpoint to end before the next is due. A volume with a cap on throughput must carry this
    * pace and the log together, or the log's syncs wait.
    */
@@ -71,6 +71,18 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   private record Pending(
       long position, WalFrame.Place replayFrom, List<Segment> discarded, List<Runnable> waiters) {}
 
+  /** Whoever moves entries to segments, as {@link #beginIfDue} needs it. */
+  public interface Flusher {
+    /** Flushes the entries that the logs' images have and their snapshots cover, and no others. */
+    void flushCaptured(Runnable done);
+
+    /** Flushes and the release of memory may go on. */
+    void resume();
+
+    /** A checkpoint has ended, and the next may be due. */
+    void flushIfNeeded();
+  }
+
   private final Loop loop;
   private final StoreSettings settings;
   private final DiskWorkers workers;
@@ -91,6 +103,9 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   private volatile long earlierCutNanos;
 
   private volatile long committedPosition;
+
+  /** What has lately been left of an entry's bytes in its segment. */
+  private volatile double packedShare = 1;
 
   /** About the size of both drafts of a whole checkpoint. */
   private volatile long wholeBytes;
@@ -201,7 +216,14 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   /** Records what a flush has written, for the next checkpoint to sync. */
-  public void written(List<Segment.Growth> growths) {
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the control loop writes it.
+  public void written(List<Segment.Growth> growths, long entryBytes) {
+    if (entryBytes > 0) {
+      long fileBytes =
+          growths.stream().mapToLong(each -> each.segment().bytes() - each.fromBytes()).sum();
+      double weight = entryBytes / (double) (entryBytes + settings.checkpointBytes() / 4);
+      packedShare += weight * (Math.min(1, fileBytes / (double) entryBytes) - packedShare);
+    }
     syncer.written(growths);
   }
 
@@ -211,30 +233,36 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   /**
-   * The pace for syncing segments: a little above the rate at which the write-ahead log has grown
+   * The pace for syncing segments: a little above the rate at which they have grown
    * since the last checkpoint but one. It rises while a checkpoint keeps the next one waiting.
    */
   @Override
   public long bytesPerSecond() {
     double lateness = running ? Math.max(1, (wal.end() - cutPosition) / (double) distanceBytes) : 1;
-    long pace = (long) (TIMES_LOG_RATE * lateness * logBytesPerSecond());
+    long pace = (long) (TIMES_LOG_RATE * lateness * segmentBytesPerSecond());
     return isFallingBehind() ? Long.MAX_VALUE : Math.max(SLOWEST_BYTES_PER_SECOND, pace);
   }
 
-  private double logBytesPerSecond() {
-    return (wal.end() - earlierCutPosition) / Math.max(1, (loop.nanos() - earlierCutNanos) / 1e9);
+  private double segmentBytesPerSecond() {
+    double seconds = Math.max(1, (loop.nanos() - earlierCutNanos) / 1e9);
+    return packedShare * (double) (wal.end() - earlierCutPosition) / seconds;
   }
 
   @Override
   public long pieceBytes() {
     return isSaturated()
-        ? wal.window().sentBytes()
-        : Math.max(Disk.OPERATION_BYTES, (long) (LOG_SECONDS_PER_PIECE * logBytesPerSecond()));
+        ? (long) (packedShare * (double) wal.window().sentBytes())
+        : Math.max(Disk.OPERATION_BYTES, (long) (LOG_SECONDS_PER_PIECE * segmentBytesPerSecond()));
   }
 
   @Override
   public boolean isSaturated() {
     return wal.window().isSaturated(loop.nanos());
+  }
+
+  @Override
+  public double packedShare() {
+    return packedShare;
   }
 
   @Override
@@ -257,15 +285,15 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   /**
-   * Called at the end of each flush. Until {@code resume} runs, the caller must neither flush, so
+   * Called at the end of each flush. Until it may resume, the caller must neither flush unasked, so
    * that every snapshot covers its log's segments, nor release memory, which the draft is written
-   * from. If a checkpoint begins, {@code whenOver} runs once it is durable.
+   * from.
    */
-  public void beginIfDue(Runnable resume, Runnable whenOver) {
+  public void beginIfDue(Flusher flusher) {
     if (running) {
-      resume.run();
+      flusher.resume();
     } else if (isDue()) {
-      begin(resume, whenOver);
+      begin(flusher);
     } else {
       boolean checkRetention = isTimeForRetention();
       retentionCheckedNanos = checkRetention ? loop.nanos() : retentionCheckedNanos;
@@ -274,15 +302,15 @@ public final class Checkpointer implements SegmentSyncer.Pace {
               (shard, reply) -> shards.get(shard.index()).hasFilesToFree(checkRetention, reply),
               found -> {
                 if (found.contains(true)) {
-                  begin(resume, whenOver);
+                  begin(flusher);
                 } else {
-                  resume.run();
+                  flusher.resume();
                 }
               });
     }
   }
 
-  private void begin(Runnable resume, Runnable whenOver) {
+  private void begin(Flusher flusher) {
     running = true;
     loop.loops()
         .<ShardCheckpoint.Size>askShards(
@@ -298,9 +326,9 @@ public final class Checkpointer implements SegmentSyncer.Pace {
                   isWhole ? wholeBytes : CheckpointFiles.estimateBytes(notes, changedBytes);
               running = space.claimForCheckpoint(draftBytes, CheckpointFiles.NEW_FILES);
               if (running) {
-                cut(isWhole, notes, resume, whenOver);
+                cut(isWhole, notes, flusher);
               } else {
-                resume.run();
+                flusher.resume();
               }
             });
   }
@@ -330,7 +358,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   /** Records the node's own part at one position, and collects the shards' parts as of there. */
-  private void cut(boolean isWhole, Map<String, byte[]> notes, Runnable resume, Runnable whenOver) {
+  private void cut(boolean isWhole, Map<String, byte[]> notes, Flusher flusher) {
     WalFrame.Place replayFrom = wal.durable();
     int incarnation = node.incarnation();
     node.forgetChanges();
@@ -344,11 +372,14 @@ public final class Checkpointer implements SegmentSyncer.Pace {
                 part -> {
                   parts.add(part);
                   if (parts.size() == shards.size()) {
-                    Checkpoint checkpoint = checkpointOf(incarnation, replayFrom, notes, parts);
                     List<Segment> discarded =
                         parts.stream().flatMap(each -> each.discarded().stream()).toList();
                     var pending = new Pending(cutPosition, replayFrom, discarded, served);
-                    draft(checkpoint, isWhole, pending, resume, whenOver);
+                    flusher.flushCaptured(
+                        () -> {
+                          var checkpoint = checkpointOf(incarnation, replayFrom, notes, parts);
+                          draft(checkpoint, isWhole, pending, flusher);
+                        });
                   }
                 });
     earlierCutPosition = cutPosition;
@@ -377,7 +408,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   private void draft(
-      Checkpoint checkpoint, boolean isWhole, Pending pending, Runnable resume, Runnable whenOver) {
+      Checkpoint checkpoint, boolean isWhole, Pending pending, Flusher flusher) {
     workers
         .flush
         .getFirst()
@@ -387,25 +418,25 @@ public final class Checkpointer implements SegmentSyncer.Pace {
               syncer.syncAllBut(
                   pending.discarded(),
                   files.drafts(),
-                  synced -> loop.execute(() -> commit(pending, draftBytes, synced, whenOver)));
-              resume.run();
+                  synced -> loop.execute(() -> commit(pending, draftBytes, synced, flusher)));
+              flusher.resume();
             });
   }
 
-  private void commit(Pending pending, long draftBytes, int syncedSegments, Runnable whenOver) {
+  private void commit(Pending pending, long draftBytes, int syncedSegments, Flusher flusher) {
     lastSyncedSegments = syncedSegments;
     long costBytes = draftBytes + (long) syncedSegments * settings.chunkBytes() / SYNCS_PER_CHUNK;
     wal.whenDurable(
-        () -> workers.maintenance.run(files::commit, () -> finish(pending, costBytes, whenOver)));
+        () -> workers.maintenance.run(files::commit, () -> finish(pending, costBytes, flusher)));
   }
 
-  private void finish(Pending pending, long costBytes, Runnable whenOver) {
+  private void finish(Pending pending, long costBytes, Flusher flusher) {
     running = false;
     if (!files.isIntact()) {
       // These changes may have nothing to apply to, so only a whole checkpoint can free anything.
       syncer.forgetProgress();
       request(() -> release(pending));
-      whenOver.run();
+      flusher.flushIfNeeded();
       return;
     }
     isAwaited = !waiters.isEmpty();
@@ -424,7 +455,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
             pending.replayFrom().file(),
             space.isFull() ? settings.checkpointBytes() : longestDistanceBytes * 3 / 2);
     release(pending);
-    whenOver.run();
+    flusher.flushIfNeeded();
   }
 
   private void release(Pending pending) {

@@ -34,8 +34,8 @@ final class SegmentSyncer {
   /** In a hurry, at least so many segments share the wait for a sync. */
   private static final int HURRIED_FILES = 16;
 
-  /** The segments' share of a saturated volume, for each byte of the write-ahead log. */
-  private static final double BYTES_PER_LOG_BYTE = 1.05;
+  /** The segments' share of a saturated volume, as a multiple of what they grow by. */
+  private static final double TIMES_GROWTH = 1.05;
 
   /** What is owed to the segments is forgotten beyond this multiple of a piece. */
   private static final int MAX_OWED_PIECES = 2;
@@ -57,6 +57,9 @@ final class SegmentSyncer {
     boolean isSaturated();
 
     long durablePosition();
+
+    /** The bytes that segments grow by, for each byte of the write-ahead log. */
+    double packedShare();
   }
 
   /** The part of a segment that is known to be written, and not known to be on the device. */
@@ -198,7 +201,7 @@ final class SegmentSyncer {
   private void step() throws IOException {
     long position = pace.durablePosition();
     long pieceBytes = pace.pieceBytes();
-    owedBytes += (long) (BYTES_PER_LOG_BYTE * (double) (position - owedUpToPosition));
+    owedBytes += (long) (TIMES_GROWTH * pace.packedShare() * (double) (position - owedUpToPosition));
     owedBytes = Math.min(owedBytes, MAX_OWED_PIECES * pieceBytes);
     owedUpToPosition = position;
     if (pace.isSaturated()) {

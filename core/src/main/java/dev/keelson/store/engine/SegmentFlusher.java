@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The shards share one flush thread, and pause between their steps. The further flushing falls
  * behind the write-ahead log, the more threads join in.
  */
-final class SegmentFlusher implements ShardFlusher.Pace {
+final class SegmentFlusher implements ShardFlusher.Pace, Checkpointer.Flusher {
   /** An entry can be in the write-ahead log, in both checkpoints and in both their drafts. */
   private static final int COPIES_UNTIL_COMMITTED = 5;
 
@@ -184,7 +184,8 @@ final class SegmentFlusher implements ShardFlusher.Pace {
         });
   }
 
-  private void flushIfNeeded() {
+  @Override
+  public void flushIfNeeded() {
     long waitingBytes = wal.durable().position() - flushedPosition;
     // The segments can take their share of a saturated volume only if they have something to send.
     boolean feedsSyncs =
@@ -254,8 +255,25 @@ final class SegmentFlusher implements ShardFlusher.Pace {
     return Math.clamp(1 + (long) (4 * (backlog() - 1)), 1, DiskWorkers.FLUSH_THREADS);
   }
 
+  @Override
+  public void flushCaptured(Runnable done) {
+    loop.loops()
+        .<ShardFlusher.Result>askShards(
+            (shard, reply) -> shards.get(shard.index()).flushCaptured(reply),
+            results -> {
+              reportWritten(results);
+              done.run();
+            });
+  }
+
+  private void reportWritten(List<ShardFlusher.Result> results) {
+    checkpointer.written(
+        results.stream().flatMap(each -> each.written().stream()).toList(),
+        results.stream().mapToLong(ShardFlusher.Result::entryBytes).sum());
+  }
+
   private void onFlushed(List<ShardFlusher.Result> results) {
-    checkpointer.written(results.stream().flatMap(each -> each.written().stream()).toList());
+    reportWritten(results);
     wasComplete = results.stream().allMatch(ShardFlusher.Result::isComplete);
     visitedLogs = results.stream().mapToInt(ShardFlusher.Result::visitedLogs).sum();
     intervalsToSkip = wasComplete ? visitedLogs / LOGS_PER_INTERVAL : 0;
@@ -267,7 +285,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   }
 
   private void checkpointIfDue() {
-    checkpointer.beginIfDue(this::finish, this::flushIfNeeded);
+    checkpointer.beginIfDue(this);
   }
 
   /**
@@ -297,7 +315,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
     if (!checkpointer.shouldWait(wal.end() - flushedPosition)) {
       checkpointIfDue();
     } else if (wal.durable().position() > flushedPosition) {
-      finish();
+      resume();
     } else {
       // Another flush would find nothing new. The next sync starts one.
       running = false;
@@ -328,7 +346,8 @@ final class SegmentFlusher implements ShardFlusher.Pace {
    * Ends a flush, and starts the next if it is needed already. A flush that lacked disk space has
    * freed nothing, so it waits for the timer rather than spin.
    */
-  private void finish() {
+  @Override
+  public void resume() {
     running = false;
     if (wasComplete && !space.wasShort()) {
       flushIfNeeded();

@@ -6,6 +6,7 @@ import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.log.DiskLog;
+import dev.keelson.store.log.LogChanges;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.StoreContents;
 import dev.keelson.store.log.Tail;
@@ -17,8 +18,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -42,8 +46,12 @@ final class ShardFlusher {
     int threads();
   }
 
-  /** {@code isComplete} unless the disk had no room for some of the entries. */
-  record Result(List<Segment.Growth> written, boolean isComplete, int visitedLogs) {}
+  /**
+   * @param entryBytes how much was written, before any packing
+   * @param isComplete false if the disk had no room for some of the entries
+   */
+  record Result(
+      List<Segment.Growth> written, long entryBytes, boolean isComplete, int visitedLogs) {}
 
   /** Entries of one log on their way to the end of {@code segment}. */
   private record Write(
@@ -87,7 +95,22 @@ final class ShardFlusher {
 
   /** Flushes what lies before {@code targetPosition}, and unless {@code isPartial} what follows. */
   void flush(long targetPosition, boolean isPartial, Consumer<Result> done) {
-    new Flush(targetPosition, isPartial ? targetPosition : Long.MAX_VALUE, done).step();
+    long limitPosition = isPartial ? targetPosition : Long.MAX_VALUE;
+    new Flush(contents.changes().awakeLogs(), Map.of(), targetPosition, limitPosition, done).step();
+  }
+
+  /** Flushes what a checkpoint has just captured, but for tails that cost it less than a write. */
+  void flushCaptured(Consumer<Result> done) {
+    var tails = new LinkedHashMap<DiskLog, LogChanges<DiskLog>.CapturedTail>();
+    Slices.forEach(
+        loop,
+        contents.changes().takeCapturedTails(),
+        tail -> {
+          if (tail.log().state().unflushedBytes() >= settings.smallTailBytes()) {
+            tails.put(tail.log(), tail);
+          }
+        },
+        () -> new Flush(tails.keySet(), tails, Long.MAX_VALUE, Long.MAX_VALUE, done).step());
   }
 
   /**
@@ -109,8 +132,10 @@ final class ShardFlusher {
     private final long targetPosition;
     private final long limitPosition;
     private final Consumer<Result> done;
-    private final Deque<DiskLog> left = new ArrayDeque<>(contents.changes().awakeLogs());
+    private final Deque<DiskLog> left;
+    private final Map<DiskLog, LogChanges<DiskLog>.CapturedTail> captured;
     private final List<Segment.Growth> written = new ArrayList<>();
+    private long entryBytes;
 
     /**
      * What logs hold for which there was no inode. While that is little it waits on the heap and in
@@ -125,7 +150,14 @@ final class ShardFlusher {
     private final long unrecordedBytes =
         Math.min(settings.chunkBytes(), heapShareBytes() / Math.max(1, contents.logs().size()));
 
-    Flush(long targetPosition, long limitPosition, Consumer<Result> done) {
+    Flush(
+        Collection<DiskLog> logs,
+        Map<DiskLog, LogChanges<DiskLog>.CapturedTail> captured,
+        long targetPosition,
+        long limitPosition,
+        Consumer<Result> done) {
+      this.left = new ArrayDeque<>(logs);
+      this.captured = captured;
       this.targetPosition = targetPosition;
       this.limitPosition = limitPosition;
       this.done = done;
@@ -138,7 +170,7 @@ final class ShardFlusher {
       } else if (writes.isEmpty()
           || !space.claim(writes.stream().mapToLong(Write::diskBytes).sum())) {
         boolean isComplete = writes.isEmpty() && bytesWithoutFiles <= heapShareBytes();
-        done.accept(new Result(written, isComplete, contents.changes().awakeLogs().size()));
+        done.accept(new Result(written, entryBytes, isComplete, contents.changes().awakeLogs().size()));
       } else {
         writes.forEach(write -> write.state().beginFlush());
         long nowMillis = contents.serviceMillis();
@@ -163,7 +195,7 @@ final class ShardFlusher {
         LogState state = log.state();
         Tail tail = state.tail();
         long first = state.flushedIndex() + 1;
-        long last = log.flushableIndex();
+        long last = flushableIndex(log);
         if (first > last || tail.position(first) >= limitPosition || state.needsNoFile()) {
           continue;
         }
@@ -189,11 +221,21 @@ final class ShardFlusher {
       return writes;
     }
 
+    private long flushableIndex(DiskLog log) {
+      var tail = captured.get(log);
+      return Math.min(log.flushableIndex(), tail == null ? Long.MAX_VALUE : tail.flushableIndex());
+    }
+
     private void onWritten(List<Write> writes, List<Segment> grown) {
       for (int i = 0; i < writes.size(); i++) {
         Write write = writes.get(i);
         Segment segment = grown.get(i);
         if (write.log().state() == write.state()) {
+          var tail = captured.get(write.log());
+          if (tail != null) {
+            tail.flushed(segment);
+          }
+          entryBytes += write.bytes();
           write.state().flushed(segment);
           written.add(new Segment.Growth(segment, write.segment().bytes()));
           if (write.bytes() > unrecordedBytes || write.log().retention().hasShortLimit()) {

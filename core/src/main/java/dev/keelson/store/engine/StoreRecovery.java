@@ -398,7 +398,7 @@ final class StoreRecovery {
     bytesSinceFlush = 0;
     long fewBytes =
         Math.min(
-            settings.chunkBytes() / 256, settings.memoryBytes() / 8 / Math.max(1, logs.size()));
+            settings.smallTailBytes(), settings.memoryBytes() / 8 / Math.max(1, logs.size()));
     long freeFiles = disk.freeFiles() - FreeSpace.KEPT_FILES / 2;
     for (LogState log : logs.values()) {
       long from = log.flushedIndex() + 1;

@@ -2,6 +2,7 @@ package dev.keelson.store.log;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Slices;
+import dev.keelson.store.segment.Segment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -48,8 +49,53 @@ public final class LogChanges<L extends LogChanges.Log<L>> {
   /** What has happened between two cuts. The deletions came first. */
   public record Captured(List<Long> deleted, List<Change> changed) {}
 
+  /**
+   * The entries of a captured image that are not in segments. The checkpoint would have to hold
+   * them, twice, so a flush may still move them, and the image with them.
+   */
+  public final class CapturedTail {
+    private final L log;
+    private final LogState state;
+    private final int rewinds;
+    private final List<Change> changes;
+    private final int place;
+
+    private CapturedTail(L log, List<Change> changes) {
+      this.log = log;
+      this.state = log.state();
+      this.rewinds = state.rewinds();
+      this.changes = changes;
+      this.place = changes.size() - 1;
+    }
+
+    public L log() {
+      return log;
+    }
+
+    /**
+     * The last entry that may be moved. The image's snapshot must cover its segments, and the log
+     * must still have the same entries as the image.
+     */
+    public long flushableIndex() {
+      LogState.Image image = changes.get(place).image();
+      return log.state() == state && state.rewinds() == rewinds
+          ? Math.min(image.commitIndex(), image.snapshot().index())
+          : 0;
+    }
+
+    /** See {@link LogState#flushed}. */
+    public void flushed(Segment segment) {
+      Change change = changes.get(place);
+      LogState.Image image = change.image().flushedTo(segment);
+      changes.set(place, new Change(image, change.previous()));
+      Watch watch = log.watch();
+      watch.previous = watch.previous == null ? null : image.withoutTail();
+    }
+  }
+
   private final NavigableMap<Long, L> awake = new TreeMap<>();
   private List<Long> deleted = new ArrayList<>();
+  private List<CapturedTail> tails = new ArrayList<>();
   private int cuts;
   private @Nullable Captured underWay;
   private boolean capturesAll;
@@ -107,6 +153,13 @@ public final class LogChanges<L extends LogChanges.Log<L>> {
         });
   }
 
+  /** Those of the latest cut, once it is done. No other flush may have run since that began. */
+  public List<CapturedTail> takeCapturedTails() {
+    List<CapturedTail> taken = tails;
+    tails = new ArrayList<>();
+    return taken;
+  }
+
   /** What is known of one log, which begins as changed. */
   public final class Watch {
     private final L log;
@@ -153,6 +206,9 @@ public final class LogChanges<L extends LogChanges.Log<L>> {
           && !log.isDeleted()) {
         LogState.Image image = log.image();
         underWay.changed.add(new Change(image, capturesAll ? null : previous));
+        if (image.tail().count() > 0) {
+          tails.add(new CapturedTail(log, underWay.changed));
+        }
         previous =
             ownImageBytes >= LARGE_IMAGE_BYTES && ownImageBytes <= MAX_COMPARED_BYTES
                 ? image.withoutTail()

@@ -37,17 +37,23 @@ public final class LogState {
       Bodies tail,
       Ages learnedAges) {
     Image withoutTail() {
+      return with(segments, Bodies.NONE);
+    }
+
+    /** The same log, once the first entries of the tail have gone to {@code segment}. */
+    Image flushedTo(Segment segment) {
+      long flushedIndex = segments.isEmpty() ? base.index() : segments.getLast().lastIndex();
+      var grown = new ArrayList<>(segments);
+      if (segment.firstIndex() <= flushedIndex) {
+        grown.removeLast();
+      }
+      grown.add(segment);
+      return with(grown, tail.skip((int) (segment.lastIndex() - flushedIndex)));
+    }
+
+    private Image with(List<Segment> segments, Bodies tail) {
       return new Image(
-          id,
-          generation,
-          base,
-          commitIndex,
-          snapshot,
-          terms,
-          retained,
-          segments,
-          Bodies.NONE,
-          learnedAges);
+          id, generation, base, commitIndex, snapshot, terms, retained, segments, tail, learnedAges);
     }
   }
 

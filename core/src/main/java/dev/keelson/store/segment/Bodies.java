@@ -17,6 +17,32 @@ public interface Bodies {
   /** Puts body number {@code i} at the position of {@code into}, and advances that. */
   void copy(int i, ByteBuffer into);
 
+  /** All but the first {@code skipped}. */
+  default Bodies skip(int skipped) {
+    Bodies all = this;
+    return new Bodies() {
+      @Override
+      public int count() {
+        return all.count() - skipped;
+      }
+
+      @Override
+      public int length(int i) {
+        return all.length(skipped + i);
+      }
+
+      @Override
+      public void copy(int i, ByteBuffer into) {
+        all.copy(skipped + i, into);
+      }
+
+      @Override
+      public Bodies skip(int more) {
+        return all.skip(skipped + more);
+      }
+    };
+  }
+
   static Bodies of(List<ByteBuffer> bodies) {
     return new Bodies() {
       @Override

@@ -68,7 +68,12 @@ class SegmentSyncerTest implements SegmentSyncer.Pace {
   }
 
   @Override
-  public long durablePosition() {
+  public double packedShare() {
+return 1;
+}
+
+@Override
+public long durablePosition() {
     return 0;
   }
 }

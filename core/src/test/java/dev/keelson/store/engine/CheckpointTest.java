@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.store.StoredLog;
+import dev.keelson.store.disk.SimDisk.Kind;
 import org.junit.jupiter.api.Test;
 
 /** Stories of a checkpoint that does not finish. */
@@ -30,6 +31,51 @@ class CheckpointTest {
 
       assertNothingIsLostToAPowerCut(rig);
     }
+  }
+
+  @Test
+  void whatHasCommittedSinceTheLastFlushGoesToItsSegmentAndNotIntoTheCheckpoint() {
+    StoreRig rig = committingAsTheCheckpointBegins(1);
+
+    rig.close();
+
+    assertThat(rig.disk.bytesIn(Kind.CHECKPOINT)).isLessThan(25 * 200);
+    assertNothingIsLostToAPowerCut(rig);
+  }
+
+  @Test
+  void powerCutWhileACheckpointFlushesLosesNothing() {
+    for (long micros = 0; micros < 15_000; micros += 50) {
+      StoreRig rig = committingAsTheCheckpointBegins(micros);
+      rig.store.close(() -> {});
+      rig.scheduler.runFor(Nanos.micros(micros));
+
+      assertNothingIsLostToAPowerCut(rig);
+    }
+  }
+
+  /** Log 1 commits its entries after the flush, just before its snapshot is taken. */
+  private static StoreRig committingAsTheCheckpointBegins(long seed) {
+    StoreRig rig = new StoreRig(seed);
+    StoredLog log = rig.store.create(1, 7);
+    log.attach(
+        new StoredLog.Owner() {
+          @Override
+          public StoredLog.Snapshot snapshot() {
+            log.commit(25);
+            return new StoredLog.Snapshot(25, new byte[] {42});
+          }
+
+          @Override
+          public void onDurable() {}
+
+          @Override
+          public void onDamage(long index) {}
+        });
+    entries(1, 25).forEach(log::append);
+    rig.sync();
+    log.commit(1);
+    return rig;
   }
 
   private static StoreRig committedButNotFlushed(long seed) {
