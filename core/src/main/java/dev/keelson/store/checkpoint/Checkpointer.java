@@ -45,8 +45,8 @@ public final class Checkpointer implements SegmentSyncer.Pace {
 
   /**
    * A checkpoint costs its drafts and a sync for each segment that has grown. The next waits until
-   * the log has grown by this multiple of that cost, up to a limit that bounds the time a start
-   * takes.
+   * the log has grown by this multiple of that cost, and for half a flush interval, up to a limit
+   * that bounds the time a start takes.
    */
   private static final int DISTANCE_PER_COST = 16;
 
@@ -244,8 +244,13 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   private double segmentBytesPerSecond() {
-    double seconds = Math.max(1, (loop.nanos() - earlierCutNanos) / 1e9);
-    return packedShare * (double) (wal.end() - earlierCutPosition) / seconds;
+    return packedShare * logBytesIn(Nanos.seconds(1));
+  }
+
+  /** What the log grows by in that time at its recent rate, or less. */
+  private double logBytesIn(long nanos) {
+    long elapsedNanos = Math.max(nanos, loop.nanos() - earlierCutNanos);
+    return (double) (wal.end() - earlierCutPosition) * (double) nanos / (double) elapsedNanos;
   }
 
   @Override
@@ -276,11 +281,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   private boolean isFallingBehind() {
-    // The longest distances belong to rates at which a late checkpoint would soon hold appends
-    // back.
-    long lateBytes =
-        Math.min(2 * distanceBytes, MAX_DISTANCE_FACTOR / 2 * settings.checkpointBytes());
-    return (running && wal.end() - cutPosition > lateBytes)
+    return (running && wal.end() - cutPosition > 2 * distanceBytes)
         || roomBytes() < settings.memoryBytes() + settings.checkpointBytes();
   }
 
@@ -445,7 +446,9 @@ public final class Checkpointer implements SegmentSyncer.Pace {
     syncer.forgetProgress();
     distanceBytes =
         Math.clamp(
-            DISTANCE_PER_COST * costBytes,
+            Math.max(
+                DISTANCE_PER_COST * costBytes,
+                (long) logBytesIn(settings.flushIntervalNanos() / 2)),
             settings.checkpointBytes(),
             MAX_DISTANCE_FACTOR * settings.checkpointBytes());
     longestDistanceBytes =
