@@ -233,8 +233,8 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   /**
-   * The pace for syncing segments: a little above the rate at which they have grown
-   * since the last checkpoint but one. It rises while a checkpoint keeps the next one waiting.
+   * The pace for syncing segments: a little above the rate at which they have grown since the last
+   * checkpoint but one. It rises while a checkpoint keeps the next one waiting.
    */
   @Override
   public long bytesPerSecond() {
@@ -408,8 +408,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
         parts.stream().flatMap(part -> part.logs().changed().stream()).toList());
   }
 
-  private void draft(
-      Checkpoint checkpoint, boolean isWhole, Pending pending, Flusher flusher) {
+  private void draft(Checkpoint checkpoint, boolean isWhole, Pending pending, Flusher flusher) {
     workers
         .flush
         .getFirst()

@@ -201,7 +201,8 @@ final class SegmentSyncer {
   private void step() throws IOException {
     long position = pace.durablePosition();
     long pieceBytes = pace.pieceBytes();
-    owedBytes += (long) (TIMES_GROWTH * pace.packedShare() * (double) (position - owedUpToPosition));
+    owedBytes +=
+        (long) (TIMES_GROWTH * pace.packedShare() * (double) (position - owedUpToPosition));
     owedBytes = Math.min(owedBytes, MAX_OWED_PIECES * pieceBytes);
     owedUpToPosition = position;
     if (pace.isSaturated()) {

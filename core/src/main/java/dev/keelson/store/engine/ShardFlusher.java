@@ -170,7 +170,8 @@ final class ShardFlusher {
       } else if (writes.isEmpty()
           || !space.claim(writes.stream().mapToLong(Write::diskBytes).sum())) {
         boolean isComplete = writes.isEmpty() && bytesWithoutFiles <= heapShareBytes();
-        done.accept(new Result(written, entryBytes, isComplete, contents.changes().awakeLogs().size()));
+        done.accept(
+            new Result(written, entryBytes, isComplete, contents.changes().awakeLogs().size()));
       } else {
         writes.forEach(write -> write.state().beginFlush());
         long nowMillis = contents.serviceMillis();

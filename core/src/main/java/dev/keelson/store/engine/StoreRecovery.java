@@ -397,8 +397,7 @@ final class StoreRecovery {
   private void flushToSegments() throws IOException {
     bytesSinceFlush = 0;
     long fewBytes =
-        Math.min(
-            settings.smallTailBytes(), settings.memoryBytes() / 8 / Math.max(1, logs.size()));
+        Math.min(settings.smallTailBytes(), settings.memoryBytes() / 8 / Math.max(1, logs.size()));
     long freeFiles = disk.freeFiles() - FreeSpace.KEPT_FILES / 2;
     for (LogState log : logs.values()) {
       long from = log.flushedIndex() + 1;

@@ -53,7 +53,16 @@ public final class LogState {
 
     private Image with(List<Segment> segments, Bodies tail) {
       return new Image(
-          id, generation, base, commitIndex, snapshot, terms, retained, segments, tail, learnedAges);
+          id,
+          generation,
+          base,
+          commitIndex,
+          snapshot,
+          terms,
+          retained,
+          segments,
+          tail,
+          learnedAges);
     }
   }
 

@@ -124,7 +124,8 @@ public final class WalWindow {
     isSlow = latencyNanos > QUEUE_NANOS;
     double queues = (double) Math.max(1, tookNanos) / (double) queueNanos();
     // A large write that takes far longer still shows that it is the bytes which take the time.
-    isStalling &= latencyNanos > STALL_NANOS && (queues < STALLED_QUEUES || sent <= NARROWEST_BYTES);
+    isStalling &=
+        latencyNanos > STALL_NANOS && (queues < STALLED_QUEUES || sent <= NARROWEST_BYTES);
     // On a slow disk a window takes long to grow back, so only a queue narrows it.
     long leastBytes = isSlow && queues < 1 ? bytes : NARROWEST_BYTES;
     bytes =

@@ -69,11 +69,11 @@ class SegmentSyncerTest implements SegmentSyncer.Pace {
 
   @Override
   public double packedShare() {
-return 1;
-}
+    return 1;
+  }
 
-@Override
-public long durablePosition() {
+  @Override
+  public long durablePosition() {
     return 0;
   }
 }
