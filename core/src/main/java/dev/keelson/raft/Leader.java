@@ -43,9 +43,10 @@ final class Leader implements Role {
   private boolean holdsEntriesBack;
 
   // Both are set while these two and this replica are just the three voters, which is the usual
-  // case.
+  // case. Learners make no difference to that, since they count toward no majority.
   private @Nullable Progress first;
   private @Nullable Progress second;
+  private boolean hasLearners;
 
   // While the first is no higher, the other two voters have nothing that could commit.
   private long highestAcknowledged;
@@ -91,7 +92,7 @@ final class Leader implements Role {
     if (kind == Entry.Kind.MEMBERSHIP) {
       followMembership();
     }
-    if (first != null && second != null) {
+    if (first != null && second != null && !hasLearners) {
       replicateTo(first);
       replicateTo(second);
     } else {
@@ -357,6 +358,10 @@ final class Leader implements Role {
     return log.commitIndex() == log.lastIndex() ? 0 : host.nanos() - progressAtNanos;
   }
 
+  boolean holdsEntriesBack() {
+    return holdsEntriesBack;
+  }
+
   boolean isStalled() {
     return stalled;
   }
@@ -457,9 +462,15 @@ final class Leader implements Role {
 
   /** A leader that cannot reach a majority steps down, so that its clients move on (thesis 6.2). */
   private void checkQuorum() {
-    if (!isReachedByMajority(1, 1, follower -> raft.isInTouch(follower) ? 1 : 0)) {
+    if (!isInTouchWithMajority()) {
       raft.stepDown();
     }
+  }
+
+  private boolean isInTouchWithMajority() {
+    return first != null && second != null
+        ? raft.isInTouch(first) || raft.isInTouch(second)
+        : isReachedByMajority(1, 1, follower -> raft.isInTouch(follower) ? 1 : 0);
   }
 
   void retire() {
@@ -475,6 +486,7 @@ final class Leader implements Role {
     Membership membership = raft.membership();
     holdsEntriesBack = raft.isLeavingSoleRule();
     first = null;
+    second = null;
     for (Progress follower : List.copyOf(followers)) {
       if (!membership.contains(follower.member)) {
         release(follower);
@@ -490,20 +502,21 @@ final class Leader implements Role {
     for (Progress follower : followers) {
       follower.voter = membership.voters().contains(follower.member);
     }
+    List<Progress> voting = followers.stream().filter(Progress::isVoter).toList();
     boolean areThreeVoters =
-        followers.size() == 2
-            && membership.voters().size() == 3
-            && !membership.swapping()
-            && followers.stream().allMatch(Progress::isVoter);
-    first = areThreeVoters ? followers.getFirst() : null;
-    second = areThreeVoters ? followers.getLast() : null;
+        voting.size() == 2 && membership.voters().size() == 3 && !membership.swapping();
+    first = areThreeVoters ? voting.getFirst() : null;
+    second = areThreeVoters ? voting.getLast() : null;
+    hasLearners = voting.size() < followers.size();
     sendReadIndex(); // A different majority may be needed now, or be there already.
   }
 
   /** Null for this replica itself, and for a member that is not in the membership. */
   @Nullable Progress progressOf(long member) {
-    if (first != null && second != null) {
-      return first.member == member ? first : second.member == member ? second : null;
+    if (first != null && first.member == member) {
+      return first;
+    } else if (second != null && second.member == member) {
+      return second;
     }
     for (Progress follower : followers) {
       if (follower.member == member) {

@@ -264,7 +264,9 @@ public final class Raft {
    * while the other two elected a leader. Once it has the change, nobody can be elected without it.
    */
   public long sendableIndex() {
-    return isLeavingSoleRule() ? membership().index() - 1 : log.lastIndex();
+    return role instanceof Leader leader && leader.holdsEntriesBack() && isLeavingSoleRule()
+        ? membership().index() - 1
+        : log.lastIndex();
   }
 
   boolean isLeavingSoleRule() {
