@@ -23,6 +23,9 @@ public final class ProducerSection implements Section {
   /** How many producers a partition may have: see {@link ProducerCommand.ProducersOf}. */
   public static final int MAX_PRODUCERS = ProducerStates.MAX_PRODUCERS;
 
+  /** To look through so many uncommitted batches is cheaper than to index them. */
+  private static final int MAX_SCANNED = 16;
+
   private static final int KINDS = 1;
   private static final int DROPPED_DEVICES = 16;
   private static final int DROPPED_PERIODS = 17;
@@ -37,8 +40,8 @@ public final class ProducerSection implements Section {
   private final ProducerStates states = new ProducerStates();
 
   /**
-   * Uncommitted batches are indexed by producer only when a batch has its sequence number checked.
-   * So a follower never does it, and a quiet partition's leader seldom.
+   * Uncommitted batches are indexed by producer only when a new producer writes, or one that has
+   * such a batch. So a follower never does it, and a leader of devices seldom.
    */
   private long firstUnindexed;
 
@@ -238,7 +241,6 @@ public final class ProducerSection implements Section {
 
   /** Whether the producer has a batch in the log that is of another epoch than this one. */
   public boolean isOfAnotherEpoch(ByteBuffer payload) {
-    indexUncommitted();
     Producer producer = inLog(Payload.producerKey(payload));
     return producer != null && producer.epoch() != Payload.producerEpoch(payload);
   }
@@ -323,11 +325,7 @@ public final class ProducerSection implements Section {
   }
 
   public boolean isNewProducer(long key) {
-    if (key == Partitions.NO_PRODUCER) {
-      return false;
-    }
-    indexUncommitted();
-    return inLog(key) == null;
+    return key != Partitions.NO_PRODUCER && inLog(key) == null;
   }
 
   /**
@@ -338,7 +336,6 @@ public final class ProducerSection implements Section {
    */
   public ProducerAnswer answer(
       ProducerQuestion question, long key, @Nullable ByteBuffer recalled, boolean mayLackLater) {
-    indexUncommitted();
     Producer producer = recalled == null ? inLog(key) : Producer.endingWith(recalled);
     int next = producer == null ? 0 : producer.next();
     return switch (question.kind()) {
@@ -367,7 +364,6 @@ public final class ProducerSection implements Section {
     } else if (Unstamped.spread(payload) > 0 && Unstamped.spread(payload) < spread) {
       return new SequenceCheck.Fenced();
     } else if (Unstamped.spread(payload) > 1) {
-      indexUncommitted();
       Producer found = recalled == null ? null : Producer.endingWith(recalled);
       return found == null
           ? SpreadNumbers.check(payload, inLog(key), saved().get(key))
@@ -386,7 +382,6 @@ public final class ProducerSection implements Section {
   }
 
   private SequenceCheck checkSequence(long key, ByteBuffer payload, @Nullable ByteBuffer recalled) {
-    indexUncommitted();
     short epoch = Payload.producerEpoch(payload);
     int sequence = Payload.sequence(payload) & SEQUENCE_MASK;
     Producer inMemory = inLog(key);
@@ -446,10 +441,30 @@ public final class ProducerSection implements Section {
     return newestByProducer;
   }
 
-  /** Where the producer stands at the end of the log. */
+  /**
+   * Where the producer stands at the end of the log. If it is new, {@link #count} then includes all
+   * the other new ones.
+   */
   private @Nullable Producer inLog(long key) {
+    Producer committed = saved().get(key);
+    if (committed != null && !mayHaveUncommitted(key)) {
+      return committed;
+    }
+    indexUncommitted();
     Ahead newest = newestUncommitted(key);
-    return newest == null ? saved().get(key) : newest.producer;
+    return newest == null ? committed : newest.producer;
+  }
+
+  private boolean mayHaveUncommitted(long key) {
+    if (batches.end() - batches.firstUncommitted() > MAX_SCANNED) {
+      return true;
+    }
+    for (long batch = batches.firstUncommitted(); batch < batches.end(); batch++) {
+      if (batches.key(batch) == key) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private SequenceCheck repeat(long key, short epoch, int sequence, int records) {
