@@ -43,9 +43,6 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
   private long resetEndPosition;
   private long agesNotedAtIndex = -1;
 
-  /** No entry that is still to become durable lies before this position. */
-  private long pendingPosition;
-
   private boolean tracked;
   private boolean durableIndexRose;
   private boolean deleted;
@@ -211,20 +208,19 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
    * has a later position, so the sync of the old entry cannot make it count as durable.
    */
   @Override
-  public boolean advance(long durablePosition) {
-    if (pendingPosition >= durablePosition || resetEndPosition > durablePosition) {
-      return true;
+  public long advance(long durablePosition) {
+    if (resetEndPosition > durablePosition) {
+      return resetEndPosition - 1;
     }
     Tail tail = state.tail();
-    long index = Math.max(durableIndex, state.base().index());
+    long index = Math.max(durableIndex, state.baseIndex());
     while (index < tail.lastIndex() && tail.position(index + 1) < durablePosition) {
       index++;
     }
     durableIndexRose = index > durableIndex;
     durableIndex = index;
     tracked = index < tail.lastIndex();
-    pendingPosition = tracked ? tail.position(index + 1) : 0;
-    return tracked;
+    return tracked ? tail.position(index + 1) : NOTHING;
   }
 
   @Override
@@ -238,8 +234,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
   private void track(long position) {
     if (!tracked) {
       tracked = true;
-      pendingPosition = position;
-      wal.track(this);
+      wal.track(this, position);
     }
   }
 
@@ -294,7 +289,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
 
   @Override
   public long baseIndex() {
-    return state.base().index();
+    return state.baseIndex();
   }
 
   @Override

@@ -81,6 +81,10 @@ public final class LogState {
   private long generation;
   private Tail tail;
   private Base base;
+
+  /** That of {@link #base}, which each append and each sync would find cold. */
+  private long baseIndex;
+
   private Snapshot snapshot;
   private @Nullable BaseSearch baseSearch;
   private long commitIndex;
@@ -127,6 +131,7 @@ public final class LogState {
     this.id = id;
     this.generation = generation;
     this.base = base;
+    this.baseIndex = base.index();
     this.snapshot = snapshot;
     this.terms = terms;
     this.segments = new ArrayList<>(segments);
@@ -209,6 +214,10 @@ public final class LogState {
 
   Base base() {
     return base;
+  }
+
+  long baseIndex() {
+    return baseIndex;
   }
 
   public Snapshot snapshot() {
@@ -452,7 +461,7 @@ public final class LogState {
   }
 
   long termAt(long index) {
-    if (index < base.index() || index > lastIndex()) {
+    if (index < baseIndex || index > lastIndex()) {
       throw new IllegalArgumentException("no term at index " + index + " of " + this);
     }
     return terms.at(index);
@@ -608,6 +617,7 @@ public final class LogState {
 
   private void moveBaseTo(Point point) {
     base = new Base(point.index() - 1, terms.at(point.index() - 1), point.offset());
+    baseIndex = base.index();
     terms.dropBefore(base.index());
     tail.dropThrough(base.index());
   }

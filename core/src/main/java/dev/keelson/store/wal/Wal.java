@@ -37,8 +37,13 @@ import org.jspecify.annotations.Nullable;
 public final class Wal {
   /** A log that has writes under way. */
   public interface Watcher {
-    /** Learns the new durable position. Returns true if this log still has writes beyond it. */
-    boolean advance(long durablePosition);
+    long NOTHING = Long.MAX_VALUE;
+
+    /**
+     * Learns the new durable position. Returns the position that must be durable before there is
+     * more to learn, or {@link #NOTHING}.
+     */
+    long advance(long durablePosition);
 
     /** Tells the log's owner. It is called only once every log of its shard has been advanced. */
     void announce();
@@ -412,8 +417,7 @@ public final class Wal {
     private final Loop loop;
     private final ByteBuffer header =
         ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES);
-    private List<Watcher> watchers = new ArrayList<>();
-    private List<Watcher> spareWatchers = new ArrayList<>();
+    private final Watchers watchers = new Watchers();
     private final Runnable advance = this::advance;
     private final Runnable startSync = this::startSync;
     private final Runnable startSyncAtTurnEnd;
@@ -470,9 +474,9 @@ public final class Wal {
       }
     }
 
-    /** Tells a log of each sync, for as long as it says that it has writes under way. */
-    public void track(Watcher log) {
-      watchers.add(log);
+    /** Tells a log when the byte at this position is durable, and again as often as it asks. */
+    public void track(Watcher log, long position) {
+      watchers.add(log, position);
     }
 
     private long begin(int length) {
@@ -558,19 +562,8 @@ public final class Wal {
       }
       advancedTo = position;
       loop.waitedSince(lastSyncedQueuedAtNanos, Stage.SYNC);
-      List<Watcher> advanced = watchers;
-      watchers = spareWatchers;
-      for (Watcher log : advanced) {
-        if (log.advance(position)) {
-          watchers.add(log);
-        }
-      }
-      hasWritesUnderWay = !watchers.isEmpty();
-      for (Watcher log : advanced) {
-        log.announce();
-      }
-      advanced.clear();
-      spareWatchers = advanced;
+      hasWritesUnderWay = watchers.advance(position);
+      watchers.announce();
     }
   }
 }
