@@ -41,7 +41,7 @@ public final class Scratch {
     int thread = loops.thread();
     ByteBuffer lent = buffers[thread];
     if (--borrowers[STRIDE * (thread + 1)] == 0 && lent != null) {
-      spoil(lent, lent.limit());
+      spoil(lent, 0, lent.limit());
     }
   }
 
@@ -49,13 +49,13 @@ public final class Scratch {
    * In tests, has whoever keeps lent bytes find them changed at once. bin/keelson turns this
    * class's assertions off.
    */
-  public static void spoil(ByteBuffer lent, int bytes) {
-    assert overwrite(lent, bytes);
+  public static void spoil(ByteBuffer lent, int from, int to) {
+    assert overwrite(lent, from, to);
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // Lent buffers are allocated whole.
-  private static boolean overwrite(ByteBuffer lent, int bytes) {
-    Arrays.fill(lent.array(), 0, bytes, (byte) 0x5a);
+  private static boolean overwrite(ByteBuffer lent, int from, int to) {
+    Arrays.fill(lent.array(), from, to, (byte) 0x5a);
     return true;
   }
 

@@ -2,12 +2,9 @@ package dev.keelson.peer.transport;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
-import dev.keelson.loop.Scratch;
 import dev.keelson.loop.ShardLoop;
 import java.nio.ByteBuffer;
-import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
-import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +36,7 @@ final class DataConnection {
 
   private static final int FULL_FRAME_BYTES = 256 << 10;
 
-  private static final int PARCEL_BYTES = 16 << 10;
-  private static final int SPARE_PARCELS = 32;
+  private static final int PARCEL_BYTES = Parcels.BLOCK_BYTES / 2;
 
   private final ShardLoop reader;
   private final FrameChannel channel;
@@ -49,10 +45,7 @@ final class DataConnection {
   /** Each thread makes and uses its own. */
   private final @Nullable Outgoing[] byThread;
 
-  /** Buffers in which messages go to other threads, and that come back. */
-  private final Queue<ByteBuffer> spareParcels = new ManyToOneConcurrentArrayQueue<>(SPARE_PARCELS);
-
-  private int parcelsMade;
+  private final Parcels parcels = new Parcels();
   private final AtomicLong sentBytes = new AtomicLong();
   private final AtomicLong finishedBytes = new AtomicLong();
   private volatile long receivedBytes;
@@ -192,26 +185,25 @@ final class DataConnection {
 
   /** A shard on this thread reads its messages in place. */
   private void pass(Loop handler, ByteBuffer frame, int from, int to) {
-
     if (handler.equals(reader)) {
       deliver(handler, frame, from, to);
     } else if (!(handler instanceof ShardLoop shard
-        && shard.tryRunNow(new Delivery(shard, frame, from, to, false)))) {
-      int bytes = to - from;
-      ByteBuffer parcel = parcelFor(bytes).put(0, frame, from, bytes);
-      handler.execute(new Delivery(handler, parcel, 0, bytes, true));
+        && shard.tryRunNow(new Delivery(shard, frame, from, to, null)))) {
+      post(handler, frame, from, to);
     }
   }
 
-  /** Only a few are made to be reused, or a stuck loop would hold one for each short message. */
-  private ByteBuffer parcelFor(int bytes) {
-    boolean fits = bytes > PARCEL_BYTES / 32 && bytes <= PARCEL_BYTES;
-    ByteBuffer spare = fits ? spareParcels.poll() : null;
-    if (spare == null && fits && parcelsMade < SPARE_PARCELS) {
-      parcelsMade++;
-      return ByteBuffer.allocate(PARCEL_BYTES);
+  /** A long run of messages is cut, so that its parts fit in the blocks with little waste. */
+  private void post(Loop handler, ByteBuffer frame, int from, int to) {
+    for (int start = from, end; start < to; start = end) {
+      end = to - start <= PARCEL_BYTES ? to : FrameBuilder.next(frame, start);
+      while (end < to && FrameBuilder.next(frame, end) - start <= PARCEL_BYTES) {
+        end = FrameBuilder.next(frame, end);
+      }
+      Parcels.Parcel parcel = parcels.copy(frame, start, end);
+      handler.execute(
+          new Delivery(handler, parcel.block().bytes, parcel.from(), parcel.to(), parcel));
     }
-    return spare == null ? ByteBuffer.allocate(bytes) : spare;
   }
 
   private Loop handlerOf(ByteBuffer frame, int message) {
@@ -245,10 +237,10 @@ final class DataConnection {
     private final ByteBuffer frame;
     private final int from;
     private final int to;
-    private final boolean isParcel;
+    private final Parcels.@Nullable Parcel parcel;
 
-    Delivery(Loop handler, ByteBuffer frame, int from, int to, boolean isParcel) {
-      this.isParcel = isParcel;
+    Delivery(Loop handler, ByteBuffer frame, int from, int to, Parcels.@Nullable Parcel parcel) {
+      this.parcel = parcel;
       this.handler = handler;
       this.frame = frame;
       this.from = from;
@@ -258,11 +250,8 @@ final class DataConnection {
     @Override
     public void run() {
       deliver(handler, frame, from, to);
-      if (isParcel) {
-        Scratch.spoil(frame, to);
-      }
-      if (isParcel && frame.capacity() == PARCEL_BYTES) {
-        spareParcels.offer(frame.clear());
+      if (parcel != null) {
+        parcel.release();
       }
     }
   }
