@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Replicates the log for one term, and decides what is committed. */
 final class Leader implements Role {
-  private static final long CHECK_INTERVAL_NANOS = 100_000_000;
+  /** A little less than four ticks, so that a late tick does not put off the next check. */
+  private static final long CHECK_INTERVAL_NANOS = 90_000_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   final List<Progress> followers = new ArrayList<>();
@@ -431,6 +433,16 @@ final class Leader implements Role {
         && transfer == null
         && reelectAtNanos == NEVER
         && followers.stream().allMatch(follower -> needsNothing(follower, last));
+  }
+
+  /** See {@link Raft#isSteady}. */
+  boolean isSteady() {
+    for (Progress follower : followers) {
+      if (!follower.isStreaming() && host.isReachable(follower.member)) {
+        return false;
+      }
+    }
+    return isAccepting() && !stalled && !commitRefused && !readIndexRefused && reelectAtNanos == NEVER;
   }
 
   /** A follower that is out of reach is probed when its link comes back. */

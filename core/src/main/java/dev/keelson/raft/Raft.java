@@ -168,6 +168,14 @@ public final class Raft {
     return role.isQuiet();
   }
 
+  /**
+   * Whether this replica leads, and needs a tick only every 100 ms for as long as it does nothing
+   * but append and commit.
+   */
+  public boolean isSteady() {
+    return role instanceof Leader leader && leader.isSteady();
+  }
+
   public void onDurable() {
     role.onDurable();
   }

@@ -20,12 +20,19 @@ final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
 
   /** A replica, with its place in the schedule. */
   abstract static class Sleeper {
+    /** The work of different partitions falls due at different ticks. */
+    private final long shift;
+
     private boolean awake;
     private long lastTurn;
 
+    Sleeper(long partitionId) {
+      shift = partitionId;
+    }
+
     abstract Replica replica();
 
-    /** Whether ticks would do nothing. */
+    /** Whether ticks would do nothing, as is so for a replica that has been deleted. */
     abstract boolean isQuiet();
 
     abstract void onWake();
@@ -81,10 +88,10 @@ final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
 
   /**
    * Whether work that the replica does once in {@code periodTicks} has fallen due since its last
-   * turn. The work of different partitions falls due at different ticks.
+   * turn.
    */
   boolean hasPeriodEnded(Sleeper sleeper, int periodTicks) {
-    long shift = sleeper.replica().partitionId();
+    long shift = sleeper.shift;
     return (ticks + 1 + shift) / periodTicks > (sleeper.lastTurn + shift) / periodTicks;
   }
 
@@ -106,7 +113,7 @@ final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
   private boolean endTurn(R ticked, boolean othersWait) {
     Sleeper sleeper = ticked;
     sleeper.lastTurn = ticks;
-    sleeper.awake = !sleeper.replica().isDeleted() && !sleeper.isQuiet();
+    sleeper.awake = !sleeper.isQuiet();
     boolean yields = othersWait && !sleeper.replica().isController();
     if (sleeper.awake && yields) {
       queued.addLast(ticked);

@@ -144,7 +144,9 @@ final class ReplicaReports {
   }
 
   private static List<Integer> with(List<Integer> nodes, int node) {
-    return Stream.concat(nodes.stream(), Stream.of(node)).toList();
+    return nodes.isEmpty()
+        ? List.of(node)
+        : Stream.concat(nodes.stream(), Stream.of(node)).toList();
   }
 
   private enum Part {

@@ -154,6 +154,10 @@ final class Shard {
   private int seenWithoutTransactions;
   private final EndingsRoom endings;
   private boolean anyFull;
+
+  /** Whether this node is well, so that steady leaders may leave out ticks. */
+  private boolean mayLeaveOutTicks;
+
   private boolean isAdmissionDue;
   private boolean anyReceived;
   private boolean hasFollowerReads;
@@ -438,8 +442,10 @@ final class Shard {
     budget.tick();
     elections.review(loop.nanos(), Hosted::retryElection);
     anyFull = quorum.isAnyDiskFull();
-    if (anyFull || !links.health().fitness().canLead()) {
-      all.stream().filter(hosted -> hosted.replica.raft().isLeader()).forEach(active::wake);
+    boolean isWell = !anyFull && links.health().fitness().canLead();
+    mayLeaveOutTicks = isWell && links.mayCommitAll();
+    if (!isWell) {
+      wakeLeaders();
     }
     if (hasFollowerReads && !LocalFollower.isFit(links.health())) {
       hasFollowerReads = false;
@@ -454,6 +460,15 @@ final class Shard {
     produce.tick(node.isCutOff.getAsBoolean());
     replication.tick();
     active.endTick();
+  }
+
+  /** A leader that has yet to serve is awake anyway. */
+  private void wakeLeaders() {
+    for (Hosted hosted : all) {
+      if (hosted.leadership != null) {
+        active.wake(hosted);
+      }
+    }
   }
 
   /** Messages expire while their partition sleeps, so every replica has its turn at this. */
@@ -529,6 +544,12 @@ final class Shard {
     private int busyTicksLeft;
     private boolean mayNeedBalancing;
 
+    /** Whether it has only appended and committed, as the leader, since its last whole tick. */
+    private boolean isSteady;
+
+    private boolean awaitsCommit;
+    private boolean hasCommittedSinceTick;
+
     /**
      * Whether the election under way is a leadership transfer, for which no ELECTED event is
      * emitted.
@@ -536,6 +557,7 @@ final class Shard {
     private boolean handedLeadership;
 
     Hosted(StoredLog log) {
+      super(log.id());
       replica = new Replica(loop, links, node.directory, log, node.archive, this);
       appender =
           new LeaderAppender(loop, node.clock, node.store, links.self(), replica, producers, this);
@@ -553,8 +575,11 @@ final class Shard {
 
     @Override
     boolean isQuiet() {
-      return busyTicksLeft == 0
-          && replica.raft().isQuiet()
+      return busyTicksLeft == 0 && (replica.isDeleted() || hasNothingPending());
+    }
+
+    private boolean hasNothingPending() {
+      return replica.raft().isQuiet()
           && !replica.isInDoubt()
           && appender.isQuiet()
           && (!replica.raft().isLeader()
@@ -573,7 +598,7 @@ final class Shard {
         return;
       }
       if (replica.accepts(from, envelope)) {
-        active.wake(this);
+        onActivity();
         catchUpOnLinks();
         handedLeadership |= envelope.message() instanceof Message.TimeoutNow;
         if (envelope.message() instanceof Message.PreVoteResponse vote && !vote.granted()) {
@@ -610,7 +635,46 @@ final class Shard {
       }
     }
 
+    /**
+     * A busy leader's objects are cold at each tick. While its commits flow it needs only the tick
+     * at which Raft measures its followers.
+     */
     void tick() {
+      boolean mayBeStalled = awaitsCommit && !hasCommittedSinceTick;
+      hasCommittedSinceTick = false;
+      busyTicksLeft = Math.max(0, busyTicksLeft - 1);
+      if (!isSteady
+          || !mayLeaveOutTicks
+          || mayBeStalled
+          || busyTicksLeft == 0
+          || linkChangeSeen != latestLinkChange
+          || active.hasPeriodEnded(this, TICKS_PER_BUSY_REVIEW)) {
+        endSteadiness();
+        wholeTick();
+        isSteady = busyTicksLeft > 0 && needsOnlyRaftsChecks();
+      }
+    }
+
+    private boolean needsOnlyRaftsChecks() {
+      return leadership != null
+          && !mayNeedBalancing
+          && !settleDue
+          && replica.raft().isSteady()
+          && appender.holdsNoBatch()
+          && seal.isSettled()
+          && !replica.awaitsRecovery()
+          && !replica.isInDoubt()
+          && !replica.isController();
+    }
+
+    private void endSteadiness() {
+      if (isSteady) {
+        isSteady = false;
+        appender.onHavingLed();
+      }
+    }
+
+    private void wholeTick() {
       if (replica.isDeleted()) {
         return;
       }
@@ -625,9 +689,7 @@ final class Shard {
       }
       replica.skipGivenUpOffsets();
       appender.tick();
-      busyTicksLeft = Math.max(0, busyTicksLeft - 1);
       if (replica.raft().isLeader()) {
-
         // A busy leader stays awake, and Raft measures its followers only this often anyway.
         if (busyTicksLeft == 0
             || mayNeedBalancing
@@ -663,6 +725,7 @@ final class Shard {
       long seen = linkChangeSeen;
       linkChangeSeen = latestLinkChange;
       if (seen != linkChangeSeen) {
+        endSteadiness();
         replica.onLinksChanged(peer -> linkChangeByNode.get(peer) > seen);
       }
     }
@@ -750,6 +813,7 @@ final class Shard {
     }
 
     void delete() {
+      busyTicksLeft = 0;
       replica.delete(
           () -> {
             endLeadership();
@@ -764,6 +828,14 @@ final class Shard {
     @Override
     public void onActivity() {
       loop.requireCurrent();
+      endSteadiness();
+      active.wake(this);
+    }
+
+    @Override
+    public void onAppendAsLeader() {
+      loop.requireCurrent();
+      awaitsCommit = true;
       active.wake(this);
     }
 
@@ -775,6 +847,7 @@ final class Shard {
       if (leadership != null) {
         leadership.onChanged();
       }
+      endSteadiness();
       active.wake(this);
       if (!settleDue) {
         settleDue = true;
@@ -871,6 +944,8 @@ final class Shard {
     @Override
     public void onCommit() {
       if (leadership != null) {
+        hasCommittedSinceTick = true;
+        awaitsCommit = replica.log().commitIndex() < replica.log().lastIndex();
         leadership.onCommit();
       }
       if (following != null) {

@@ -247,8 +247,15 @@ public final class LeaderBalancer {
   public boolean mayAct(Replica replica) {
     return !links.health().fitness().canLead()
         || replica.raft().stuckNanos() > STUCK_NANOS / 2
-        || belongsElsewhere(replica)
+        || (belongsElsewhere(replica) && !awaitsItsPreferredNode(replica))
         || !replica.raft().membership().isMajority(voter -> isKnownToBeFit(nodeOf(voter)));
+  }
+
+  /** While one disk is slow, this is so for all the partitions that its node has handed off. */
+  private boolean awaitsItsPreferredNode(Replica replica) {
+    DiskReport disk = links.diskOf(slotsOf(replica).getFirst().node());
+    return (disk == null || !disk.fitness().canLead())
+        && !Reconfiguration.awaitsOnlyLeader(replica, links);
   }
 
   private boolean belongsElsewhere(Replica replica) {

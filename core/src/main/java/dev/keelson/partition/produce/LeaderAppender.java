@@ -627,13 +627,14 @@ public final class LeaderAppender {
     awaitCommit(index, publish, outcome);
   }
 
+  /** A leader with an entry that has yet to commit gets ticks already. */
   private void awaitCommit(long index, PendingProduce publish, Outcome outcome) {
-    listener.onActivity();
     publish.awaitedIndex = index;
     publish.answerOnCommit = outcome;
     addWaiting(publish);
     ledAtNanos = loop.nanos();
     if (index <= replica.log().commitIndex()) {
+      listener.onActivity();
       listener.notifySoon();
     }
   }
@@ -779,7 +780,7 @@ public final class LeaderAppender {
     return !isWaiting() && holdsNoBatch();
   }
 
-  private boolean holdsNoBatch() {
+  public boolean holdsNoBatch() {
     return !mayHoldBatches
         || (unconfirmed.isEmpty() && parked.isEmpty() && inbox.isEmpty() && compared.isEmpty());
   }
@@ -787,6 +788,12 @@ public final class LeaderAppender {
   /** Restarts the wait for a leader: the replica had one for as long as it slept. */
   public void onWake() {
     leaderKnownAtNanos = loop.nanos();
+  }
+
+  /** The replica has led until now, though it has left out some ticks. */
+  public void onHavingLed() {
+    ledAtNanos = loop.nanos();
+    leaderKnownAtNanos = ledAtNanos;
   }
 
   public void tick() {

@@ -6,6 +6,7 @@ import dev.keelson.loop.Stage;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.peer.node.Links;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.raft.Entry;
@@ -408,9 +409,17 @@ final class ProduceRouter implements PendingProduce.Owner {
     return tickDue;
   }
 
+  /** A busy partition nearly always has some publish on its way, which says nothing. */
+  private boolean mayHaveStalled(long nowNanos) {
+    return oldestUnanswered != null
+        && (nowNanos < leaderlessUntilNanos
+            || nowNanos - Math.min(progressAtNanos, oldestUnanswered.arrivedNanos)
+                > Links.TICK_NANOS / 2);
+  }
+
   /** Returns whether anything is still going on. */
   private boolean runTimers(long nowNanos, boolean isCutOff) {
-    if (stalled || oldestUnanswered != null) {
+    if (stalled || mayHaveStalled(nowNanos)) {
       assess(nowNanos);
     }
     if (oldestUnanswered == null && queue.isEmpty() && sentBack.isEmpty()) {

@@ -66,6 +66,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
     void onCommit();
 
+    void onAppendAsLeader();
+
     void onAppendAsFollower();
 
     /** The entries after {@code afterIndex} are gone from this log, or no longer count. */
@@ -972,7 +974,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   @Override
   public void appended(Entry entry) {
     if (raft.isLeader()) {
-      listener.onActivity();
+      listener.onAppendAsLeader();
     } else {
       listener.onAppendAsFollower();
     }
