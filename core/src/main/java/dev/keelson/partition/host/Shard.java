@@ -547,6 +547,9 @@ final class Shard {
     /** Whether it has only appended and committed, as the leader, since its last whole tick. */
     private boolean isSteady;
 
+    /** False only while no publish waits here, which spares a follower a look at its appender. */
+    private boolean mayOweAnswers;
+
     private boolean awaitsCommit;
     private boolean hasCommittedSinceTick;
 
@@ -836,6 +839,7 @@ final class Shard {
     public void onAppendAsLeader() {
       loop.requireCurrent();
       awaitsCommit = true;
+      mayOweAnswers = true;
       active.wake(this);
     }
 
@@ -951,8 +955,10 @@ final class Shard {
       if (following != null) {
         following.onCommit();
       }
-      if (leadership != null || appender.isWaiting()) {
+      if (leadership != null || (mayOweAnswers && appender.isWaiting())) {
         notifySoon();
+      } else if (mayOweAnswers) {
+        mayOweAnswers = replica.raft().isLeader();
       }
     }
 

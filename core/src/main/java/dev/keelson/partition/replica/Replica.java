@@ -996,11 +996,11 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public void committed(long index) {
-    CleanupOffsets before = state.cleanup();
+    CleanupOffsets before = state.hasUncommittedCommands() ? state.cleanup() : null;
     state.setTime(log.serviceMillis());
     compareDigests(index);
     state.commit(index);
-    if (!state.cleanup().equals(before)) {
+    if (before != null && !state.cleanup().equals(before)) {
       log.allow(state.cleanup());
     }
     if (lacksHistory() && lacksBelowOffset <= state.unarchivedOffset()) {

@@ -214,6 +214,11 @@ public final class PartitionState implements LogPosition {
     digestSum = digest.sum();
   }
 
+  /** False if the next commits can apply nothing but batches. */
+  public boolean hasUncommittedCommands() {
+    return pending != null;
+  }
+
   public long uncommittedBytes() {
     return uncommittedBytes;
   }

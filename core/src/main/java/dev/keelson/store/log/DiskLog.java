@@ -74,7 +74,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
     sharedStartOffset = new AtomicLong(state.startOffset());
     this.lacksRetainedData = state.retained().isMissing();
     watch = contents.changes().new Watch(this);
-    state.setWatch(watch::beforeChange);
+    state.setWatch(watch);
   }
 
   @Override
@@ -577,7 +577,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
     state.tail().dropThrough(Long.MAX_VALUE / 2); // Its memory will be released without asking.
     state = LogState.reset(state, base, startOffset, snapshot);
     sharedStartOffset = new AtomicLong(state.startOffset());
-    state.setWatch(watch::beforeChange);
+    state.setWatch(watch);
     state.setSuperseded(old);
     contents.discard(state.dropSuperseded());
     allow(CleanupOffsets.NONE);

@@ -161,7 +161,7 @@ public final class LogChanges<L extends LogChanges.Log<L>> {
   }
 
   /** What is known of one log, which begins as changed. */
-  public final class Watch {
+  public final class Watch implements Runnable {
     private final L log;
     private int changedAfterCut = cuts;
     private int capturedAtCut = cuts;
@@ -178,6 +178,12 @@ public final class LogChanges<L extends LogChanges.Log<L>> {
       if (changedAfterCut != cuts) {
         beforeFirstChange();
       }
+    }
+
+    /** As {@link #beforeChange}. A lambda would be one more cache miss for each append. */
+    @Override
+    public void run() {
+      beforeChange();
     }
 
     private void beforeFirstChange() {
