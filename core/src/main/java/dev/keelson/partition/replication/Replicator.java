@@ -10,7 +10,6 @@ import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.peer.node.Links;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Progress;
@@ -50,11 +49,6 @@ final class Replicator {
 
   private static final long WAIT_FOR_REPAIR_NANOS = Nanos.millis(200);
 
-  /** A slow disk with a write this old gains nothing from having each entry at once. */
-  private static final long GATHER_BEHIND_NANOS = 2 * Links.TICK_NANOS;
-
-  private static final int GATHER_TICKS = Integer.getInteger("x.gather", 1);
-
   /** One follower of one partition, and where it stands in this replicator's queues. */
   final class FollowerCursor {
     private final Replica replica;
@@ -74,12 +68,6 @@ final class Replicator {
     /** Whether it has had to catch up since it last had nothing to be sent. */
     private boolean wasBehind;
 
-    /** Its first entries never gather: a leader that has handed off waits for them to commit. */
-    private boolean hasBeenSent;
-
-    /** The tick at which entries that had gathered were last let go. */
-    private long gatheredUntilTick = -1;
-
     /** Set while a read is under way, and for a while after a read that found damage. */
     private long busyUntilNanos;
 
@@ -91,14 +79,9 @@ final class Replicator {
     void onEntries(int bytes) {
       if (queue == Queue.NONE) {
         wasBehind = isBehind();
-        if (gathers && hasBeenSent && !wasBehind && follower.isStreaming()) {
-          queue = Queue.GATHERING;
-          gathering.addLast(this);
-        } else {
-          queue = Queue.LIVE;
-          live.addLast(this);
-          drain.ask();
-        }
+        queue = Queue.LIVE;
+        live.addLast(this);
+        drain.ask();
       } else if (queue == Queue.CATCH_UP) {
         grownBytes += bytes;
         lastEntryBytes = bytes;
@@ -132,7 +115,6 @@ final class Replicator {
       if (entries.isEmpty()) {
         throw new AssertionError("broken invariant: uncommitted entries are in memory");
       }
-      hasBeenSent = true;
       replica.raft().send(follower, entries);
     }
 
@@ -145,7 +127,7 @@ final class Replicator {
           || (!wasBehind
               && follower.isStreaming()
               && !needsSnapshot()
-              && (peerFitness == Fitness.FIT || gatheredUntilTick == ticks)
+              && peerFitness == Fitness.FIT
               && replica.log().cached(follower.nextIndex()) != null);
     }
 
@@ -174,7 +156,7 @@ final class Replicator {
 
   private enum Queue {
     NONE,
-    GATHERING,
+
     LIVE,
     CATCH_UP
   }
@@ -190,15 +172,12 @@ final class Replicator {
   private final CoalescedTask lookForCredit;
   private final CatchUpFlow flow;
   private final int shards;
-  private final ArrayDeque<FollowerCursor> gathering = new ArrayDeque<>();
   private final ArrayDeque<FollowerCursor> live = new ArrayDeque<>();
   private final ArrayDeque<FollowerCursor> behind = new ArrayDeque<>();
 
   /** Those that were last read for. No others keep what was read ahead, which bounds its memory. */
   private final ArrayDeque<FollowerCursor> lastRead = new ArrayDeque<>();
 
-  private long ticks;
-  private boolean gathers;
   private int reads;
   private @Nullable Fitness peerFitness;
 
@@ -266,23 +245,7 @@ final class Replicator {
     }
   }
 
-  private void endGathering() {
-    DiskReport disk = links.diskOf(peer);
-    gathers =
-        GATHER_TICKS > 0 && disk != null
-            && disk.fitness() == Fitness.SLOW
-            && disk.pendingNanos() >= GATHER_BEHIND_NANOS;
-    ticks++;
-    if (gathers && (ticks + loop.loops().indexOf(loop)) % GATHER_TICKS != 0) return;
-    for (FollowerCursor cursor; (cursor = gathering.pollFirst()) != null; ) {
-      cursor.gatheredUntilTick = ticks;
-      cursor.queue = Queue.LIVE;
-      live.addLast(cursor);
-    }
-  }
-
   void tick() {
-    endGathering();
     long grownBytes = 0;
     int largestEntryBytes = 0;
     for (FollowerCursor cursor : behind) {
