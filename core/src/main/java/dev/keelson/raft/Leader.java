@@ -442,7 +442,11 @@ final class Leader implements Role {
         return false;
       }
     }
-    return isAccepting() && !stalled && !commitRefused && !readIndexRefused && reelectAtNanos == NEVER;
+    return isAccepting()
+        && !stalled
+        && !commitRefused
+        && !readIndexRefused
+        && reelectAtNanos == NEVER;
   }
 
   /** A follower that is out of reach is probed when its link comes back. */
