@@ -13,6 +13,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
 import java.util.function.LongConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,10 @@ final class PeerSocket implements Network.Connection, LoopSocket.Handler {
             new ChannelInboundHandlerAdapter() {
               @Override
               public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                if (cause.getCause() instanceof SSLException refusal) {
+                if (cause instanceof NotYetConnectedException) {
+                  // Netty has read for an event of the socket that last had this descriptor.
+                  return;
+                } else if (cause.getCause() instanceof SSLException refusal) {
                   tlsWarning.give(channel.remoteAddress(), String.valueOf(refusal.getMessage()));
                 }
                 context.fireExceptionCaught(cause);

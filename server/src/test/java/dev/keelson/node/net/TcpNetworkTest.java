@@ -156,6 +156,48 @@ class TcpNetworkTest {
     }
   }
 
+  /** The new socket gets the closed one's descriptor, and so the event that was taken for that. */
+  @Test
+  void dialOutlivesInputThatWasPendingForAConnectionJustClosed() throws IOException {
+    var accepted = new ArrayList<Network.Connection>();
+    network.listen(
+        connection -> {
+          accepted.add(connection);
+          return accepted.size() > 2 ? called : new Redialer(accepted, connection);
+        });
+    try (var first = new Socket(address.host(), address.port());
+        var second = new Socket(address.host(), address.port())) {
+      runUntil(() -> accepted.size() == 2);
+      for (Socket socket : List.of(first, second)) {
+        socket.getOutputStream().write(ByteBuffer.allocate(5).putInt(1).array());
+      }
+
+      runUntil(() -> caller.closed || !called.frames.isEmpty());
+
+      assertThat(caller.closed).isFalse();
+    }
+  }
+
+  /** At its first frame it closes the other connection, and dials. */
+  private final class Redialer implements Network.Handler {
+    private final List<Network.Connection> both;
+    private final Network.Connection own;
+
+    Redialer(List<Network.Connection> both, Network.Connection own) {
+      this.both = both;
+      this.own = own;
+    }
+
+    @Override
+    public void received(ByteBuffer frame) {
+      both.get(1 - both.indexOf(own)).close();
+      network.dial(address, caller).send(frame(1));
+    }
+
+    @Override
+    public void closed() {}
+  }
+
   @Test
   void aPortInUseIsExplained() {
     assertThatThrownBy(() -> new TcpNetwork(loop, address, new Wire.Plain(), callers))
