@@ -73,7 +73,7 @@ class ArchitectureTest {
       archive
       record.decode
       peer.node peer.identity peer.transport peer.fault peer peer.health
-      store.engine store.compaction store.checkpoint store.log store.wal store.segment store.disk store
+      store.engine store.compaction store.checkpoint store.log store.wal store.segment store.packing store.disk store
       raft
       schema
       loop

@@ -17,6 +17,7 @@ public enum Feature {
       7, "after a recovery, a transaction can outlive a change of its coordinator"),
   WIDE_COORDINATORS(
       7, "with five nodes, the controller, groups, transactions and MQTT get five replicas"),
+  PACKED_HISTORY(7, "segments and the bucket's objects are compressed"),
   ;
 
   /** The level of the oldest data folders. */

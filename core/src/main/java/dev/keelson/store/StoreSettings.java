@@ -41,6 +41,11 @@ public record StoreSettings(
     return Math.clamp(Long.highestOneBit(memoryBytes / 64), chunkBytes, 8 * chunkBytes);
   }
 
+  /** How much of a segment is compressed together. See journal/store-packing.md. */
+  public int blockBytes() {
+    return Math.min(64 << 10, chunkBytes / 2);
+  }
+
   /** The memory for the cleaner's map of keys, beside {@code memoryBytes}. */
   public int cleanerMapBytes() {
     return (int) Math.min(memoryBytes / 4, 128 << 20);

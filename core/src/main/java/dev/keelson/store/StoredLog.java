@@ -167,8 +167,11 @@ public interface StoredLog extends Log {
   /** The offset that the next record appended will get. */
   long endOffset();
 
-  /** The bytes kept for this log, in memory or on disk. */
+  /** The bytes of this log's entries, in memory or on disk, however they are packed. */
   long sizeBytes();
+
+  /** As {@link #sizeBytes}, but a segment counts for the length of its file. */
+  long diskBytes();
 
   /** Whether the entries from {@code index} on hold no message, or take about so much at most. */
   boolean messagesFit(long index, long bytes);

@@ -67,7 +67,7 @@ class SetAsidePrinterTest {
 
   private Path writeIn(Path folder) throws IOException {
     var start = new Segment.Point(0, 1, 0, 0);
-    var segment = new Segment(7, 1, start, start, 0, 0);
+    var segment = new Segment(7, 1, start, start, 0, 0, null);
     try (FileDisk disk = FileDisk.lock(folder)) {
       new SegmentFiles(disk, StoreSettings.of(1, 256 << 20))
           .append(segment, Bodies.of(bodies), ByteBuffer.allocate(4_096), 0);

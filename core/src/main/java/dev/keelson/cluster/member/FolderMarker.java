@@ -8,9 +8,11 @@ import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.store.FolderLevel;
 import dev.keelson.store.Store;
+import dev.keelson.store.segment.Packing;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +68,10 @@ final class FolderMarker {
     if (level.version() > written.metadataVersion()
         || (level.version() == written.metadataVersion() && needed > written.level())) {
       mark(new FolderLevel(needed, level.version()));
+    }
+    // A mark is taken back if its raise is called off, so packing waits for the level itself.
+    if (cache.metadata().isOn(Feature.PACKED_HISTORY) && store.note(Packing.NOTE) == null) {
+      store.putNote(Packing.NOTE, new byte[] {1}, () -> {});
     }
     if (level.isRising()) {
       reporter.reportSoon();

@@ -58,7 +58,7 @@ final class ReplicaReports {
         replica.raft().isVoter(),
         Math.max(replica.startOffset(), replica.firstOffset()),
         Math.max(replica.state().endOffset(), replica.firstOffset()),
-        replica.log().sizeBytes(),
+        replica.log().diskBytes(),
         replica.raft().isLeader() && isStuck(replica),
         replica.raft().hasLostLeaderWithin(ReplicaStatus.HAND_OFF_NANOS),
         followersOf(replica),

@@ -11,6 +11,7 @@ import dev.keelson.store.log.Retained;
 import dev.keelson.store.log.Tail;
 import dev.keelson.store.log.Terms;
 import dev.keelson.store.segment.Bodies;
+import dev.keelson.store.segment.Packing;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.Segment.Point;
 import dev.keelson.store.wal.WalFrame;
@@ -155,12 +156,20 @@ public final class CheckpointCodec {
     write(out, retained.agingOffset(), retained.agingSinceMillis());
   }
 
+  /** A packed segment has its serial inverted, and three more fields. */
   private static void write(DataOutputStream out, List<Segment> segments) throws IOException {
     out.writeInt(segments.size());
     for (Segment segment : segments) {
       Point end = segment.end();
-      write(out, segment.serial(), end.position(), end.index(), end.offset(), end.maxTimeMillis());
+      Packing packing = segment.packing();
+      write(out, packing == null ? segment.serial() : ~segment.serial());
+      write(out, end.position(), end.index(), end.offset(), end.maxTimeMillis());
       write(out, segment.start().position(), segment.createdMillis(), segment.writtenMillis());
+      if (packing != null) {
+        out.writeInt(packing.marker());
+        out.writeLong(packing.fileBytes());
+        out.writeBoolean(packing.isCut());
+      }
     }
   }
 
@@ -321,17 +330,32 @@ public final class CheckpointCodec {
     long index = firstIndex;
     long offset = firstOffset;
     for (int left = in.readInt(); left > 0; left--) {
-      long serial = in.readLong();
+      long first = in.readLong();
+      long serial = first < 0 ? ~first : first;
       Point end = new Point(in.readLong(), in.readLong(), in.readLong(), in.readLong());
       require(Checksum.arePlausible(serial, end.position(), end.index(), end.offset()));
       Point start = new Point(in.readLong(), index, offset, Long.MIN_VALUE);
       require(start.position() >= 0 && end.position() > start.position());
       require(end.index() > index && end.offset() >= offset);
-      segments.add(new Segment(log, serial, start, end, in.readLong(), in.readLong()));
+      segments.add(
+          new Segment(
+              log,
+              serial,
+              start,
+              end,
+              in.readLong(),
+              in.readLong(),
+              first < 0 ? readPacking(in) : null));
       index = areRetained ? firstIndex : end.index();
       offset = end.offset();
     }
     return segments;
+  }
+
+  private static Packing readPacking(DataInputStream in) throws IOException {
+    var packing = new Packing(in.readInt(), in.readLong(), in.readBoolean(), 0);
+    require(packing.marker() < 0 && Checksum.arePlausible(packing.fileBytes()));
+    return packing;
   }
 
   /** The array grows as bytes arrive, so a wild length costs no more than the file's size. */

@@ -2,10 +2,12 @@ package dev.keelson.store.checkpoint;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.ServiceClock;
+import dev.keelson.store.segment.Packing;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a checkpoint records of the node as a whole. It belongs to the control loop, but the shards
@@ -16,6 +18,8 @@ public final class NodeRecords {
   private final ServiceClock clock;
   private final AtomicLong nextSegmentSerial;
   private final Map<String, byte[]> changedNotes = new TreeMap<>();
+  private final Packing packing;
+  private volatile boolean packs;
   private int incarnation;
 
   /** Starts with what recovery found. */
@@ -24,6 +28,8 @@ public final class NodeRecords {
     clock = new ServiceClock(loop, recovered.serviceMillis());
     nextSegmentSerial = new AtomicLong(recovered.nextSegmentSerial());
     incarnation = recovered.incarnation();
+    packing = Packing.empty(recovered.salt());
+    packs = notes.containsKey(Packing.NOTE);
   }
 
   /** A live view, in order of key. */
@@ -34,6 +40,12 @@ public final class NodeRecords {
   public void putNote(String key, byte[] value) {
     notes.put(key, value);
     changedNotes.put(key, value);
+    packs = notes.containsKey(Packing.NOTE);
+  }
+
+  /** For a new segment, or null if it must be plain. Any loop may ask. */
+  public @Nullable Packing packing() {
+    return packs ? packing : null;
   }
 
   /** All notes, or those that have been put since {@link #forgetChanges}. */

@@ -137,7 +137,7 @@ final class SegmentSyncer {
     Unsent unsent =
         unsynced.merge(
             name,
-            new Unsent(growth.fromBytes(), growth.segment().bytes()),
+            new Unsent(growth.fromBytes(), growth.segment().fileBytes()),
             (earlier, later) -> new Unsent(earlier.from, later.to));
     long bytes = unsent.to - unsent.from;
     if (pace.isSaturated()

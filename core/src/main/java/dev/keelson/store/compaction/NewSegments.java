@@ -78,13 +78,21 @@ class NewSegments {
     // Only a checkpoint frees the old segments, so half of the reserve is left for checkpoints.
     if (space.freeBytes() - bytes < thread.settings.reserveBytes() / 2
         || !space.claimFiles(beginsSegment ? 2 : 0)
-        || !space.claim(bytes + 2 * FreeSpace.BLOCK_BYTES)) {
+        || !space.claim(thread.files.mostFileBytes(bytes) + 2 * FreeSpace.BLOCK_BYTES)) {
       done.accept(false);
       return;
     }
     if (beginsSegment) {
       long serial = context.contents().takeSegmentSerial();
-      segments.add(new Segment(logId, serial, start, start, createdMillis, writtenMillis));
+      segments.add(
+          new Segment(
+              logId,
+              serial,
+              start,
+              start,
+              createdMillis,
+              writtenMillis,
+              context.contents().packing()));
     }
     boolean syncs = isLast || unsyncedBytes + bytes >= thread.settings.chunkBytes();
     unsyncedBytes = syncs ? 0 : unsyncedBytes + bytes;

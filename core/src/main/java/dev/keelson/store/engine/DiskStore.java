@@ -92,7 +92,7 @@ public final class DiskStore implements Store {
     this.node = new NodeRecords(loop, checkpoint);
     List<StoreContents> contents =
         loop.loops().shards().stream()
-            .map(_ -> new StoreContents(node.clock(), node.nextSegmentSerial()))
+            .map(_ -> new StoreContents(node.clock(), node.nextSegmentSerial(), node::packing))
             .toList();
     this.incarnation = checkpoint.incarnation();
     this.hasNewIncarnation = start.hasNewIncarnation();

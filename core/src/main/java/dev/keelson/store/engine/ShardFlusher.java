@@ -55,12 +55,7 @@ final class ShardFlusher {
 
   /** Entries of one log on their way to the end of {@code segment}. */
   private record Write(
-      DiskLog log, LogState state, Segment segment, Bodies bodies, long bytes, boolean hasMore) {
-    /** The segment and its index may each begin a block. */
-    long diskBytes() {
-      return bytes + 2 * FreeSpace.BLOCK_BYTES;
-    }
-  }
+      DiskLog log, LogState state, Segment segment, Bodies bodies, long bytes, boolean hasMore) {}
 
   private final ShardLoop loop;
   private final StoreSettings settings;
@@ -168,7 +163,7 @@ final class ShardFlusher {
       if (writes.isEmpty() && !left.isEmpty()) {
         loop.schedule(0, this::step);
       } else if (writes.isEmpty()
-          || !space.claim(writes.stream().mapToLong(Write::diskBytes).sum())) {
+          || !space.claim(writes.stream().mapToLong(this::diskBytes).sum())) {
         boolean isComplete = writes.isEmpty() && bytesWithoutFiles <= heapShareBytes();
         done.accept(
             new Result(written, entryBytes, isComplete, contents.changes().awakeLogs().size()));
@@ -182,6 +177,12 @@ final class ShardFlusher {
                 () -> write(writes, bufferOfThread.apply(thread), nowMillis),
                 grown -> onWritten(writes, grown));
       }
+    }
+
+    /** The segment and its index may each begin a block of the file system. */
+    private long diskBytes(Write write) {
+      return (write.segment().isPacked() ? files.mostFileBytes(write.bytes()) : write.bytes())
+          + 2 * FreeSpace.BLOCK_BYTES;
     }
 
     private List<Write> plan(int factor) {
@@ -238,7 +239,7 @@ final class ShardFlusher {
           }
           entryBytes += write.bytes();
           write.state().flushed(segment);
-          written.add(new Segment.Growth(segment, write.segment().bytes()));
+          written.add(new Segment.Growth(segment, write.segment().fileBytes()));
           if (write.bytes() > unrecordedBytes || write.log().retention().hasShortLimit()) {
             write.log().recordCommit();
           }
@@ -280,9 +281,10 @@ final class ShardFlusher {
     Segment last = state.segmentAt(state.flushedIndex());
     if (last != null
         && !state.isSealed()
+        && (last.isPacked() || contents.packing() == null)
         && log.retention().roomIn(state, last, settings.segmentBytes(), nowMillis) > 0) {
       return last;
     }
-    return state.nextSegment(contents.takeSegmentSerial(), nowMillis);
+    return state.nextSegment(contents.takeSegmentSerial(), nowMillis, contents.packing());
   }
 }

@@ -19,6 +19,7 @@ import dev.keelson.store.log.AgeNotes;
 import dev.keelson.store.log.LogChanges;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.segment.Bodies;
+import dev.keelson.store.segment.Packing;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.SegmentFiles;
 import dev.keelson.store.wal.HighWaterMark;
@@ -238,9 +239,9 @@ final class StoreRecovery {
     }
     Segment last = log.segments().getLast();
     long length = segmentFiles.lengthOf(last.fileName());
-    if (length < last.bytes() || disk.isLinked(last.fileName())) {
+    if (length < last.fileBytes() || disk.isLinked(last.fileName())) {
       log.seal();
-    } else if (length > last.bytes() && quarantine.isDamaged()) {
+    } else if ((length > last.fileBytes() || last.isCut()) && quarantine.isDamaged()) {
       unsynced.add(quarantine.keep(last.fileName()));
       log.seal();
     } else if (segmentFiles.cutBack(last)) {
@@ -406,7 +407,8 @@ final class StoreRecovery {
       }
       Segment segment = log.segmentAt(from - 1);
       if (segment == null || !canGoOnIn(log, segment)) {
-        segment = log.nextSegment(nextSerial++, serviceMillis);
+        Packing packing = notes.containsKey(Packing.NOTE) ? Packing.empty(salt) : null;
+        segment = log.nextSegment(nextSerial++, serviceMillis, packing);
       }
       int newFiles = segmentFiles.newFiles(segment, log.unflushedBytes());
       if (newFiles > Math.max(0, freeFiles)) {
@@ -541,7 +543,7 @@ final class StoreRecovery {
   }
 
   private static boolean isFileOf(@Nullable Segment segment, String name) {
-    return segment != null && (name.equals(segment.fileName()) || name.equals(segment.indexName()));
+    return segment != null && segment.hasFile(name);
   }
 
   /**

@@ -323,6 +323,11 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
   }
 
   @Override
+  public long diskBytes() {
+    return state.diskBytes();
+  }
+
+  @Override
   public boolean messagesFit(long index, long bytes) {
     return state.messagesFit(index, bytes);
   }

@@ -244,7 +244,7 @@ public final class LogCutter {
         bodies.add(EntryBody.encode(Objects.requireNonNull(log.cached(at)), tail.offset(at)));
       }
       var start = new Point(0, first, offset, Long.MIN_VALUE);
-      return new Segment(log.id(), contents.takeSegmentSerial(), start, start, 0, 0);
+      return new Segment(log.id(), contents.takeSegmentSerial(), start, start, 0, 0, null);
     }
 
     /** Keeps no segment, if memory has all that follows the cut and the disk has room for that. */
@@ -283,7 +283,7 @@ public final class LogCutter {
           try {
             if (!kept.contains(name)) {
               disk.delete(name);
-              disk.link(segment.fileName(), name);
+              files.link(segment, name);
             }
             names.add(name);
           } catch (NoSuchFileException _) {

@@ -8,6 +8,7 @@ import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.store.disk.BinarySearch;
 import dev.keelson.store.segment.Bodies;
 import dev.keelson.store.segment.EntryBody;
+import dev.keelson.store.segment.Packing;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.Segment.Point;
 import dev.keelson.store.wal.WalMemory;
@@ -67,7 +68,7 @@ public final class LogState {
   }
 
   /** With its places in its log's list and the scrubber's. */
-  private static final int SEGMENT_HEAP_BYTES = 170;
+  private static final int SEGMENT_HEAP_BYTES = 210;
 
   /** The entries of about six elections. */
   private static final int BYTES_WITHOUT_FILE = 400;
@@ -91,6 +92,7 @@ public final class LogState {
   private int rewinds;
   private long endOffset;
   private long segmentBytes;
+  private long segmentFileBytes;
   private long unflushedBytes;
 
   /** No entry after this one holds a message. */
@@ -101,6 +103,7 @@ public final class LogState {
 
   private Retained retained = Retained.NONE;
   private long retainedBytes;
+  private long retainedFileBytes;
 
   /**
    * The segments that a reset has taken out of the log. They may be the last copy of their messages
@@ -241,6 +244,11 @@ public final class LogState {
     beforeChange();
     retained = value;
     retainedBytes = value.segments().stream().mapToLong(Segment::bytes).sum();
+    retainedFileBytes = fileBytesOf(value.segments());
+  }
+
+  private static long fileBytesOf(List<Segment> some) {
+    return some.stream().mapToLong(Segment::fileBytes).sum();
   }
 
   /** The segments of the retained data, and then those of the Raft log. */
@@ -360,7 +368,7 @@ public final class LogState {
   }
 
   public boolean isSealed() {
-    return sealed;
+    return sealed || (!segments.isEmpty() && segments.getLast().isCut());
   }
 
   /** Whether the log has these segments, in a row and unchanged. */
@@ -418,7 +426,8 @@ public final class LogState {
   long imageBytes() {
     return unflushedBytes
         + snapshot.state().length
-        + 64L * (2 + segmentCount())
+        + 128
+        + 80L * segmentCount()
         + 4L * terms.packedBytes();
   }
 
@@ -434,6 +443,10 @@ public final class LogState {
 
   long sizeBytes() {
     return retainedBytes + segmentBytes + unflushedBytes;
+  }
+
+  long diskBytes() {
+    return retainedFileBytes + segmentFileBytes + unflushedBytes;
   }
 
   /** See {@link StoredLog#messagesFit}. Entries that lie together count as equally long. */
@@ -474,9 +487,9 @@ public final class LogState {
   }
 
   /** An empty segment for the entries that are not in one yet. */
-  public Segment nextSegment(long serial, long nowMillis) {
+  public Segment nextSegment(long serial, long nowMillis, @Nullable Packing packing) {
     Point start = new Point(0, flushedIndex() + 1, flushedOffset(), Long.MIN_VALUE);
-    return new Segment(id, serial, start, start, nowMillis, nowMillis);
+    return new Segment(id, serial, start, start, nowMillis, nowMillis, packing);
   }
 
   /** {@code segment} as it is now, which may be longer; null if it has been dropped. */
@@ -544,6 +557,7 @@ public final class LogState {
     beforeChange();
     long added = segment.bytes();
     if (isLast(segment)) {
+      segmentFileBytes -= segments.getLast().fileBytes();
       added -= segments.removeLast().bytes();
     } else {
       sealed = false;
@@ -551,6 +565,7 @@ public final class LogState {
     flushing = false;
     segments.add(segment);
     segmentBytes += added;
+    segmentFileBytes += segment.fileBytes();
     unflushedBytes -= added;
   }
 
@@ -573,6 +588,7 @@ public final class LogState {
       moveBaseTo(dropped.getLast().end());
       segments.subList(0, count).clear();
       segmentBytes -= dropped.stream().mapToLong(Segment::bytes).sum();
+      segmentFileBytes -= fileBytesOf(dropped);
     }
   }
 
@@ -627,7 +643,7 @@ public final class LogState {
     beforeChange();
     segments.removeIf(other -> other.firstIndex() >= segment.firstIndex());
     if (point.index() > segment.firstIndex()) {
-      segments.add(segment.endingAt(point, segment.writtenMillis()));
+      segments.add(segment.cutAt(point));
     }
     endAtSegments();
   }
@@ -663,6 +679,7 @@ public final class LogState {
     tail = new Tail(commitIndex + 1);
     terms.dropAfter(commitIndex);
     segmentBytes = segments.stream().mapToLong(Segment::bytes).sum();
+    segmentFileBytes = fileBytesOf(segments);
     unflushedBytes = 0;
   }
 

@@ -20,7 +20,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -261,10 +260,7 @@ public final class Scrubber {
     Segment segment = left.element().getKey();
     List<Entry> copies = left.element().getValue();
     worker.call(
-        () ->
-            files.isAllThere(segment) || claimRoomFor(copies)
-                ? Optional.of(files.repair(segment, copies))
-                : Optional.<Point>empty(),
+        () -> files.repair(segment, copies, this::claimRoomFor),
         written -> {
           if (written.isPresent()) {
             left.remove();
@@ -276,11 +272,8 @@ public final class Scrubber {
         });
   }
 
-  private boolean claimRoomFor(List<Entry> entries) {
-    long bytes = 2 * FreeSpace.BLOCK_BYTES;
-    for (Entry entry : entries) {
-      bytes += Segment.RECORD_HEADER_BYTES + EntryBody.HEADER_BYTES + entry.payload().remaining();
-    }
+  private boolean claimRoomFor(long growthBytes) {
+    long bytes = growthBytes + 2 * FreeSpace.BLOCK_BYTES;
     return bytes <= space.bytesForMessages() && space.claimFiles(2) && space.claim(bytes);
   }
 

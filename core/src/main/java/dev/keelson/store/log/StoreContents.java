@@ -1,6 +1,7 @@
 package dev.keelson.store.log;
 
 import dev.keelson.loop.ServiceClock;
+import dev.keelson.store.segment.Packing;
 import dev.keelson.store.segment.Segment;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's part of the store: its logs, and the segments that they have discarded. */
@@ -19,10 +21,13 @@ public final class StoreContents {
   private final List<Segment> discarded = new ArrayList<>();
   private final ServiceClock clock;
   private final AtomicLong nextSegmentSerial;
+  private final Supplier<@Nullable Packing> packing;
   private final LogChanges<DiskLog> changes = new LogChanges<>();
 
   /** Starts with no logs. All shards share the clock and the numbering of segments. */
-  public StoreContents(ServiceClock clock, AtomicLong nextSegmentSerial) {
+  public StoreContents(
+      ServiceClock clock, AtomicLong nextSegmentSerial, Supplier<@Nullable Packing> packing) {
+    this.packing = packing;
     this.clock = clock;
     this.nextSegmentSerial = nextSegmentSerial;
   }
@@ -69,6 +74,11 @@ public final class StoreContents {
 
   public long takeSegmentSerial() {
     return nextSegmentSerial.getAndIncrement();
+  }
+
+  /** For a new segment. It is null while the feature level allows only plain ones. */
+  public @Nullable Packing packing() {
+    return packing.get();
   }
 
   public LogChanges<DiskLog> changes() {

@@ -1,6 +1,7 @@
 package dev.keelson.store.segment;
 
 import dev.keelson.store.disk.Checksum;
+import dev.keelson.store.packing.FileStamp;
 import java.nio.ByteBuffer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,18 +11,29 @@ import org.jspecify.annotations.Nullable;
  * A file of one log's committed entries, each laid out as checksum, length and {@link EntryBody}.
  * What it holds is known from checkpoints, never from the file, so damage cannot move its bounds.
  *
+ * <p>A packed segment stores those same bytes in compressed blocks. Positions and {@link #bytes}
+ * always count the plain layout, so they do not depend on how a replica has cut its blocks.
+ *
  * @param serial tells it from every other segment in the folder
  * @param start at position 0, unless the log's base was moved past damage that could not be
  *     repaired
  * @param createdMillis in the folder's time in service, as is {@code writtenMillis}. Retention goes
  *     by these and not by the times in messages, so that a device with a wrong clock can neither
  *     lose its messages nor keep them for ever.
+ * @param packing null for a plain segment
  */
 public record Segment(
-    long log, long serial, Point start, Point end, long createdMillis, long writtenMillis) {
+    long log,
+    long serial,
+    Point start,
+    Point end,
+    long createdMillis,
+    long writtenMillis,
+    @Nullable Packing packing) {
   public static final int RECORD_HEADER_BYTES = 8;
 
-  private static final Pattern NAME = Pattern.compile("stream-?[0-9]+-[0-9]+\\.(segment|index)");
+  private static final Pattern NAME =
+      Pattern.compile("stream-?[0-9]+-[0-9]+\\.(segment|index|patch|patched)");
   private static final Pattern SEGMENT_NAME =
       Pattern.compile("stream(\\d{1,18})-(\\d{1,18})\\.segment");
 
@@ -44,7 +56,7 @@ public record Segment(
     }
   }
 
-  /** A segment as a write has left it, and the length that it had before. */
+  /** A segment as a write has left it, and the length that its file had before. */
   public record Growth(Segment segment, long fromBytes) {}
 
   public static boolean isFileName(String name) {
@@ -61,7 +73,7 @@ public record Segment(
   /** For a file that no checkpoint describes, and that may therefore hold any offsets. */
   static Segment ofUnknownExtent(long log, long serial) {
     return new Segment(
-        log, serial, new Point(0, 0, 0, 0), new Point(0, 0, Long.MAX_VALUE, 0), 0, 0);
+        log, serial, new Point(0, 0, 0, 0), new Point(0, 0, Long.MAX_VALUE, 0), 0, 0, null);
   }
 
   /** The segment in a file of this name, of unknown extent; null if the name is not a segment's. */
@@ -80,6 +92,15 @@ public record Segment(
     return "stream" + log + "-" + serial + ".index";
   }
 
+  /** A sparse, plain file, for repaired bytes that found no room among the segment's blocks. */
+  public String patchName() {
+    return "stream" + log + "-" + serial + ".patch";
+  }
+
+  public boolean hasFile(String name) {
+    return name.equals(fileName()) || name.equals(indexName()) || name.equals(patchName());
+  }
+
   public long firstIndex() {
     return start.index();
   }
@@ -92,16 +113,38 @@ public record Segment(
     return end.position();
   }
 
+  public long fileBytes() {
+    return packing == null ? bytes() : packing.fileBytes();
+  }
+
+  public boolean isPacked() {
+    return packing != null;
+  }
+
+  /** See {@link Packing#isCut}. */
+  public boolean isCut() {
+    return packing != null && packing.isCut();
+  }
+
+  FileStamp stamp() {
+    return new FileStamp(serial, packing == null ? FileStamp.ANY_MARKER : packing.marker());
+  }
+
   public long lastIndex() {
     return end.index() - 1;
   }
 
-  public Segment endingAt(Point point, long nowMillis) {
-    return new Segment(log, serial, start, point, createdMillis, nowMillis);
+  Segment grownTo(Point point, @Nullable Packing grown, long nowMillis) {
+    return new Segment(log, serial, start, point, createdMillis, nowMillis, grown);
+  }
+
+  public Segment cutAt(Point point) {
+    Packing cut = packing == null ? null : new Packing(packing.marker(), fileBytes(), true, 0);
+    return grownTo(point, cut, writtenMillis);
   }
 
   public Segment startingAt(Point point) {
-    return new Segment(log, serial, point, end, createdMillis, writtenMillis);
+    return new Segment(log, serial, point, end, createdMillis, writtenMillis, packing);
   }
 
   /** Mixes in the serial, so that bytes which belong in another segment do not pass. */

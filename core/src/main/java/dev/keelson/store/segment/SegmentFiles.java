@@ -3,15 +3,17 @@ package dev.keelson.store.segment;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.UnusableFolderException;
-import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.packing.BlockWriter;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +42,13 @@ public final class SegmentFiles {
   }
 
   private final Disk disk;
+  private final StoreSettings settings;
   private final int strideBytes;
   private final int chunkBytes;
 
   public SegmentFiles(Disk disk, StoreSettings settings) {
     this.disk = disk;
+    this.settings = settings;
     this.strideBytes = settings.indexStrideBytes();
     this.chunkBytes = settings.chunkBytes();
   }
@@ -52,46 +56,12 @@ public final class SegmentFiles {
   /** Adds entries to a segment, through {@code buffer}, and returns it as it then is. */
   public Segment append(Segment segment, Bodies bodies, ByteBuffer buffer, long nowMillis)
       throws IOException {
-    return segment.endingAt(write(segment, segment.end(), bodies, buffer), nowMillis);
+    return new SegmentWriter(disk, settings, segment).append(bodies, buffer, nowMillis);
   }
 
-  private Point write(Segment segment, Point from, Bodies bodies, ByteBuffer buffer)
-      throws IOException {
-    SegmentIndex index = index(segment);
-    Checksum checksum = new Checksum();
-    Point at = from;
-    try (Disk.File file = disk.openOrCreate(segment.fileName())) {
-      buffer.clear();
-      for (int i = 0; i < bodies.count(); i++) {
-        int length = bodies.length(i);
-        int size = Segment.RECORD_HEADER_BYTES + length;
-        if (size > buffer.remaining()) {
-          flush(file, buffer, at);
-        }
-        boolean fits = size <= buffer.remaining();
-        ByteBuffer into = fits ? buffer : ByteBuffer.allocate(size);
-        int start = into.position();
-        bodies.copy(i, into.putInt(0).putInt(length));
-        into.putInt(
-            start, segment.checksum(checksum, into, start + Integer.BYTES, Integer.BYTES + length));
-        Point after = at.after(into, start + Segment.RECORD_HEADER_BYTES, length);
-        if (!fits) {
-          flush(file, into, after);
-        }
-        index.pass(at, after);
-        at = after;
-      }
-      flush(file, buffer, at);
-    }
-    index.write();
-    return at;
-  }
-
-  private static void flush(Disk.File file, ByteBuffer buffer, Point end) throws IOException {
-    if (buffer.flip().hasRemaining()) {
-      file.write(buffer, end.position() - buffer.limit());
-    }
-    buffer.clear();
+  /** The most that a segment's file can grow by, for entries of so many bytes. */
+  public long mostFileBytes(long bytes) {
+    return BlockWriter.mostFileBytes(bytes, settings.blockBytes());
   }
 
   /**
@@ -105,8 +75,8 @@ public final class SegmentFiles {
     Point damage = null;
     long bytes = 0;
     long readAhead = Math.min(chunkBytes / 2, (long) strideBytes + Math.max(0, maxBytes));
-    try (var scanner =
-        new SegmentScanner(disk, segment, index.seek(target::isAtOrAfter), (int) readAhead)) {
+    Point from = index.seek(target::isAtOrAfter);
+    try (var scanner = new SegmentScanner(disk, segment, from, index.hint(), (int) readAhead)) {
       while (entries.isEmpty()
           || (bytes < maxBytes
               && bytes + scanner.peekLength() - EntryBody.HEADER_BYTES <= maxBytes)) {
@@ -158,7 +128,7 @@ public final class SegmentFiles {
    */
   public Checked visit(Segment segment, Point from, long bytes, Predicate<Entry> visitor)
       throws IOException {
-    try (var scanner = new SegmentScanner(disk, segment, from, chunkBytes / 2)) {
+    try (SegmentScanner scanner = scanFrom(segment, from)) {
       ByteBuffer body;
       while (scanner.at().position() - from.position() < bytes && (body = scanner.next()) != null) {
         if (!visitor.test(EntryBody.decode(body))) {
@@ -172,13 +142,17 @@ public final class SegmentFiles {
   /** How many files come into being if the segment grows by so much. */
   public int newFiles(Segment segment, long moreBytes) {
     boolean beginsIndex =
-        SegmentIndex.fileBytes(segment.bytes(), strideBytes) == 0
-            && SegmentIndex.fileBytes(segment.bytes() + moreBytes, strideBytes) > 0;
+        SegmentIndex.fileBytes(segment, segment.bytes(), strideBytes) == 0
+            && SegmentIndex.fileBytes(segment, segment.bytes() + moreBytes, strideBytes) > 0;
     return (segment.bytes() == 0 ? 1 : 0) + (beginsIndex ? 1 : 0);
   }
 
   /** The length of a file, or -1 if it is missing. */
   public long lengthOf(String name) throws IOException {
+    return lengthOf(disk, name);
+  }
+
+  static long lengthOf(Disk disk, String name) throws IOException {
     try (Disk.File file = disk.open(name)) {
       return file.size();
     } catch (NoSuchFileException _) {
@@ -193,8 +167,11 @@ public final class SegmentFiles {
    * must then be synced: slots that a power cut brought back might not fit the entries to come.
    */
   public boolean cutBack(Segment segment) throws IOException {
-    cutBack(segment.fileName(), segment.bytes());
-    return cutBack(segment.indexName(), SegmentIndex.fileBytes(segment.bytes(), strideBytes));
+    if (cutBack(segment.fileName(), segment.fileBytes()) && segment.isPacked()) {
+      cutBack(segment.patchName(), segment.bytes());
+    }
+    return cutBack(
+        segment.indexName(), SegmentIndex.fileBytes(segment, segment.bytes(), strideBytes));
   }
 
   private boolean cutBack(String name, long length) throws IOException {
@@ -208,7 +185,7 @@ public final class SegmentFiles {
   }
 
   public boolean isShort(Segment segment) {
-    return isShort(segment.fileName(), segment.bytes());
+    return isShort(segment.fileName(), segment.fileBytes());
   }
 
   private boolean isShort(String name, long bytes) {
@@ -220,8 +197,8 @@ public final class SegmentFiles {
   }
 
   /** Whether the segment and its index have their full lengths, so that a repair takes no room. */
-  public boolean isAllThere(Segment segment) {
-    long indexBytes = SegmentIndex.fileBytes(segment.bytes(), strideBytes);
+  private boolean isAllThere(Segment segment) {
+    long indexBytes = SegmentIndex.fileBytes(segment, segment.bytes(), strideBytes);
     return !isShort(segment) && (indexBytes == 0 || !isShort(segment.indexName(), indexBytes));
   }
 
@@ -232,14 +209,14 @@ public final class SegmentFiles {
   public Checked check(Segment segment, Point from, long bytes, boolean hasRoom)
       throws IOException {
     SegmentIndex index = index(segment);
-    try (var scanner = new SegmentScanner(disk, segment, from, chunkBytes / 2)) {
+    try (SegmentScanner scanner = scanFrom(segment, from)) {
       Point before = from;
       while (before.position() - from.position() < bytes && scanner.next() != null) {
         index.pass(before, scanner.at());
         before = scanner.at();
       }
       if (hasRoom) {
-        index.writeIfDifferent();
+        index.writeIfDifferent(scanner.places());
       }
       return new Checked(before, scanner.isDamaged());
     }
@@ -250,13 +227,17 @@ public final class SegmentFiles {
    * bytes on every replica. Returns the point from which the segment should be checked again. If
    * earlier damage hides the place of the entries, nothing is written, and that damage is the point
    * returned.
+   *
+   * @param claimsRoom is asked before a file grows by so many bytes. If it refuses, the result is
+   *     empty.
    */
-  public Point repair(Segment segment, List<Entry> entries) throws IOException {
+  public Optional<Point> repair(Segment segment, List<Entry> entries, LongPredicate claimsRoom)
+      throws IOException {
     Point from;
     try (SegmentScanner scanner = scanTo(segment, entries.getFirst().index())) {
       from = scanner.at();
       if (scanner.isDamaged()) {
-        return from;
+        return Optional.of(from);
       }
     }
     List<ByteBuffer> bodies = new ArrayList<>();
@@ -269,9 +250,23 @@ public final class SegmentFiles {
       }
       bodies.add(body);
     }
-    write(segment, from, Bodies.of(bodies), ByteBuffer.allocate(chunkBytes / 2));
-    disk.syncTogether(List.of(segment.fileName()));
-    return from;
+    boolean isWritten =
+        (isAllThere(segment) || claimsRoom.test(mostFileBytes(at.position() - from.position())))
+            && new SegmentWriter(disk, settings, segment)
+                .overwrite(from, Bodies.of(bodies), claimsRoom);
+    return isWritten ? Optional.of(from) : Optional.empty();
+  }
+
+  /** Gives all that a segment holds a second name, under which it is a single file. */
+  public void link(Segment segment, String name) throws IOException {
+    if (segment.isPacked() && lengthOf(segment.patchName()) >= 0) {
+      String draft = segment.patchName() + "ed";
+      disk.delete(draft);
+      new SegmentWriter(disk, settings, segment).copyTo(draft);
+      disk.rename(draft, name);
+    } else {
+      disk.link(segment.fileName(), name);
+    }
   }
 
   /** The point before the entry {@code index}, or before damage that hides that point. */
@@ -285,16 +280,24 @@ public final class SegmentFiles {
   public void delete(Segment segment) throws IOException {
     disk.delete(segment.fileName());
     disk.delete(segment.indexName());
+    if (segment.isPacked()) {
+      disk.delete(segment.patchName());
+    }
   }
 
   private SegmentScanner scanTo(Segment segment, long index) {
+    SegmentIndex slots = index(segment);
     Point from =
         index <= segment.firstIndex()
             ? segment.start()
-            : index(segment).seek(point -> point.index() <= index);
-    SegmentScanner scanner = new SegmentScanner(disk, segment, from, chunkBytes / 2);
+            : slots.seek(point -> point.index() <= index);
+    var scanner = new SegmentScanner(disk, segment, from, slots.hint(), chunkBytes / 2);
     scanner.skipTo(index);
     return scanner;
+  }
+
+  private SegmentScanner scanFrom(Segment segment, Point from) {
+    return new SegmentScanner(disk, segment, from, index(segment).hintFor(from), chunkBytes / 2);
   }
 
   private SegmentIndex index(Segment segment) {

@@ -3,6 +3,7 @@ package dev.keelson.store.segment;
 import dev.keelson.store.disk.BinarySearch;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.packing.BlockPlaces;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * A segment's sparse index, for one job on a disk thread. Slot k holds the point before the entry
  * that covers byte (k + 1) × stride, so whoever passes over an entry can write its slots. The file
  * is only a hint, which no checkpoint syncs: a bad slot makes a search start earlier, until it is
- * rebuilt. The first few slots are left empty, so a small segment has no such file.
+ * rebuilt. The first few slots are left empty, so a small segment has no such file. A packed
+ * segment's slots also say where the block of their point lies in its file.
  */
 final class SegmentIndex {
   private static final int POINT_BYTES = 32;
-  private static final int SLOT_BYTES = POINT_BYTES + Integer.BYTES;
 
   /** Scanning the little that lies before this slot costs less than keeping a second file. */
   private static final int FIRST_SLOT = 7;
@@ -27,15 +28,35 @@ final class SegmentIndex {
   private final Disk disk;
   private final Segment segment;
   private final int strideBytes;
+  private final int slotBytes;
   private final Checksum checksum = new Checksum();
   private final List<Point> passed = new ArrayList<>();
   private long firstPassedSlot;
   private boolean damaged;
+  private long hint;
 
   SegmentIndex(Disk disk, Segment segment, int strideBytes) {
     this.disk = disk;
     this.segment = segment;
     this.strideBytes = strideBytes;
+    this.slotBytes = slotBytesOf(segment);
+  }
+
+  private static int slotBytesOf(Segment segment) {
+    return POINT_BYTES + (segment.isPacked() ? Long.BYTES : 0) + Integer.BYTES;
+  }
+
+  /** Where in a packed segment's file to look for the point that {@link #seek} last gave. */
+  long hint() {
+    return hint;
+  }
+
+  /** As {@link #hint}, for any point. */
+  long hintFor(Point point) {
+    if (segment.isPacked() && point.position() > 0) {
+      seek(other -> other.position() <= point.position());
+    }
+    return hint;
   }
 
   /**
@@ -44,6 +65,7 @@ final class SegmentIndex {
    */
   Point seek(Predicate<Point> early) {
     Point[] best = {segment.start()};
+    hint = 0;
     int slots = (int) ((segment.bytes() - 1) / strideBytes);
     if (slots <= FIRST_SLOT) {
       return best[0];
@@ -55,21 +77,24 @@ final class SegmentIndex {
             if (slot < FIRST_SLOT || (slot + 1L) * strideBytes < segment.start().position()) {
               return true;
             }
-            Point point = parse(read(file, slot, 1));
+            ByteBuffer bytes = read(file, slot, 1);
+            Point point = parse(bytes);
             damaged |= point == null;
             if (point == null || !early.test(point)) {
               return false;
             }
             best[0] = point;
+            hint = hintIn(bytes, 0);
             return true;
           });
       if (damaged) {
         // The search turned back at a bad slot, and there may be damage between here and the goal.
-        ByteBuffer all = read(file, 0, (int) Math.min(slots, file.size() / SLOT_BYTES));
-        for (int at = 0; at + SLOT_BYTES <= all.limit(); at += SLOT_BYTES) {
-          Point point = parse(all.slice(at, SLOT_BYTES));
+        ByteBuffer all = read(file, 0, (int) Math.min(slots, file.size() / slotBytes));
+        for (int at = 0; at + slotBytes <= all.limit(); at += slotBytes) {
+          Point point = parse(all.slice(at, slotBytes));
           if (point != null && point.position() > best[0].position() && early.test(point)) {
             best[0] = point;
+            hint = hintIn(all, at);
           }
         }
       }
@@ -79,10 +104,16 @@ final class SegmentIndex {
     return best[0];
   }
 
-  /** The length of the file, which is not made while this is 0, for a segment of so many bytes. */
-  static long fileBytes(long segmentBytes, int strideBytes) {
+  private long hintIn(ByteBuffer slots, int at) {
+    return segment.isPacked() ? slots.getLong(at + POINT_BYTES) : 0;
+  }
+
+  /**
+   * The length of the file, which is not made while this is 0, once a segment has so many bytes.
+   */
+  static long fileBytes(Segment segment, long segmentBytes, int strideBytes) {
     long slots = (segmentBytes - 1) / strideBytes;
-    return slots <= FIRST_SLOT ? 0 : slots * SLOT_BYTES;
+    return slots <= FIRST_SLOT ? 0 : slots * slotBytesOf(segment);
   }
 
   /** Whether a search has met a bad slot. */
@@ -105,49 +136,54 @@ final class SegmentIndex {
   }
 
   /** Writes the slots of the entries passed. */
-  void write() throws IOException {
+  void write(BlockPlaces places) throws IOException {
     if (!passed.isEmpty()) {
       try (Disk.File file = disk.openHints(segment.indexName())) {
-        file.write(passedSlots(), firstPassedSlot * SLOT_BYTES);
+        file.write(passedSlots(places), firstPassedSlot * slotBytes);
       }
     }
   }
 
   /** As {@link #write}, unless the file has those slots already. */
-  void writeIfDifferent() throws IOException {
+  void writeIfDifferent(BlockPlaces places) throws IOException {
     if (!passed.isEmpty()) {
       try (Disk.File file = disk.openHints(segment.indexName())) {
-        ByteBuffer slots = passedSlots();
+        ByteBuffer slots = passedSlots(places);
         if (!read(file, firstPassedSlot, passed.size()).equals(slots)) {
-          file.write(slots, firstPassedSlot * SLOT_BYTES);
+          file.write(slots, firstPassedSlot * slotBytes);
         }
       }
     }
   }
 
-  private ByteBuffer passedSlots() {
-    ByteBuffer slots = ByteBuffer.allocate(passed.size() * SLOT_BYTES);
+  private ByteBuffer passedSlots(BlockPlaces places) {
+    ByteBuffer slots = ByteBuffer.allocate(passed.size() * slotBytes);
     for (Point point : passed) {
       slots.putLong(point.position()).putLong(point.index());
       slots.putLong(point.offset()).putLong(point.maxTimeMillis());
-      slots.putInt(segment.checksum(checksum, slots, slots.position() - POINT_BYTES, POINT_BYTES));
+      if (segment.isPacked()) {
+        slots.putLong(places.before(point.position()));
+      }
+      int bytes = slotBytes - Integer.BYTES;
+      slots.putInt(segment.checksum(checksum, slots, slots.position() - bytes, bytes));
     }
     return slots.flip();
   }
 
   private @Nullable Point parse(ByteBuffer bytes) {
-    if (bytes.limit() < SLOT_BYTES
-        || bytes.getInt(POINT_BYTES) != segment.checksum(checksum, bytes, 0, POINT_BYTES)) {
+    int checked = slotBytes - Integer.BYTES;
+    if (bytes.limit() < slotBytes
+        || bytes.getInt(checked) != segment.checksum(checksum, bytes, 0, checked)) {
       return null;
     }
     Point point = new Point(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong());
     return point.position() >= 0 && point.position() < segment.bytes() ? point : null;
   }
 
-  private static ByteBuffer read(Disk.File file, long firstSlot, int slots) {
-    ByteBuffer bytes = ByteBuffer.allocate(slots * SLOT_BYTES);
+  private ByteBuffer read(Disk.File file, long firstSlot, int slots) {
+    ByteBuffer bytes = ByteBuffer.allocate(slots * slotBytes);
     try {
-      file.read(bytes, firstSlot * SLOT_BYTES);
+      file.read(bytes, firstSlot * slotBytes);
       return bytes.flip();
     } catch (IOException unreadable) {
       return bytes.limit(0);

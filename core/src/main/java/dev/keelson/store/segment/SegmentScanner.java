@@ -3,11 +3,11 @@ package dev.keelson.store.segment;
 import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.packing.BlockPlaces;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,8 @@ final class SegmentScanner implements Closeable {
   private final Segment segment;
   private final int readAheadBytes;
   private final Checksum checksum = new Checksum();
-  private Disk.@Nullable File file;
+  private final SegmentContents contents;
+  private boolean hasRead;
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowPosition;
   private long wantedEndPosition = Long.MAX_VALUE;
@@ -28,11 +29,17 @@ final class SegmentScanner implements Closeable {
   private boolean damaged;
   private @Nullable IOException readError;
 
-  SegmentScanner(Disk disk, Segment segment, Point from, int readAheadBytes) {
+  SegmentScanner(Disk disk, Segment segment, Point from, long hint, int readAheadBytes) {
     this.disk = disk;
     this.segment = segment;
     this.readAheadBytes = readAheadBytes;
+    this.contents = new SegmentContents(disk, segment, hint);
     this.at = from;
+  }
+
+  /** Of the blocks that it has passed. */
+  BlockPlaces places() {
+    return contents.places();
   }
 
   /** The point before the next entry, or before the damaged one. */
@@ -133,16 +140,12 @@ final class SegmentScanner implements Closeable {
     int capacity = (int) Math.min(left, windowBytes(bytes));
     window = ByteBuffer.allocate(0);
     try {
-      if (file == null) {
-        file = disk.open(segment.fileName());
-      }
+      hasRead = true;
       // The segment's length may be forged too, so a long entry gets no more than the file has.
-      if (bytes <= readAheadBytes || bytes <= file.size() - windowPosition) {
+      if (bytes <= readAheadBytes || contents.mayReach(windowPosition + bytes)) {
         window = ByteBuffer.allocate(capacity);
-        file.read(window, windowPosition);
+        contents.read(window, windowPosition);
       }
-    } catch (NoSuchFileException _) {
-      // The window stays empty.
     } catch (IOException e) {
       readError = e; // What was read before the error is still good, and the checksums judge it.
     }
@@ -157,7 +160,7 @@ final class SegmentScanner implements Closeable {
   private int windowBytes(int wanted) {
     int smallBytes = readAheadBytes / 16;
     int bytes =
-        file == null
+        !hasRead
             ? smallBytes
             : Math.clamp(wantedEndPosition - at.position(), smallBytes, readAheadBytes);
     int entries = wanted > readAheadBytes / 4 ? 1 : Math.max(1, bytes / wanted);
@@ -166,8 +169,6 @@ final class SegmentScanner implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (file != null) {
-      file.close();
-    }
+    contents.close();
   }
 }

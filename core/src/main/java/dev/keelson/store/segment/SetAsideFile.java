@@ -5,6 +5,10 @@ import dev.keelson.store.SetAsideFiles;
 import dev.keelson.store.Store.SetAside;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.packing.BlockPlaces;
+import dev.keelson.store.packing.FileStamp;
+import dev.keelson.store.packing.PackedFile;
+import dev.keelson.store.packing.Source;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -37,10 +41,8 @@ public record SetAsideFile(
     long cleanedOffset,
     long comparedVersion)
     implements SetAsideFiles.Name {
-  /** See {@link Disk.File#read}. */
-  public interface Contents {
-    void read(ByteBuffer into, long position) throws IOException;
-  }
+  /** The file's entries in their plain layout. */
+  private record Contents(Source source, long size) {}
 
   /** Marks messages that a leader lacked. Only an operator reads such a file. */
   public static final long DISCARDED = -1;
@@ -160,7 +162,8 @@ public record SetAsideFile(
             .toList();
     for (SetAsideFile file : newestFirst) {
       try (Disk.File open = disk.open(file.name())) {
-        List<Entry> entries = file.entriesFrom(open, place, maxBytes);
+        List<Entry> entries =
+            file.entriesFrom(file.contentsOf(open::read, open.size()), place, maxBytes);
         if (!entries.isEmpty()) {
           return new SetAside(entries, file.cleanedOffset);
         }
@@ -171,17 +174,31 @@ public record SetAsideFile(
     return new SetAside(List.of(), 0);
   }
 
+  /** Only the file itself says whether it is packed, and its beginning may be damaged. */
+  private Contents contentsOf(Source file, long size) throws IOException {
+    var plain = new Contents(file, size);
+    var stamp = new FileStamp(serial, FileStamp.ANY_MARKER);
+    long length =
+        entriesFrom(plain, _ -> 0, 1).isEmpty() ? PackedFile.lengthOf(file, size, stamp) : -1;
+    return length < 0
+        ? plain
+        : new Contents(
+            new PackedFile(file, size, stamp, BlockPlaces.UNKNOWN, Source.EMPTY), length);
+  }
+
   /** Steps from header to header, and reads and checks only the entries that it returns. */
-  private List<Entry> entriesFrom(Disk.File file, ToIntFunction<ByteBuffer> place, int maxBytes)
+  private List<Entry> entriesFrom(Contents contents, ToIntFunction<ByteBuffer> place, int maxBytes)
       throws IOException {
     var entries = new ArrayList<Entry>();
     var header = ByteBuffer.allocate(HEADER_BYTES);
-    long size = file.size();
+    Source file = contents.source();
+    long size = contents.size();
     for (long at = 0, bytes = 0; at + header.capacity() <= size && bytes < maxBytes; ) {
       file.read(header.clear(), at);
       int length = header.getInt(Integer.BYTES);
       int order = entries.isEmpty() ? place.applyAsInt(header) : 0;
-      if (length < EntryBody.HEADER_BYTES || length > EntryBody.MAX_BYTES || order > 0) {
+      long mostBytes = Math.min(EntryBody.MAX_BYTES, size - at - Segment.RECORD_HEADER_BYTES);
+      if (length < EntryBody.HEADER_BYTES || length > mostBytes || order > 0) {
         break;
       } else if (order == 0) {
         var record = ByteBuffer.allocate(Segment.RECORD_HEADER_BYTES + length);
@@ -212,11 +229,15 @@ public record SetAsideFile(
    * Reads about {@code maxBytes} from {@code position} on, or one entry if that is longer. It gives
    * the entries whose messages were given up, and passes over damage. This blocks.
    */
-  public SetAsideFiles.Part read(Contents file, long size, long position, int maxBytes)
+  public SetAsideFiles.Part read(Source file, long size, long position, int maxBytes)
       throws IOException {
-    long leftBytes = Math.max(0, size - position);
+    return read(contentsOf(file, size), position, maxBytes);
+  }
+
+  private SetAsideFiles.Part read(Contents file, long position, int maxBytes) throws IOException {
+    long leftBytes = Math.max(0, file.size() - position);
     var contents = ByteBuffer.allocate((int) Math.min(leftBytes, maxBytes));
-    file.read(contents, position);
+    file.source().read(contents, position);
     contents.clear();
 
     var entries = new ArrayList<Entry>();
@@ -232,7 +253,7 @@ public record SetAsideFile(
               && EntryBody.isOfKnownKind(contents, bodyAt);
       if (isPlausible && bodyAt + length > contents.limit()) {
         if (at == 0) {
-          return read(file, size, position, bodyAt + length);
+          return read(file, position, bodyAt + length);
         }
         break;
       } else if (!isPlausible || !isSound(contents, at, length, checksum)) {
@@ -257,12 +278,13 @@ public record SetAsideFile(
    * @return how many bytes were damaged
    */
   public long read(ByteBuffer contents, Consumer<Entry> visitor) {
-    Contents file = (into, at) -> into.put(contents.slice((int) at, into.remaining()));
+    Source source = (into, at) -> into.put(contents.slice((int) at, into.remaining()));
     var part = new SetAsideFiles.Part(List.of(), 0, 0, false);
     long damagedBytes = 0;
     try {
+      Contents file = contentsOf(source, contents.limit());
       while (!part.isLast()) {
-        part = read(file, contents.limit(), part.nextPosition(), 1 << 20);
+        part = read(file, part.nextPosition(), 1 << 20);
         part.entries().forEach(visitor);
         damagedBytes += part.damagedBytes();
       }

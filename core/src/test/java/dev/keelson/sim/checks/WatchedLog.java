@@ -457,6 +457,11 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
+  public long diskBytes() {
+    return log.diskBytes();
+  }
+
+  @Override
   public long sizeBytes() {
     return log.sizeBytes();
   }

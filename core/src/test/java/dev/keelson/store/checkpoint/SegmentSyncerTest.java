@@ -42,7 +42,7 @@ class SegmentSyncerTest implements SegmentSyncer.Pace {
 
   private Segment grow(long fromBytes) {
     var segment =
-        new Segment(1, 0, new Point(0, 1, 0, 0), new Point(fromBytes + 100, 2, 1, 0), 0, 0);
+        new Segment(1, 0, new Point(0, 1, 0, 0), new Point(fromBytes + 100, 2, 1, 0), 0, 0, null);
     syncer.written(List.of(new Segment.Growth(segment, fromBytes)));
     return segment;
   }

@@ -1,0 +1,68 @@
+package dev.keelson.store.packing;
+
+import dev.keelson.store.disk.Checksum;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One block of a packed file: a checksum, the file's marker, the position and the length of its
+ * content, the stored length, and the stored bytes. Those are the content itself if the two lengths
+ * are equal, and otherwise a Zstandard frame. Blocks lie in the order of their content.
+ *
+ * @param position where the content lies among the file's unpacked bytes
+ */
+record Block(long filePosition, long position, int bytes, int storedBytes) implements Stretch {
+  static final int HEADER_BYTES = 24;
+
+  /** No block has more content, so that bounds the memory for reading one. */
+  static final int MAX_BYTES = 256 << 10;
+
+  private static final int MARKER = 4;
+  private static final int POSITION = 8;
+  private static final int BYTES = 16;
+  private static final int STORED_BYTES = 20;
+
+  /** What a header claims, if that is possible. The checksum is yet to be checked. */
+  static @Nullable Block claimedBy(ByteBuffer in, int at, long filePosition, FileStamp stamp) {
+    if (!stamp.accepts(in.getInt(at + MARKER))) {
+      return null;
+    }
+    long position = in.getLong(at + POSITION);
+    int bytes = in.getInt(at + BYTES);
+    int storedBytes = in.getInt(at + STORED_BYTES);
+    return storedBytes > 0
+            && storedBytes <= bytes
+            && bytes <= MAX_BYTES
+            && Checksum.arePlausible(position)
+        ? new Block(filePosition, position, bytes, storedBytes)
+        : null;
+  }
+
+  void write(ByteBuffer stored, FileStamp stamp, ByteBuffer into) {
+    int at = into.position();
+    into.putInt(0).putInt(stamp.marker()).putLong(position).putInt(bytes).putInt(storedBytes);
+    into.put(stored).putInt(at, checksum(into, at, stamp));
+  }
+
+  boolean isSound(ByteBuffer in, int at, FileStamp stamp) {
+    return in.getInt(at) == checksum(in, at, stamp);
+  }
+
+  private int checksum(ByteBuffer bytes, int at, FileStamp stamp) {
+    return Checksum.of(bytes, at + MARKER, fileBytes() - MARKER) + Long.hashCode(stamp.serial());
+  }
+
+  int fileBytes() {
+    return HEADER_BYTES + storedBytes;
+  }
+
+  @Override
+  public long end() {
+    return position + bytes;
+  }
+
+  @Override
+  public long fileEnd() {
+    return filePosition + fileBytes();
+  }
+}

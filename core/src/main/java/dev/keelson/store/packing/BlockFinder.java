@@ -1,0 +1,157 @@
+package dev.keelson.store.packing;
+
+import dev.keelson.store.packing.Stretch.Gap;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a packed file's sound blocks, whatever lies between them. It unpacks nothing. */
+final class BlockFinder {
+  private static final int LEAST_READ_BYTES = 4 << 10;
+  private static final int SEARCH_BYTES = 64 << 10;
+  private static final int SECTOR_BYTES = 512;
+
+  private final Source file;
+  private final long fileBytes;
+  private final FileStamp stamp;
+  private ByteBuffer window = ByteBuffer.allocate(0);
+  private long windowPosition;
+  private int readAheadBytes = LEAST_READ_BYTES;
+  private boolean lastReadFailed;
+  private @Nullable IOException readError;
+
+  BlockFinder(Source file, long fileBytes, FileStamp stamp) {
+    this.file = file;
+    this.fileBytes = fileBytes;
+    this.stamp = stamp;
+  }
+
+  void readAhead(long bytes) {
+    readAheadBytes = Math.clamp(bytes, LEAST_READ_BYTES, Block.MAX_BYTES);
+  }
+
+  /** If this is set, a gap may hide blocks that are sound. */
+  @Nullable IOException readError() {
+    return readError;
+  }
+
+  /**
+   * The block that holds a position of the content, or else the gap around that.
+   *
+   * @param hint where a block at or shortly before it lies in the file. It may be wrong.
+   */
+  Stretch find(long position, long hint) {
+    Block hinted = hint < 0 ? null : blockAt(hint);
+    return findAfter(
+        hinted != null && hinted.position() <= position ? hinted : bisect(position), position);
+  }
+
+  /** As {@link #find}, from a block that begins no later, or from the file's start. */
+  Stretch findAfter(@Nullable Block earlier, long position) {
+    Block last = earlier;
+    while (last == null || last.end() <= position) {
+      long from = last == null ? 0 : last.fileEnd();
+      Block next = firstBetween(from, fileBytes);
+      if (next == null || next.position() > position) {
+        return new Gap(
+            from,
+            next == null ? fileBytes : next.filePosition(),
+            last == null ? 0 : last.end(),
+            next == null ? Long.MAX_VALUE : next.position());
+      }
+      last = next;
+    }
+    return last;
+  }
+
+  private @Nullable Block bisect(long position) {
+    Block best = null;
+    long low = 0;
+    long high = fileBytes;
+    while (high - low > SEARCH_BYTES) {
+      long middle = (low + high) / 2;
+      Block found = firstBetween(middle, high);
+      if (found == null || found.position() > position) {
+        high = middle;
+      } else {
+        best = found;
+        low = found.fileEnd();
+      }
+    }
+    return best;
+  }
+
+  /** A read that fails can take seconds, so the steps over an unreadable place grow. */
+  private @Nullable Block firstBetween(long from, long to) {
+    long stepBytes = SECTOR_BYTES;
+    for (long at = from; at < to; ) {
+      if (load(at, Block.HEADER_BYTES)) {
+        Block block = blockAt(at);
+        if (block != null) {
+          return block;
+        }
+        readAheadBytes = Math.max(readAheadBytes, SEARCH_BYTES);
+        at = nextClaimInWindow(at + 1);
+      } else if (lastReadFailed) {
+        at += stepBytes;
+        stepBytes *= 2;
+      } else {
+        break;
+      }
+    }
+    return null;
+  }
+
+  private long nextClaimInWindow(long from) {
+    int at = (int) (from - windowPosition);
+    while (at + Block.HEADER_BYTES <= window.limit()
+        && Block.claimedBy(window, at, 0, stamp) == null) {
+      at++;
+    }
+    return windowPosition + at;
+  }
+
+  private @Nullable Block blockAt(long at) {
+    Block block =
+        load(at, Block.HEADER_BYTES)
+            ? Block.claimedBy(window, (int) (at - windowPosition), at, stamp)
+            : null;
+    return block != null
+            && load(at, block.fileBytes())
+            && block.isSound(window, (int) (at - windowPosition), stamp)
+        ? block
+        : null;
+  }
+
+  /** The stored bytes of the block that was found last. They are valid until the next search. */
+  ByteBuffer storedBytesOf(Block block) {
+    int at = (int) (block.filePosition() - windowPosition);
+    return window.slice(at + Block.HEADER_BYTES, block.storedBytes());
+  }
+
+  /** Makes the window cover some bytes of the file. It reads nothing that it has already. */
+  private boolean load(long at, int bytes) {
+    lastReadFailed = false;
+    long windowEnd = windowPosition + window.limit();
+    if (at >= windowPosition && at + bytes <= windowEnd) {
+      return true;
+    } else if (bytes > fileBytes - at) {
+      return false;
+    }
+    int keptBytes = at >= windowPosition && at < windowEnd ? (int) (windowEnd - at) : 0;
+    ByteBuffer kept = window.slice(window.limit() - keptBytes, keptBytes);
+    int wanted =
+        (int)
+            Math.min(
+                fileBytes - at, Math.max(bytes + Block.HEADER_BYTES, keptBytes + readAheadBytes));
+    window = wanted > window.capacity() ? ByteBuffer.allocate(wanted) : window;
+    windowPosition = at;
+    try {
+      file.read(window.clear().limit(wanted).put(kept), at + keptBytes);
+    } catch (IOException e) {
+      readError = e; // What was read before the error is still good, and the checksums judge it.
+      lastReadFailed = true;
+    }
+    return window.flip().limit() >= bytes;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.keelson.store.packing;
+
+import dev.keelson.store.disk.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Writes blocks one after another. A block that does not shrink is stored as it is. */
+public final class BlockWriter {
+  /** Once a block's worth has failed to shrink, only one in so many is tried. */
+  private static final int BLOCKS_PER_TRY = 32;
+
+  private final Disk.File file;
+  private final FileStamp stamp;
+  private final int blockBytes;
+  private final ByteBuffer buffer;
+  private final BlockPlaces places = new BlockPlaces();
+  private long fileEnd;
+  private long fileLimit = Long.MAX_VALUE;
+  private int unshrunkBytes;
+
+  /**
+   * @param buffer gathers blocks for one write, and has room for one at least
+   * @param unshrunkBytes what {@link #unshrunkBytes} said when the file was last written, or 0
+   */
+  public BlockWriter(
+      Disk.File file,
+      FileStamp stamp,
+      long filePosition,
+      int blockBytes,
+      ByteBuffer buffer,
+      int unshrunkBytes) {
+    this.file = file;
+    this.stamp = stamp;
+    this.fileEnd = filePosition;
+    this.blockBytes = blockBytes;
+    this.buffer = buffer.clear();
+    this.unshrunkBytes = unshrunkBytes;
+  }
+
+  /** The most that so much content can take in a file, if blocks are half full on average. */
+  public static long mostFileBytes(long bytes, int blockBytes) {
+    return bytes + Block.HEADER_BYTES * (2 * bytes / blockBytes + 1);
+  }
+
+  /** No block will reach beyond this place in the file. */
+  BlockWriter limitedTo(long filePosition) {
+    fileLimit = filePosition;
+    return this;
+  }
+
+  /**
+   * Makes blocks of what remains of {@code content}, which is on the heap and belongs at {@code
+   * position}. What the limit leaves no room for still remains afterwards.
+   */
+  public void add(ByteBuffer content, long position) throws IOException {
+    for (long at = position; content.hasRemaining(); ) {
+      int bytes = Math.min(blockBytes, content.remaining());
+      ByteBuffer stored = toStore(content.slice(content.position(), bytes));
+      var block = new Block(fileEnd, at, bytes, stored.remaining());
+      if (block.fileEnd() > fileLimit) {
+        return;
+      } else if (block.fileBytes() > buffer.remaining()) {
+        flush();
+      }
+      block.write(stored, stamp, buffer);
+      places.add(block);
+      content.position(content.position() + bytes);
+      fileEnd = block.fileEnd();
+      at = block.end();
+    }
+  }
+
+  private ByteBuffer toStore(ByteBuffer content) {
+    int bytes = content.remaining();
+    boolean isDueForTry = unshrunkBytes >= BLOCKS_PER_TRY * blockBytes;
+    boolean tries = unshrunkBytes < blockBytes || isDueForTry || fileLimit != Long.MAX_VALUE;
+    ByteBuffer packed =
+        tries
+            ? Compressor.ofThisThread().pack(content.array(), content.arrayOffset(), bytes)
+            : null;
+    unshrunkBytes = packed != null ? 0 : isDueForTry ? bytes : unshrunkBytes + bytes;
+    return packed == null ? content : packed;
+  }
+
+  /** Writes the blocks that are still in the buffer. */
+  public void flush() throws IOException {
+    if (buffer.flip().hasRemaining()) {
+      file.write(buffer, fileEnd - buffer.limit());
+    }
+    buffer.clear();
+  }
+
+  public long fileEnd() {
+    return fileEnd;
+  }
+
+  /** How much has been stored as it is of late, which decides when packing is tried again. */
+  public int unshrunkBytes() {
+    return unshrunkBytes;
+  }
+
+  public BlockPlaces places() {
+    return places;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.keelson.store.packing;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Zstandard, for the blocks of segments and of the bucket's objects. It is slow enough that no loop
+ * may use it. See journal/store-packing.md for the choice of codec and level.
+ */
+public final class Compressor {
+  private static final int LEVEL = 1;
+
+  /** A smaller gain than one part in so many is not worth unpacking at every read. */
+  private static final int LEAST_GAIN = 8;
+
+  private static final int MAGIC = 0xFD2FB528;
+
+  /** The library's tables take as long to make as a small block takes to pack. */
+  private static final ThreadLocal<Compressor> OF_THREAD = ThreadLocal.withInitial(Compressor::new);
+
+  private final ZstdCompressCtx packer = new ZstdCompressCtx().setLevel(LEVEL);
+  private final ZstdDecompressCtx unpacker = new ZstdDecompressCtx();
+  private byte[] packed = new byte[0];
+  private byte[] unpacked = new byte[0];
+
+  private Compressor() {}
+
+  public static Compressor ofThisThread() {
+    return OF_THREAD.get();
+  }
+
+  /**
+   * The bytes in packed form, which is valid until the next call; null if they hardly shrink. The
+   * result has been unpacked and compared, since the original will be given up for it.
+   */
+  public @Nullable ByteBuffer pack(byte[] bytes, int from, int length) {
+    if (unpacked.length < length) {
+      unpacked = new byte[length];
+      packed = new byte[(int) Zstd.compressBound(length)];
+    }
+    int packedBytes =
+        length == 0 ? 0 : packer.compressByteArray(packed, 0, packed.length, bytes, from, length);
+    return packedBytes < length - length / LEAST_GAIN
+            && unpack(packed, 0, packedBytes, unpacked, 0, length)
+            && Arrays.equals(unpacked, 0, length, bytes, from, from + length)
+        ? ByteBuffer.wrap(packed, 0, packedBytes)
+        : null;
+  }
+
+  /**
+   * False unless the input unpacks to exactly {@code bytes}. It takes no memory, whatever the input
+   * says. The magic number keeps the formats from before version 1.0 away from the library.
+   */
+  public boolean unpack(byte[] input, int from, int length, byte[] into, int at, int bytes) {
+    try {
+      return length >= Integer.BYTES
+          && ByteBuffer.wrap(input).order(ByteOrder.LITTLE_ENDIAN).getInt(from) == MAGIC
+          && unpacker.decompressByteArray(into, at, bytes, input, from, length) == bytes;
+    } catch (ZstdException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.keelson.store.packing;
+
+import dev.keelson.store.disk.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A packed file's content, as if it were not packed. What no sound block holds reads as the {@code
+ * patch} has it, or else as zeros, so the content needs checksums of its own to find that.
+ */
+public final class PackedFile implements Source {
+  /** Takes the part of a repair that cannot go in the packed file. */
+  public interface Patcher {
+    void write(ByteBuffer content, long position) throws IOException;
+  }
+
+  private final BlockFinder finder;
+  private final FileStamp stamp;
+  private final Source patch;
+  private final long hint;
+  private final BlockPlaces places = new BlockPlaces();
+  private @Nullable Stretch current;
+  private @Nullable ByteBuffer content;
+  private byte[] unpacked = new byte[0];
+
+  /** {@code hint} is from {@link BlockPlaces}, for the first position that will be read. */
+  public PackedFile(Source file, long fileBytes, FileStamp stamp, long hint, Source patch) {
+    this.finder = new BlockFinder(file, fileBytes, stamp);
+    this.stamp = stamp;
+    this.hint = hint;
+    this.patch = patch;
+  }
+
+  /**
+   * The length of the content, by the last sound block, and counting any damage after that as it
+   * lies. It is -1 if there is no such block.
+   */
+  public static long lengthOf(Source file, long fileBytes, FileStamp stamp) throws IOException {
+    var finder = new BlockFinder(file, fileBytes, stamp);
+    Stretch last = finder.find(Long.MAX_VALUE, BlockPlaces.UNKNOWN);
+    requireNoReadError(finder);
+    return last.filePosition() == 0 ? -1 : last.position() + fileBytes - last.filePosition();
+  }
+
+  /**
+   * Fills all of {@code into}, which is on the heap, even if it then throws an error of reading.
+   */
+  @Override
+  public void read(ByteBuffer into, long position) throws IOException {
+    boolean metGap = false;
+    for (long at = position; into.hasRemaining(); ) {
+      Stretch stretch = moveTo(at, into.remaining());
+      int bytes = (int) Math.min(into.remaining(), stretch.end() - at);
+      if (content != null) {
+        into.put(into.position(), content, (int) (at - stretch.position()), bytes);
+      } else {
+        metGap = true;
+        ByteBuffer part = into.slice(into.position(), bytes);
+        Arrays.fill(part.array(), part.arrayOffset(), part.arrayOffset() + bytes, (byte) 0);
+        patch.read(part, at);
+      }
+      into.position(into.position() + bytes);
+      at += bytes;
+    }
+    if (metGap) {
+      requireNoReadError(finder);
+    }
+  }
+
+  private static void requireNoReadError(BlockFinder finder) throws IOException {
+    IOException error = finder.readError();
+    if (error != null) {
+      throw error;
+    }
+  }
+
+  /** Afterwards {@link #content} is that of the stretch, or null for a gap. */
+  private Stretch moveTo(long position, int wantedBytes) {
+    Stretch last = current;
+    if (last != null && position >= last.position() && position < last.end()) {
+      return last;
+    }
+    Stretch next;
+    if (last instanceof Block block && position >= block.end()) {
+      finder.readAhead((long) wantedBytes * block.fileBytes() / block.bytes());
+      next = finder.findAfter(block, position);
+    } else {
+      next = finder.find(position, last == null ? hint : last.fileEnd());
+    }
+    content = next instanceof Block block ? unpack(block) : null;
+    current = next;
+    return next;
+  }
+
+  private @Nullable ByteBuffer unpack(Block block) {
+    places.add(block);
+    ByteBuffer stored = finder.storedBytesOf(block);
+    if (block.storedBytes() == block.bytes()) {
+      return stored;
+    } else if (unpacked.length < block.bytes()) {
+      unpacked = new byte[Math.min(Block.MAX_BYTES, block.bytes() + block.bytes() / 8)];
+    }
+    boolean isSound =
+        Compressor.ofThisThread()
+            .unpack(
+                stored.array(), stored.arrayOffset(), stored.limit(), unpacked, 0, block.bytes());
+    return isSound ? ByteBuffer.wrap(unpacked) : null;
+  }
+
+  /**
+   * Fills the gaps from a good copy of some of the content, and leaves sound blocks alone. New
+   * blocks go where the damaged ones were, and nearly always fit there. They need not, since the
+   * copy may end inside a block, or another release of the library may have packed it.
+   *
+   * @param file the file that is being read
+   * @param length of all the content
+   */
+  public void mend(
+      ByteBuffer copy, long position, long length, Disk.File file, int blockBytes, Patcher patcher)
+      throws IOException {
+    long end = position + copy.limit();
+    var buffer = ByteBuffer.allocate(Block.HEADER_BYTES + blockBytes);
+    for (long at = position; at < end; ) {
+      Stretch stretch = moveTo(at, (int) (end - at));
+      long to = Math.min(end, stretch.end());
+      if (content == null) {
+        ByteBuffer part = copy.slice((int) (at - position), (int) (to - at));
+        // A gap that could not be read may hide sound blocks, which only their copies may replace.
+        boolean isSafe = finder.readError() == null || to == Math.min(length, stretch.end());
+        if (at == stretch.position() && isSafe) {
+          var writer = new BlockWriter(file, stamp, stretch.filePosition(), blockBytes, buffer, 0);
+          writer.limitedTo(stretch.fileEnd()).add(part, at);
+          writer.flush();
+        }
+        if (part.hasRemaining()) {
+          patcher.write(part, to - part.remaining());
+        }
+      }
+      at = to;
+    }
+  }
+
+  /** Of the blocks that have been read. */
+  public BlockPlaces places() {
+    return places;
+  }
+}

@@ -1,0 +1,181 @@
+package dev.keelson.store.segment;
+
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.Checksum;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.packing.BlockPlaces;
+import dev.keelson.store.packing.BlockWriter;
+import dev.keelson.store.packing.PackedFile;
+import dev.keelson.store.segment.Segment.Point;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/** Lays entries out, and writes them to a segment's files. It serves one job. */
+final class SegmentWriter {
+  /** Takes whole entries in their plain layout. */
+  private interface Sink {
+    void write(ByteBuffer entries, long position) throws IOException;
+  }
+
+  /** Where entries are laid out before they are packed. A loop never has one. */
+  private static final ThreadLocal<ByteBuffer> UNPACKED = new ThreadLocal<>();
+
+  private final Disk disk;
+  private final Segment segment;
+  private final SegmentIndex index;
+  private final int chunkBytes;
+  private final int blockBytes;
+
+  SegmentWriter(Disk disk, StoreSettings settings, Segment segment) {
+    this.disk = disk;
+    this.segment = segment;
+    this.index = new SegmentIndex(disk, segment, settings.indexStrideBytes());
+    this.chunkBytes = settings.chunkBytes();
+    this.blockBytes = settings.blockBytes();
+  }
+
+  Segment append(Bodies bodies, ByteBuffer buffer, long nowMillis) throws IOException {
+    Packing packing = segment.packing();
+    if (packing == null) {
+      return segment.grownTo(writePlain(segment.end(), bodies, buffer), null, nowMillis);
+    }
+    try (Disk.File file = disk.openOrCreate(segment.fileName())) {
+      var blocks =
+          new BlockWriter(
+              file,
+              segment.stamp(),
+              packing.fileBytes(),
+              blockBytes,
+              buffer,
+              packing.unshrunkBytes());
+      Point end = layOut(segment.end(), bodies, unpackedBuffer(), blockBytes, blocks::add);
+      blocks.flush();
+      index.write(blocks.places());
+      var grown = new Packing(packing.marker(), blocks.fileEnd(), false, blocks.unshrunkBytes());
+      return segment.grownTo(end, grown, nowMillis);
+    }
+  }
+
+  private ByteBuffer unpackedBuffer() {
+    ByteBuffer buffer = UNPACKED.get();
+    if (buffer == null || buffer.capacity() < chunkBytes) {
+      buffer = ByteBuffer.allocate(chunkBytes);
+      UNPACKED.set(buffer);
+    }
+    return buffer;
+  }
+
+  private Point writePlain(Point from, Bodies bodies, ByteBuffer buffer) throws IOException {
+    Point end;
+    try (Disk.File file = disk.openOrCreate(segment.fileName())) {
+      end = layOut(from, bodies, buffer, buffer.capacity(), file::write);
+    }
+    index.write(new BlockPlaces());
+    return end;
+  }
+
+  /**
+   * Writes good copies of entries over damaged ones, durably. The next check mends a packed
+   * segment's index.
+   *
+   * @param claimsRoom is asked before the patch grows by so many bytes
+   * @return false if that was refused
+   */
+  boolean overwrite(Point from, Bodies bodies, LongPredicate claimsRoom) throws IOException {
+    boolean[] isWhole = {true};
+    try (var contents = new SegmentContents(disk, segment, index.hintFor(from))) {
+      PackedFile packed = contents.packed();
+      if (packed == null) {
+        writePlain(from, bodies, ByteBuffer.allocate(chunkBytes / 2));
+      } else {
+        int bytes = 0;
+        for (int i = 0; i < bodies.count(); i++) {
+          bytes += Segment.RECORD_HEADER_BYTES + bodies.length(i);
+        }
+        try (Disk.File file = disk.openOrCreate(segment.fileName())) {
+          PackedFile.Patcher patcher = (part, at) -> isWhole[0] &= patch(part, at, claimsRoom);
+          Sink sink =
+              (copy, at) -> packed.mend(copy, at, segment.bytes(), file, blockBytes, patcher);
+          layOut(from, bodies, ByteBuffer.allocate(bytes), bytes, sink);
+        }
+      }
+    }
+    disk.syncTogether(List.of(segment.fileName()));
+    return isWhole[0];
+  }
+
+  /** The claim counts the patch's holes too, since not every file system has them for nothing. */
+  private boolean patch(ByteBuffer part, long position, LongPredicate claimsRoom)
+      throws IOException {
+    long length = Math.max(0, SegmentFiles.lengthOf(disk, segment.patchName()));
+    if (!claimsRoom.test(Math.max(0, position - length) + part.remaining())) {
+      return false;
+    }
+    try (Disk.File file = disk.openOrCreate(segment.patchName())) {
+      file.write(part, position);
+      file.sync();
+    }
+    return true;
+  }
+
+  /**
+   * Gives the sink runs of up to {@code runBytes}, or single entries that are longer. So a block
+   * has whole entries or part of only one, and a repair seldom has just a part of a block.
+   */
+  private Point layOut(Point from, Bodies bodies, ByteBuffer buffer, int runBytes, Sink sink)
+      throws IOException {
+    Checksum checksum = new Checksum();
+    Point at = from;
+    buffer.clear();
+    for (int i = 0; i < bodies.count(); i++) {
+      int length = bodies.length(i);
+      int size = Segment.RECORD_HEADER_BYTES + length;
+      if (size > runBytes - buffer.position()) {
+        flush(buffer, at, sink);
+      }
+      boolean fits = size <= buffer.remaining();
+      ByteBuffer into = fits ? buffer : ByteBuffer.allocate(size);
+      int start = into.position();
+      bodies.copy(i, into.putInt(0).putInt(length));
+      into.putInt(
+          start, segment.checksum(checksum, into, start + Integer.BYTES, Integer.BYTES + length));
+      Point after = at.after(into, start + Segment.RECORD_HEADER_BYTES, length);
+      if (!fits) {
+        flush(into, after, sink);
+      }
+      index.pass(at, after);
+      at = after;
+    }
+    flush(buffer, at, sink);
+    return at;
+  }
+
+  private static void flush(ByteBuffer buffer, Point end, Sink sink) throws IOException {
+    if (buffer.flip().hasRemaining()) {
+      sink.write(buffer, end.position() - buffer.limit());
+    }
+    buffer.clear();
+  }
+
+  /** Writes what the segment and its patch have together as one packed file, durably. */
+  void copyTo(String name) throws IOException {
+    try (var contents = new SegmentContents(disk, segment, 0);
+        Disk.File file = disk.openOrCreate(name)) {
+      var blocks =
+          new BlockWriter(file, segment.stamp(), 0, blockBytes, ByteBuffer.allocate(chunkBytes), 0);
+      ByteBuffer buffer = unpackedBuffer();
+      for (long at = 0; at < segment.bytes(); at += chunkBytes) {
+        try {
+          contents.read(buffer.clear().limit((int) Math.min(chunkBytes, segment.bytes() - at)), at);
+        } catch (IOException _) {
+          // A bad sector may be why there is a patch. The entries' checksums judge the rest.
+        }
+        blocks.add(buffer.flip(), at);
+      }
+      blocks.flush();
+      file.sync();
+    }
+  }
+}
