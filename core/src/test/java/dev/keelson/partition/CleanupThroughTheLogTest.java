@@ -16,6 +16,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.store.packing.PackedBytes;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
@@ -484,11 +485,7 @@ class CleanupThroughTheLogTest {
   private static void damage(SimDisk disk, String text) {
     int found = 0;
     for (String name : disk.files(SimDisk.Kind.SEGMENT)) {
-      int at =
-          ISO_8859_1
-              .decode(requireNonNull(disk.contents().get(name)).duplicate())
-              .toString()
-              .indexOf(text);
+      int at = PackedBytes.placeOf(text, name, requireNonNull(disk.contents().get(name)));
       if (at >= 0) {
         disk.flipBit(name, at);
         found++;

@@ -1,5 +1,6 @@
 package dev.keelson.sim;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -42,5 +43,13 @@ public final class Dice {
     byte[] bytes = new byte[count];
     random.nextBytes(bytes);
     return bytes;
+  }
+
+  /** Makes the end of a third of random arrays repeat itself, so that some blocks shrink. */
+  public static byte[] sometimesCompressible(byte[] random) {
+    if (random.length > 0 && random[0] % 3 == 0) {
+      Arrays.fill(random, random.length / 4, random.length, random[0]);
+    }
+    return random;
   }
 }

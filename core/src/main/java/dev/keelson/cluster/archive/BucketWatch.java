@@ -2,6 +2,7 @@ package dev.keelson.cluster.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.schema.Feature;
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Actor;
@@ -134,6 +135,7 @@ public final class BucketWatch {
 
   private void noteCluster() {
     client.setCluster(cluster.metadata().clusterId());
+    client.setPacks(cluster.metadata().isOn(Feature.PACKED_HISTORY));
     RestoredFrom backup = RestoredFrom.in(cluster.metadata());
     if (backup != null) {
       client.setOrigins(backup.origins());

@@ -26,7 +26,7 @@ public record Chain(
   public record Copy(String name, long endOffset, int bytes) {
     /** Blocks. */
     public List<ByteBuffer> read(Bucket bucket, String folder) throws IOException {
-      return Sealed.get(bucket, folder + name, in -> in.end(in.list(in::bytes)));
+      return Sealed.get(bucket, folder + name, CopyFormat::decode);
     }
   }
 
@@ -50,12 +50,10 @@ public record Chain(
   }
 
   /** Blocks. Stores in the folder those copies that the bucket reads from an old cluster's. */
-  public void copyInherited(Bucket bucket, String folder) throws IOException {
+  public void copyInherited(Bucket bucket, String folder, boolean packs) throws IOException {
     for (Copy copy : copies) {
       if (!bucket.has(folder, copy.name)) {
-        var out = new Encoder();
-        Sealed.put(
-            bucket, folder + copy.name, out.list(copy.read(bucket, folder), out::bytes).end());
+        Sealed.put(bucket, folder + copy.name, CopyFormat.encode(copy.read(bucket, folder), packs));
       }
     }
   }

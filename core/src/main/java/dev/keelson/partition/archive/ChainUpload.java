@@ -5,7 +5,6 @@ import dev.keelson.archive.Sealed;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
-import dev.keelson.schema.Encoder;
 import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -114,8 +113,7 @@ public final class ChainUpload {
           if (chain.copies().isEmpty()) {
             bucket.put(folder + RestorePoint.NONE_YET, List.of());
           }
-          var out = new Encoder();
-          Sealed.put(bucket, key, out.list(payloads, out::bytes).end());
+          Sealed.put(bucket, key, CopyFormat.encode(payloads, archive.client.packs()));
           archive.client.requireStored(bucket, key);
           return new Longer(longer);
         },

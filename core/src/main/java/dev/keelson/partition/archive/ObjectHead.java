@@ -15,11 +15,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * What an object begins with: a magic number, the length and checksum of a record, and that record.
- * Its blocks follow, each a run of data entries' payloads with their lengths in front.
+ * Its blocks follow, each a run of data entries' payloads with their lengths in front, which
+ * an {@link ObjectPacker} may have packed.
  *
  * @param earlier the index's roots from before this object. So the newest object leads to all.
  */
@@ -36,8 +36,12 @@ record ObjectHead(
   private static final int FORMAT = 1;
   private static final int PREFIX_BYTES = 3 * Integer.BYTES;
 
-  /** One block. {@code position} counts from the end of the head. */
-  record Block(long endOffset, long maxTimeMillis, long position, int bytes, int checksum) {}
+  /**
+   * One block. {@code position} counts from the end of the head. That and the checksum are of the
+   * stored bytes.
+   */
+  record Block(
+      long endOffset, long maxTimeMillis, long position, int storedBytes, int checksum, int bytes) {}
 
   static byte[] encode(
       long partitionId, ArchivedObject object, List<ArchivedObject> earlier, List<Block> blocks) {
@@ -47,7 +51,8 @@ record ObjectHead(
         blocks,
         block -> {
           out.number(block.endOffset).number(block.maxTimeMillis).number(block.position);
-          out.number(block.bytes).number(block.checksum).end();
+          out.number(block.storedBytes).number(block.checksum);
+          out.tagged(1, block.bytes, block.storedBytes, out::number).end();
         });
     byte[] record = out.end().toArray();
     byte[] head = new byte[PREFIX_BYTES + record.length];
@@ -79,15 +84,23 @@ record ObjectHead(
   }
 
   private static ObjectHead decode(Decoder in, int bytes) {
-    Supplier<Block> block =
-        () -> in.end(new Block(in.number(), in.number(), in.number(), in.integer(), in.integer()));
     return in.end(
         new ObjectHead(
             in.number(),
             ArchivedObject.read(in),
             in.list(() -> ArchivedObject.read(in)),
-            in.list(block),
+            in.list(() -> decodeBlock(in)),
             bytes));
+  }
+
+  private static Block decodeBlock(Decoder in) {
+    long endOffset = in.number();
+    long maxTimeMillis = in.number();
+    long position = in.number();
+    int storedBytes = in.integer();
+    int checksum = in.integer();
+    int bytes = in.tagged(1, in::integer, storedBytes);
+    return in.end(new Block(endOffset, maxTimeMillis, position, storedBytes, checksum, bytes));
   }
 
   private static byte[] readStart(Bucket bucket, String key, int bytes) throws IOException {
@@ -102,40 +115,58 @@ record ObjectHead(
    */
   List<Block> rangeAt(long offset, int rangeBytes) {
     int first = 0;
-    for (int next = 1; next < blocks.size(); next++) {
-      Block block = blocks.get(next);
-      if (block.position + block.bytes - blocks.get(first).position > rangeBytes) {
+    long rangeSoFar = 0;
+    for (int next = 0; next < blocks.size(); next++) {
+      if (next > 0 && rangeSoFar + blocks.get(next).bytes > rangeBytes) {
         if (blocks.get(next - 1).endOffset > offset) {
           return blocks.subList(first, next);
         }
         first = next;
+        rangeSoFar = 0;
       }
+      rangeSoFar += blocks.get(next).bytes;
     }
     return blocks.subList(first, blocks.size());
   }
 
+  /** Once they are unpacked. */
   static int bytesOf(List<Block> range) {
     return range.stream().mapToInt(Block::bytes).sum();
   }
 
-  /** Blocks. Reads and checks some consecutive blocks. */
+  /** Blocks. Reads, checks and unpacks some consecutive blocks. */
   List<byte[]> readRange(Bucket bucket, String folder, List<Block> range) throws IOException {
     String key = folder + object.name();
-    var contents = new ArrayList<byte[]>();
-    try (InputStream in = bucket.get(key, bytes + range.getFirst().position, bytesOf(range))) {
-      for (Block block : range) {
-        byte[] content = new byte[block.bytes];
-        int length = in.readNBytes(content, 0, block.bytes);
-        require(length == block.bytes && checksum(content) == block.checksum, key);
-        contents.add(content);
+    List<byte[]> contents = readStored(bucket, key, range);
+    try (var packer = new ObjectPacker()) {
+      for (int i = 0; i < range.size(); i++) {
+        byte[] content = packer.unpack(contents.get(i), range.get(i).bytes);
+        if (content == null) {
+          throw new Bucket.BadObjectException(key, "damaged");
+        }
+        contents.set(i, content);
       }
     }
     return contents;
   }
 
+  private List<byte[]> readStored(Bucket bucket, String key, List<Block> range) throws IOException {
+    var stored = new ArrayList<byte[]>();
+    int rangeBytes = range.stream().mapToInt(Block::storedBytes).sum();
+    try (InputStream in = bucket.get(key, bytes + range.getFirst().position, rangeBytes)) {
+      for (Block block : range) {
+        byte[] part = new byte[block.storedBytes];
+        int length = in.readNBytes(part, 0, part.length);
+        require(length == part.length && checksum(part) == block.checksum, key);
+        stored.add(part);
+      }
+    }
+    return stored;
+  }
+
   /** Blocks. Reads the whole object, checks it, and stores it under the same name. */
   void writeAgain(Bucket bucket, String folder) throws IOException {
-    var parts = new ArrayList<>(readRange(bucket, folder, blocks));
+    var parts = new ArrayList<>(readStored(bucket, folder + object.name(), blocks));
     parts.addFirst(encode(partitionId, object, earlier, blocks));
     bucket.put(folder + object.name(), parts);
   }

@@ -1,5 +1,7 @@
 package dev.keelson.partition.archive;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.archive.ArchivedObject;
 import dev.keelson.archive.BucketClient;
@@ -39,6 +41,9 @@ final class Upload {
       List<ArchivedObject> earlier,
       Function<Content, @Nullable ArchivedObject> describe) {}
 
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Unstored(long endOffset, long maxTimeMillis, byte[] content) {}
+
   private final Loop loop;
   private final BucketClient client;
   private final StoredLog log;
@@ -46,8 +51,7 @@ final class Upload {
   private final Plan plan;
   private final UploadQueue.Turn turn;
   private final Consumer<@Nullable ArchivedObject> done;
-  private final List<Block> blocks = new ArrayList<>();
-  private final List<byte[]> parts = new ArrayList<>();
+  private final Queue<Unstored> blocks = new ArrayDeque<>();
   private long endOffset;
   private long endIndex;
   private long bytes;
@@ -132,9 +136,7 @@ final class Upload {
     endIndex = last.term() == 0 ? 0 : last.index();
     byte[] content = ObjectHead.blockOf(entries);
     long maxTimeMillis = entries.stream().mapToLong(Entry::timeMillis).max().orElseThrow();
-    blocks.add(
-        new Block(endOffset, maxTimeMillis, bytes, content.length, ObjectHead.checksum(content)));
-    parts.add(content);
+    blocks.add(new Unstored(endOffset, maxTimeMillis, content));
     bytes += content.length;
     return true;
   }
@@ -158,7 +160,7 @@ final class Upload {
       end(null);
       return;
     }
-    long maxTimeMillis = blocks.stream().mapToLong(Block::maxTimeMillis).max().orElseThrow();
+    long maxTimeMillis = blocks.stream().mapToLong(Unstored::maxTimeMillis).max().orElseThrow();
     ArchivedObject object =
         plan.describe.apply(new Content(endOffset, endIndex, bytes, maxTimeMillis));
     if (object == null) {
@@ -167,13 +169,12 @@ final class Upload {
     }
     long partitionId = log.id();
     String folder = client.folderOf(partitionId);
-    parts.addFirst(ObjectHead.encode(partitionId, object, plan.earlier, blocks));
     client.call(
         bucket -> {
           if (plan.earlier.isEmpty()) {
             bucket.put(folder + RestorePoint.NONE_YET, List.of());
           }
-          bucket.put(folder + object.name(), parts);
+          bucket.put(folder + object.name(), partsOf(partitionId, object));
           // A folder may have been unmounted. If it was mounted again since, the head is gone.
           client.requireMarker(bucket);
           client.lastObject().replaceWith(folder + object.name());
@@ -181,6 +182,30 @@ final class Upload {
           return ObjectHead.read(bucket, folder, partitionId, object.name()).object();
         },
         this::end);
+  }
+
+  /** Runs in the bucket's job, and lets go of each block once it is packed. */
+  private List<byte[]> partsOf(long partitionId, ArchivedObject object) {
+    var listed = new ArrayList<Block>();
+    var parts = new ArrayList<byte[]>();
+    long position = 0;
+    try (var packer = new ObjectPacker()) {
+      for (Unstored block = blocks.poll(); block != null; block = blocks.poll()) {
+        byte[] stored = client.packs() ? packer.pack(block.content) : block.content;
+        listed.add(
+            new Block(
+                block.endOffset,
+                block.maxTimeMillis,
+                position,
+                stored.length,
+                ObjectHead.checksum(stored),
+                block.content.length));
+        parts.add(stored);
+        position += stored.length;
+      }
+    }
+    parts.addFirst(ObjectHead.encode(partitionId, object, plan.earlier, listed));
+    return parts;
   }
 
   private void end(@Nullable ArchivedObject object) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Zstandard, for the blocks of segments and of the bucket's objects. It is slow enough that no loop
  * may use it. See journal/store-packing.md for the choice of codec and level.
  */
-public final class Compressor {
+public final class Compressor implements AutoCloseable {
   private static final int LEVEL = 1;
 
   /** A smaller gain than one part in so many is not worth unpacking at every read. */
@@ -29,8 +29,10 @@ public final class Compressor {
   private byte[] packed = new byte[0];
   private byte[] unpacked = new byte[0];
 
-  private Compressor() {}
+  /** For one thread at a time. It holds native memory until it is closed. */
+  public Compressor() {}
 
+  /** Only for a thread that lasts, since this one is never closed. */
   public static Compressor ofThisThread() {
     return OF_THREAD.get();
   }
@@ -65,5 +67,11 @@ public final class Compressor {
     } catch (ZstdException _) {
       return false;
     }
+  }
+
+  @Override
+  public void close() {
+    packer.close();
+    unpacker.close();
   }
 }

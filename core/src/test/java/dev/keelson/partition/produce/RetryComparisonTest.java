@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -96,7 +97,7 @@ class RetryComparisonTest {
     SimNode leader = cluster.leaderOf("scans");
     send(leader, 0, "a");
     for (int sequence = 1; sequence < 400; sequence++) {
-      send(leader, sequence, "x".repeat(10_000));
+      send(leader, sequence, SimBatches.noise(10_000));
     }
 
     List<Publish> flood = Stream.generate(() -> start(leader, 1, 0, "a")).limit(200).toList();

@@ -9,6 +9,7 @@ import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
@@ -60,7 +61,7 @@ class HungSourcesTest {
     for (String name : names) {
       cluster.withTopics(List.of(new NewTopic(name, 1, 3, EAGER, List.of(nodes))));
       for (int key = 0; key < BATCHES; key++) {
-        Publish publish = cluster.publish(name, keyed(key) + " ".repeat(1_000_000));
+        Publish publish = cluster.publish(name, keyed(key) + SimBatches.noise(1_000_000));
         cluster.await("the publish", publish::isSaved);
       }
       StoredLog log = requireNonNull(cluster.leaderOf(name).log(cluster.partitionOf(name)));

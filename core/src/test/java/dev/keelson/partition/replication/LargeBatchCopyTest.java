@@ -10,6 +10,7 @@ import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Loop;
@@ -51,7 +52,7 @@ class LargeBatchCopyTest {
                 set(MIN_CLEANABLE_DIRTY_RATIO, 0)));
     cluster.withTopics(STREAMS.stream().map(name -> new NewTopic(name, 1, 3, eager)).toList());
     for (String name : STREAMS) {
-      Publish publish = cluster.publish(name, keyed(0) + " ".repeat(BATCH_BYTES));
+      Publish publish = cluster.publish(name, keyed(0) + SimBatches.noise(BATCH_BYTES));
       cluster.await("the publish", publish::isSaved);
     }
     cluster.await(

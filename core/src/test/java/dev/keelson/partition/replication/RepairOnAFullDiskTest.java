@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.NodeEvent;
@@ -35,7 +36,7 @@ class RepairOnAFullDiskTest {
     cluster.withTopics(
         STREAMS.stream().map(name -> new NewTopic(name, 1, 3, TopicSettings.DEFAULT)).toList());
     for (String name : STREAMS) {
-      Publish publish = cluster.publish(name, " ".repeat(1_000_000));
+      Publish publish = cluster.publish(name, SimBatches.noise(1_000_000));
       cluster.await("the publish", publish::isSaved);
     }
     cluster.runFor(seconds(10));

@@ -2,6 +2,7 @@ package dev.keelson.sim.clients;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.SplittableRandom;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.record.RecordBatches;
@@ -54,6 +55,18 @@ public final class SimBatches {
   /** The start of the text for a record with that key. With nothing after it, it is a tombstone. */
   public static String keyed(Object key) {
     return "key:" + key + "=";
+  }
+
+  /** A text of so many bytes that does not shrink, for tests that must fill a disk or a bucket. */
+  public static String noise(int bytes) {
+    var random = new SplittableRandom(bytes);
+    var text = new StringBuilder();
+    for (int left = bytes; left > 0; left--) {
+      boolean takesTwo = left > 1 && random.nextInt(3) == 0;
+      text.append((char) (takesTwo ? random.nextInt(0x80, 0x800) : random.nextInt(0x80)));
+      left -= takesTwo ? 1 : 0;
+    }
+    return text.toString();
   }
 
   private static SimpleRecord record(long timeMillis, byte[] text, Header[] headers) {

@@ -2,6 +2,7 @@ package dev.keelson.store.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.sim.Dice;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.StoredLog;
@@ -116,7 +117,7 @@ final class RandomWorkload {
   private byte[] bytes(int most) {
     byte[] bytes = new byte[random.nextInt(most)];
     random.nextBytes(bytes);
-    return bytes;
+    return Dice.sometimesCompressible(bytes);
   }
 
   static Snapshot snapshotAt(long id, long index) {

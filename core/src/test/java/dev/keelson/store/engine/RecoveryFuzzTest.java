@@ -41,8 +41,9 @@ public class RecoveryFuzzTest {
   private static final int EDIT_BYTES = 12;
   private static final long MAX_ALLOCATED_BYTES = 64 << 20;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private static final SimDisk.Backup USED = usedFolder(false);
-  private static final SimDisk.Backup USED_WITH_CHANGES = usedFolder(true);
+  private static final SimDisk.Backup USED = usedFolder(false, false);
+  private static final SimDisk.Backup USED_WITH_CHANGES = usedFolder(true, false);
+  private static final SimDisk.Backup PACKED = usedFolder(true, true);
   private static final SimDisk.Backup OF_LEVEL_FOUR = withOldCheckpoint(USED);
 
   @Test
@@ -121,6 +122,7 @@ public class RecoveryFuzzTest {
     startAfterEdits(input, OF_LEVEL_FOUR, false);
     startAfterEdits(input, USED, true);
     startAfterEdits(input, USED_WITH_CHANGES, true);
+    startAfterEdits(input, PACKED, true);
   }
 
   private static void startAfterEdits(byte[] input, SimDisk.Backup folder, boolean hasSections)
@@ -254,11 +256,14 @@ public class RecoveryFuzzTest {
   }
 
   /** Small, so that most bytes mean something, and with every kind of record. */
-  private static SimDisk.Backup usedFolder(boolean hasChanges) {
+  private static SimDisk.Backup usedFolder(boolean hasChanges, boolean packs) {
     StoreRig rig = new StoreRig(1);
     rig.settings =
         new StoreSettings(1, 1 << 16, 256, 1 << 10, 1 << 10, 32, 1 << 16, 0, Nanos.seconds(1));
     rig.cutPowerAndStart();
+    if (packs) {
+      rig.startPacking();
+    }
     List<StoredLog> logs = LongStream.range(0, 3).mapToObj(id -> rig.store.create(id, 1)).toList();
     for (StoredLog log : logs) {
       rig.owned(log);

@@ -29,20 +29,31 @@ class StoreModelTest {
 
   @Test
   void everyStartFindsAPrefixOfWhatWasWritten() {
-    runSeeds(300, false);
+    runSeeds(300, false, false);
   }
 
   /** Starts then go on in segments that have an index, and replay what several flushes wrote. */
   @Test
   void everyStartWithLargeSegmentsFindsAPrefixOfWhatWasWritten() {
-    runSeeds(150, true);
+    runSeeds(150, true, false);
   }
 
-  private static void runSeeds(long count, boolean hasLargeSegments) {
+  @Test
+  void everyStartWithPackedSegmentsFindsAPrefixOfWhatWasWritten() {
+    runSeeds(150, false, true);
+    runSeeds(150, true, true);
+  }
+
+  private static void runSeeds(long count, boolean hasLargeSegments, boolean packs) {
     long first = Long.getLong("store.firstSeed", 0);
     for (long seed = first; seed < first + Long.getLong("store.seeds", count); seed++) {
       try {
-        new Run(new StoreRig(seed), hasLargeSegments).run();
+        var rig = new StoreRig(seed);
+        if (packs) {
+          rig.startPacking();
+          rig.cutPowerAndStart();
+        }
+        new Run(rig, hasLargeSegments).run();
       } catch (RuntimeException | AssertionError failure) {
         throw new AssertionError("replay with -Dstore.seeds=1 -Dstore.firstSeed=" + seed, failure);
       }

@@ -2,6 +2,7 @@ package dev.keelson.store.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.store.segment.Packing;
 import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
 import dev.keelson.sim.Scheduler;
@@ -69,6 +70,12 @@ final class StoreRig {
 
   void setLevel(int level) {
     store.putNote(FolderLevel.NOTE, new FolderLevel(level, 1).encode(), () -> {});
+    sync();
+  }
+
+  /** Has new segments packed, as the feature level does. */
+  void startPacking() {
+    store.putNote(Packing.NOTE, new byte[] {1}, () -> {});
     sync();
   }
 

@@ -1,0 +1,240 @@
+package dev.keelson.store.engine;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.store.engine.StoreRig.entries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.StoredLog;
+import dev.keelson.store.StoredLog.Base;
+import dev.keelson.store.StoredLog.Read;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.SimDisk.Kind;
+import dev.keelson.store.segment.SetAsideFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Stories of one segment whose blocks have eight entries each. */
+class PackedSegmentTest {
+  private static final String FILE = "stream1-0.segment";
+  private static final String PATCH = "stream1-0.patch";
+  private static final int COUNT = 1_000;
+
+  private final StoreRig rig = new StoreRig(1);
+  private final List<Entry> saved = new ArrayList<>();
+
+  PackedSegmentTest() {
+    rig.settings =
+        new StoreSettings(1, 128 << 10, 4 << 10, 16 << 10, 8 << 20, 1024, 64 << 10, 0, millis(200));
+    rig.cutPowerAndStart();
+  }
+
+  private StoredLog packedLog() {
+    rig.startPacking();
+    return save(rig.newLog(1), index -> StoreRig.entry(index, 1));
+  }
+
+  private StoredLog save(StoredLog log, LongFunction<Entry> entries) {
+    for (int i = 0; i < COUNT; i++) {
+      saved.add(entries.apply(log.lastIndex() + 1));
+      log.append(saved.getLast());
+      rig.sync();
+      log.commit(log.lastIndex());
+    }
+    rig.runMillis(10_000);
+    return log;
+  }
+
+  private static Entry noise(long index, int bytes) {
+    byte[] payload = new byte[bytes];
+    new SplittableRandom(index).nextBytes(payload);
+    return new Entry(index, 1, Entry.Kind.DATA, 2, 10 * index, ByteBuffer.wrap(payload));
+  }
+
+  private StoredLog restart() {
+    rig.close();
+    rig.cutPowerAndStart();
+    return rig.owned(rig.log(1));
+  }
+
+  /** Does what a replica does, with a peer that sends so many entries at a time. */
+  private void repairAll(StoredLog log, int entriesEach) {
+    for (int rounds = 0; rig.readAll(log).size() < saved.size(); rounds++) {
+      assertThat(rounds).isLessThan(COUNT);
+      int from = rig.readAll(log).size();
+      var isWritten = new AtomicBoolean();
+      log.repair(saved.subList(from, Math.min(saved.size(), from + entriesEach)), isWritten::set);
+      rig.runUntil(isWritten::get);
+    }
+    assertThat(rig.readAll(log)).isEqualTo(saved);
+  }
+
+  @Test
+  void diskCountsThePackedBytesAndRetentionTheMessagesOwn() {
+    packedLog();
+    StoredLog log = restart();
+
+    assertThat(rig.readAll(log)).isEqualTo(saved);
+    assertThat(log.sizeBytes()).isEqualTo(COUNT * 245L);
+    assertThat(log.diskBytes()).isEqualTo(rig.disk.bytesIn(Kind.SEGMENT)).isLessThan(COUNT * 50L);
+    assertThat(rig.await(done -> log.findByTime(7_005, 0, done)))
+        .isEqualTo(new Read.Entries(1_400, entries(701, 701)));
+  }
+
+  @Test
+  void plainSegmentsStayAsTheyAreOncePackingBegins() throws IOException {
+    StoredLog log = save(rig.newLog(1), index -> StoreRig.entry(index, 1));
+    ByteBuffer plain = rig.contents(FILE);
+    assertThat(plain.limit()).isEqualTo(log.sizeBytes());
+
+    rig.startPacking();
+    save(log, index -> StoreRig.entry(index, 1));
+
+    assertThat(rig.readAll(restart())).isEqualTo(saved);
+    assertThat(rig.contents(FILE)).isEqualTo(plain);
+    assertThat(rig.disk.bytesIn(Kind.SEGMENT)).isLessThan(plain.limit() * 5L / 4);
+  }
+
+  @Test
+  void bytesThatDoNotShrinkHardlyGrowAndPackingResumesAfterThem() {
+    rig.startPacking();
+    StoredLog log = save(rig.newLog(1), index -> noise(index, 900));
+    long noiseBytes = log.diskBytes();
+    assertThat(noiseBytes).isBetween(log.sizeBytes(), log.sizeBytes() * 102 / 100);
+
+    save(log, index -> StoreRig.entry(index, 1));
+
+    assertThat(log.diskBytes() - noiseBytes).isLessThan(COUNT * 120L);
+    assertThat(rig.readAll(log)).isEqualTo(saved);
+  }
+
+  @Test
+  void entryMaySpanManyBlocks() {
+    rig.startPacking();
+    StoredLog log = save(rig.newLog(1), index -> noise(index, index % 100 == 1 ? 20_000 : 10));
+    rig.disk.flipBit(FILE, 9_000);
+
+    assertThat(rig.read(log, 1, 0)).isEqualTo(new Read.Damaged());
+    repairAll(log, 1);
+    assertThat(rig.disk.list()).doesNotContain(PATCH);
+  }
+
+  /** The checksum, the marker, the position, both lengths, and the frame. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 15, 19, 23, 40})
+  void damagedBlockIsNeverServedAndIsRepairedInPlaceOnAFullDisk(int at) throws IOException {
+    StoredLog log = packedLog();
+    ByteBuffer before = rig.contents(FILE);
+    rig.disk.flipBit(FILE, at);
+    rig.disk.setCapacityBytes(rig.disk.usedBytes());
+
+    rig.runUntil(() -> !rig.damageReports.isEmpty());
+    assertThat(rig.read(log, 1, 0)).isEqualTo(new Read.Damaged());
+    repairAll(log, 20);
+
+    assertThat(rig.contents(FILE)).isEqualTo(before);
+  }
+
+  @Test
+  void repairUncoversTheSoundBlocksAfterItEvenWithNoIndex() throws IOException {
+    StoredLog log = packedLog();
+    rig.disk.remove("stream1-0.index");
+    try (Disk.File file = rig.disk.open(FILE)) {
+      file.write(ByteBuffer.allocate(512), 0);
+    }
+
+    log.repair(entries(1, 40), _ -> {});
+    rig.runMillis(100);
+
+    assertThat(rig.readAll(log)).isEqualTo(saved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 100})
+  void missingFileIsPackedAgainAndWhatDoesNotFitGoesInAPatch(int entriesEach) {
+    StoredLog log = packedLog();
+    rig.disk.remove(FILE);
+
+    repairAll(log, entriesEach);
+
+    assertThat(rig.disk.list().contains(PATCH)).isEqualTo(entriesEach == 5);
+    log = save(restart(), index -> StoreRig.entry(index, 1));
+    assertThat(rig.readAll(log)).isEqualTo(saved);
+    log.delete();
+    rig.runMillis(10_000);
+    assertThat(rig.disk.list()).noneMatch(name -> name.startsWith("stream"));
+  }
+
+  @Test
+  void readErrorLetsNoRepairOverwriteBlocksThatItHasNoCopyOf() throws IOException {
+    StoredLog log = packedLog();
+    ByteBuffer before = rig.contents(FILE);
+    rig.disk.makeUnreadable(FILE);
+
+    log.repair(entries(1, 3), _ -> {});
+    rig.runMillis(100);
+
+    assertThat(rig.read(log, 1, 1_000)).isEqualTo(new Read.Entries(0, entries(1, 3)));
+    assertThat(rig.disk.contents().get(FILE)).isEqualTo(before);
+  }
+
+  @Test
+  void logCanBeginInsideADamagedBlock() {
+    StoredLog log = packedLog();
+    rig.disk.flipBit(FILE, 40);
+
+    assertThat(log.startAt(new Base(3, 1, 6), entries(4, COUNT))).isZero();
+    rig.runMillis(10_000);
+    saved.subList(0, 3).clear();
+    repairAll(log, 20);
+
+    assertThat(rig.readAll(restart())).isEqualTo(saved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cutInsideABlockSetsTheRestAsideAndNeverServesItAgain(boolean isPatched) throws IOException {
+    StoredLog log = packedLog();
+    if (isPatched) {
+      rig.disk.remove(FILE);
+      repairAll(log, 5);
+    }
+
+    var isCut = new AtomicBoolean();
+    log.setAsideAfter(503, 9, 0, cut -> cut.apply(() -> isCut.set(true)));
+    rig.runUntil(isCut::get);
+    log.setGeneration(9);
+    String name = "stream1-0.set-aside-9-from-1006";
+    assertThat(inSetAsideFile(name)).isEqualTo(entries(504, COUNT));
+    assertThat(SetAsideFile.find(rig.disk, 1, 900, 1)).isEqualTo(entries(900, 900));
+    rig.disk.flipBit(name, 5);
+    assertThat(inSetAsideFile(name)).isEqualTo(entries(504, COUNT));
+
+    rig.disk.remove(name);
+    saved.subList(503, COUNT).clear();
+    save(restart(), index -> otherEntry(index));
+    assertThat(rig.readAll(restart())).isEqualTo(saved);
+  }
+
+  private static Entry otherEntry(long index) {
+    byte[] payload = new byte[200];
+    Arrays.fill(payload, (byte) ~index);
+    return new Entry(index, 2, Entry.Kind.DATA, 2, 10 * index, ByteBuffer.wrap(payload));
+  }
+
+  private List<Entry> inSetAsideFile(String name) throws IOException {
+    var entries = new ArrayList<Entry>();
+    SetAsideFile.allOn(rig.disk).getFirst().read(rig.contents(name), entries::add);
+    return entries;
+  }
+}
