@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.store.packing.PackedBytes;
 import dev.keelson.cluster.Recoveries.Outcome;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.Metadata;
@@ -20,6 +19,7 @@ import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.sim.clients.SimConsumer;
 import dev.keelson.store.disk.SimDisk;
+import dev.keelson.store.packing.PackedBytes;
 import dev.keelson.store.segment.SetAsideFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -214,7 +214,10 @@ public record Operator(Simulation cluster) {
   public static void damage(SimDisk disk, SimDisk.Kind kind, String text) {
     for (String file : disk.files(kind)) {
       ByteBuffer contents = Objects.requireNonNull(disk.contents().get(file));
-      int at = kind == SimDisk.Kind.SEGMENT ? PackedBytes.placeOf(text, file, contents) : ISO_8859_1.decode(contents.duplicate()).toString().indexOf(text);
+      int at =
+          kind == SimDisk.Kind.SEGMENT
+              ? PackedBytes.placeOf(text, file, contents)
+              : ISO_8859_1.decode(contents.duplicate()).toString().indexOf(text);
       if (at >= 0) {
         disk.flipBit(file, at);
         return;

@@ -6,6 +6,7 @@ import static dev.keelson.sim.clients.PublishAssert.assertThat;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -30,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("long")
 class FullDiskTest {
   private static final long CAPACITY_BYTES = 5 << 20;
-  private static final String MESSAGE = "x".repeat(2_000);
+  private static final String MESSAGE = SimBatches.noise(2_000);
 
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans").withStream("bulk");
 

@@ -3,9 +3,9 @@ package dev.keelson.partition;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.sim.clients.PublishAssert.assertThat;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.util.Objects.requireNonNull;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
@@ -29,7 +29,8 @@ class RetentionTest {
     cluster.runFor(seconds(1));
 
     for (SimNode node : cluster.nodes()) {
-      assertThat(requireNonNull(node.log(cluster.partitionOf("scans"))).sizeBytes()).isBetween(100_000L, 125_000L);
+      assertThat(requireNonNull(node.log(cluster.partitionOf("scans"))).sizeBytes())
+          .isBetween(100_000L, 125_000L);
       assertThat(replicaOn(node).sizeBytes()).as("packed").isLessThan(25_000L);
     }
     assertThat(cluster.readAll("scans")).endsWith(text(999)).doesNotContain(text(850));

@@ -18,8 +18,8 @@ import java.util.List;
 
 /**
  * What an object begins with: a magic number, the length and checksum of a record, and that record.
- * Its blocks follow, each a run of data entries' payloads with their lengths in front, which
- * an {@link ObjectPacker} may have packed.
+ * Its blocks follow, each a run of data entries' payloads with their lengths in front, which an
+ * {@link ObjectPacker} may have packed.
  *
  * @param earlier the index's roots from before this object. So the newest object leads to all.
  */
@@ -41,7 +41,12 @@ record ObjectHead(
    * stored bytes.
    */
   record Block(
-      long endOffset, long maxTimeMillis, long position, int storedBytes, int checksum, int bytes) {}
+      long endOffset,
+      long maxTimeMillis,
+      long position,
+      int storedBytes,
+      int checksum,
+      int bytes) {}
 
   static byte[] encode(
       long partitionId, ArchivedObject object, List<ArchivedObject> earlier, List<Block> blocks) {

@@ -1,7 +1,5 @@
 package dev.keelson.partition.archive;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.archive.ArchivedObject;
 import dev.keelson.archive.BucketClient;
@@ -13,8 +11,10 @@ import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Read;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

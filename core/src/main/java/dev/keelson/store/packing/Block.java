@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * are equal, and otherwise a Zstandard frame. Blocks lie in the order of their content.
  *
  * @param position where the content lies among the file's unpacked bytes
+ * @param beginsItem whether a reader of the content can begin here, after damage. It is the top bit
+ *     of the content's length.
  */
-record Block(long filePosition, long position, int bytes, int storedBytes) implements Stretch {
+record Block(long filePosition, long position, int bytes, int storedBytes, boolean beginsItem) implements Stretch {
   static final int HEADER_BYTES = 24;
 
   /** No block has more content, so that bounds the memory for reading one. */
@@ -28,19 +30,20 @@ record Block(long filePosition, long position, int bytes, int storedBytes) imple
       return null;
     }
     long position = in.getLong(at + POSITION);
-    int bytes = in.getInt(at + BYTES);
+    int bytes = in.getInt(at + BYTES) & Integer.MAX_VALUE;
     int storedBytes = in.getInt(at + STORED_BYTES);
     return storedBytes > 0
             && storedBytes <= bytes
             && bytes <= MAX_BYTES
             && Checksum.arePlausible(position)
-        ? new Block(filePosition, position, bytes, storedBytes)
+        ? new Block(filePosition, position, bytes, storedBytes, in.getInt(at + BYTES) < 0)
         : null;
   }
 
   void write(ByteBuffer stored, FileStamp stamp, ByteBuffer into) {
     int at = into.position();
-    into.putInt(0).putInt(stamp.marker()).putLong(position).putInt(bytes).putInt(storedBytes);
+    into.putInt(0).putInt(stamp.marker()).putLong(position);
+    into.putInt(beginsItem ? bytes | Integer.MIN_VALUE : bytes).putInt(storedBytes);
     into.put(stored).putInt(at, checksum(into, at, stamp));
   }
 

@@ -51,12 +51,14 @@ public final class BlockWriter {
   /**
    * Makes blocks of what remains of {@code content}, which is on the heap and belongs at {@code
    * position}. What the limit leaves no room for still remains afterwards.
+   *
+   * @param beginsItem see {@link PackedFile#itemAfter}
    */
-  public void add(ByteBuffer content, long position) throws IOException {
+  public void add(ByteBuffer content, long position, boolean beginsItem) throws IOException {
     for (long at = position; content.hasRemaining(); ) {
       int bytes = Math.min(blockBytes, content.remaining());
       ByteBuffer stored = toStore(content.slice(content.position(), bytes));
-      var block = new Block(fileEnd, at, bytes, stored.remaining());
+      var block = new Block(fileEnd, at, bytes, stored.remaining(), beginsItem && at == position);
       if (block.fileEnd() > fileLimit) {
         return;
       } else if (block.fileBytes() > buffer.remaining()) {

@@ -110,7 +110,7 @@ public final class PackedFile implements Source {
   }
 
   /**
-   * Fills the gaps from a good copy of some of the content, and leaves sound blocks alone. New
+   * Fills the gaps from a good copy of some of the content's items, and leaves sound blocks alone. New
    * blocks go where the damaged ones were, and nearly always fit there. They need not, since the
    * copy may end inside a block, or another release of the library may have packed it.
    *
@@ -131,7 +131,7 @@ public final class PackedFile implements Source {
         boolean isSafe = finder.readError() == null || to == Math.min(length, stretch.end());
         if (at == stretch.position() && isSafe) {
           var writer = new BlockWriter(file, stamp, stretch.filePosition(), blockBytes, buffer, 0);
-          writer.limitedTo(stretch.fileEnd()).add(part, at);
+          writer.limitedTo(stretch.fileEnd()).add(part, at, at == position);
           writer.flush();
         }
         if (part.hasRemaining()) {
@@ -140,6 +140,22 @@ public final class PackedFile implements Source {
       }
       at = to;
     }
+  }
+
+  /**
+   * The next position at which a sound block begins with an item of the content, such as an entry;
+   * or {@code Long.MAX_VALUE}. The writer has said so, and no content can fake that.
+   */
+  public long itemAfter(long position) {
+    long at = position;
+    while (at < Long.MAX_VALUE) {
+      Stretch stretch = moveTo(at, 0);
+      if (stretch instanceof Block block && block.beginsItem() && block.position() > position) {
+        return block.position();
+      }
+      at = stretch.end();
+    }
+    return at;
   }
 
   /** Of the blocks that have been read. */

@@ -70,6 +70,10 @@ public final class EntryBody {
         bytes.slice(at + HEADER_BYTES, length - HEADER_BYTES));
   }
 
+  static long index(ByteBuffer body) {
+    return body.getLong(0);
+  }
+
   static long offset(ByteBuffer bytes, int at) {
     return bytes.getLong(at + OFFSET);
   }

@@ -1,5 +1,6 @@
 package dev.keelson.store.segment;
 
+import dev.keelson.store.packing.PackedFile;
 import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
@@ -78,20 +79,36 @@ final class SegmentScanner implements Closeable {
   }
 
   /**
-   * Goes on after the damaged entry, if its length leads to a sound one with the next index. There
-   * is no search for such an entry, since a message could pose as one. The point then has no time.
+   * Goes on after the damaged entry, if its length leads to a sound one with the next index, or
+   * else at the next block that begins with one. There is no search for an entry, since a message
+   * could pose as one. The point then has no time.
    */
   boolean stepOverDamage() {
     Point damage = at;
     damaged = false;
     long position = at.position() + Segment.RECORD_HEADER_BYTES + Math.max(0, peekLength());
-    at = new Point(position, damage.index() + 1, damage.offset(), Long.MAX_VALUE);
+    boolean goesOn = goOnAt(position, damage, damage.index() + 1);
+    PackedFile packed = contents.packed();
+    for (position = damage.position(); !goesOn && packed != null && position < segment.bytes(); ) {
+      position = packed.itemAfter(position);
+      goesOn = position < segment.bytes() && goOnAt(position, damage, segment.lastIndex());
+    }
+    damaged = !goesOn;
+    at = goesOn ? at : damage;
+    return goesOn;
+  }
+
+  private boolean goOnAt(long position, Point damage, long highestIndex) {
+    at = new Point(position, 0, 0, 0);
     ByteBuffer body = readBody();
-    long offset =
-        body == null || body.limit() < EntryBody.HEADER_BYTES ? -1 : EntryBody.offset(body, 0);
-    damaged = body == null || offset < damage.offset() || !EntryBody.fits(body, at.index(), offset);
-    at = damaged ? damage : new Point(position, at.index(), offset, Long.MAX_VALUE);
-    return !damaged;
+    if (body == null || body.limit() < EntryBody.HEADER_BYTES) {
+      return false;
+    }
+    at = new Point(position, EntryBody.index(body), EntryBody.offset(body, 0), Long.MAX_VALUE);
+    return at.index() > damage.index()
+        && at.index() <= highestIndex
+        && at.offset() >= damage.offset()
+        && EntryBody.fits(body, at.index(), at.offset());
   }
 
   /** Moves on to the entry {@code index}, unless damage is in the way. */
@@ -129,7 +146,7 @@ final class SegmentScanner implements Closeable {
 
   /** Makes the window cover the next {@code bytes}. Each window is new, as bodies point into it. */
   private boolean load(int bytes) {
-    if (at.position() + bytes <= windowPosition + window.limit()) {
+    if (start() >= 0 && at.position() + bytes <= windowPosition + window.limit()) {
       return true;
     }
     long left = segment.bytes() - at.position();

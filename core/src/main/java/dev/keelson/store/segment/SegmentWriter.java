@@ -50,7 +50,7 @@ final class SegmentWriter {
               blockBytes,
               buffer,
               packing.unshrunkBytes());
-      Point end = layOut(segment.end(), bodies, unpackedBuffer(), blockBytes, blocks::add);
+      Point end = layOut(segment.end(), bodies, unpackedBuffer(), blockBytes, (run, at) -> blocks.add(run, at, true));
       blocks.flush();
       index.write(blocks.places());
       var grown = new Packing(packing.marker(), blocks.fileEnd(), false, blocks.unshrunkBytes());
@@ -172,7 +172,7 @@ final class SegmentWriter {
         } catch (IOException _) {
           // A bad sector may be why there is a patch. The entries' checksums judge the rest.
         }
-        blocks.add(buffer.flip(), at);
+        blocks.add(buffer.flip(), at, false);
       }
       blocks.flush();
       file.sync();

@@ -346,7 +346,7 @@ class LastCopyTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whatIsSoundOnTheSurvivorOutlivesARepairFromCompactedReplicas(boolean survivorHasCompacted) {
-    List<String> shared = keyedTexts(0, 20);
+    List<String> shared = withTheFourthInBlocksOfItsOwn();
     loseTheOthersAfterTheyCompact(shared, keyedTexts(1, 2), survivorHasCompacted);
     survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
     operator.recover(survivor);
@@ -362,7 +362,7 @@ class LastCopyTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whatDamageOnlyHidesOutlivesARepairFromCompactedReplicas(boolean survivorHasCompacted) {
-    List<String> shared = keyedTexts(0, 20);
+    List<String> shared = withTheFourthInBlocksOfItsOwn();
     loseTheOthersAfterTheyCompact(shared, keyedTexts(4, 5), survivorHasCompacted);
     survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
     operator.recover(survivor);
@@ -544,6 +544,12 @@ class LastCopyTest {
     survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
     operator.recover(survivor);
     return shared;
+  }
+
+  private static List<String> withTheFourthInBlocksOfItsOwn() {
+    var texts = new ArrayList<>(keyedTexts(0, 20));
+    texts.set(3, texts.get(3) + " ".repeat(2_100));
+    return texts;
   }
 
   private void loseTheOthersAfterTheyCompact(

@@ -2,7 +2,6 @@ package dev.keelson.sim.clients;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.SplittableRandom;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.record.RecordBatches;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;

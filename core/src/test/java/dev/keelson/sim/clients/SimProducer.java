@@ -85,7 +85,7 @@ public final class SimProducer {
 
   /** Sends messages at random instants, whatever the answers, until {@link #stop}. */
   public SimProducer sendSteadily(double perSecond, int messageBytes) {
-    sendLater(++loads, perSecond, List.of(new byte[messageBytes]));
+    sendLater(++loads, perSecond, List.of(SimBatches.noise(messageBytes).getBytes(UTF_8)));
     return this;
   }
 

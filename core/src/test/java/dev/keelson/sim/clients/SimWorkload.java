@@ -165,7 +165,9 @@ public final class SimWorkload {
   }
 
   private byte[] someValue() {
-    byte[] value = Dice.sometimesCompressible(dice.bytes((int) dice.scaled(1, settings.longestMessageBytes())));
+    byte[] value =
+        Dice.sometimesCompressible(
+            dice.bytes((int) dice.scaled(1, settings.longestMessageBytes())));
     return settings.compacts() && dice.chance(0.98) ? withSomeKey(value) : value;
   }
 

@@ -146,13 +146,14 @@ class PackedSegmentTest {
   }
 
   @Test
-  void repairUncoversTheSoundBlocksAfterItEvenWithNoIndex() throws IOException {
+  void damageHidesNoSoundBlockEvenWithNoIndex() throws IOException {
     StoredLog log = packedLog();
     rig.disk.remove("stream1-0.index");
     try (Disk.File file = rig.disk.open(FILE)) {
       file.write(ByteBuffer.allocate(512), 0);
     }
 
+    assertThat(rig.read(log, 41, 0)).isEqualTo(new Read.Entries(80, entries(41, 41)));
     log.repair(entries(1, 40), _ -> {});
     rig.runMillis(100);
 
@@ -162,7 +163,8 @@ class PackedSegmentTest {
   @ParameterizedTest
   @ValueSource(ints = {5, 100})
   void missingFileIsPackedAgainAndWhatDoesNotFitGoesInAPatch(int entriesEach) {
-    StoredLog log = packedLog();
+    packedLog();
+    StoredLog log = restart();
     rig.disk.remove(FILE);
 
     repairAll(log, entriesEach);
@@ -185,7 +187,9 @@ class PackedSegmentTest {
     rig.runMillis(100);
 
     assertThat(rig.read(log, 1, 1_000)).isEqualTo(new Read.Entries(0, entries(1, 3)));
-    assertThat(rig.disk.contents().get(FILE)).isEqualTo(before);
+    assertThat(rig.disk.list()).contains(PATCH);
+    rig.disk.restore(rig.disk.backup());
+    assertThat(rig.contents(FILE)).isEqualTo(before);
   }
 
   @Test
@@ -204,7 +208,8 @@ class PackedSegmentTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void cutInsideABlockSetsTheRestAsideAndNeverServesItAgain(boolean isPatched) throws IOException {
-    StoredLog log = packedLog();
+    packedLog();
+    StoredLog log = restart();
     if (isPatched) {
       rig.disk.remove(FILE);
       repairAll(log, 5);

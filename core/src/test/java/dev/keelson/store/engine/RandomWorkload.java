@@ -2,8 +2,8 @@ package dev.keelson.store.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.sim.Dice;
 import dev.keelson.raft.Entry;
+import dev.keelson.sim.Dice;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Base;

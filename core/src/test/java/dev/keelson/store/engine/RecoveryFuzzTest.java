@@ -286,7 +286,11 @@ public class RecoveryFuzzTest {
         rig.sync();
       }
     }
-    rig.disk.cutPower();
+    if (packs) {
+      rig.disk.crash();
+    } else {
+      rig.disk.cutPower();
+    }
     assertThat(rig.disk.files(Kind.INDEX)).isNotEmpty();
     return rig.disk.backup();
   }

@@ -2,7 +2,6 @@ package dev.keelson.store.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.store.segment.Packing;
 import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
 import dev.keelson.sim.Scheduler;
@@ -14,6 +13,7 @@ import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.SimDisk;
+import dev.keelson.store.segment.Packing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

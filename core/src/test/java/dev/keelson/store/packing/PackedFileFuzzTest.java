@@ -49,7 +49,7 @@ public class PackedFileFuzzTest {
     try (Disk.File file = disk.openOrCreate("packed");
         Disk.File patch = disk.openOrCreate("patch")) {
       var writer = new BlockWriter(file, STAMP, 0, BLOCK_BYTES, ByteBuffer.allocate(4096), 0);
-      writer.add(ByteBuffer.wrap(CONTENT), 0);
+      writer.add(ByteBuffer.wrap(CONTENT), 0, true);
       writer.flush();
       long fileBytes = writer.fileEnd();
       while (edits.remaining() >= EDIT_BYTES) {
