@@ -6,7 +6,6 @@ import static dev.keelson.sim.clients.PublishAssert.assertThat;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -17,6 +16,7 @@ import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.SimDisk;
 import java.util.List;

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param beginsItem whether a reader of the content can begin here, after damage. It is the top bit
  *     of the content's length.
  */
-record Block(long filePosition, long position, int bytes, int storedBytes, boolean beginsItem) implements Stretch {
+record Block(long filePosition, long position, int bytes, int storedBytes, boolean beginsItem)
+    implements Stretch {
   static final int HEADER_BYTES = 24;
 
   /** No block has more content, so that bounds the memory for reading one. */

@@ -110,9 +110,9 @@ public final class PackedFile implements Source {
   }
 
   /**
-   * Fills the gaps from a good copy of some of the content's items, and leaves sound blocks alone. New
-   * blocks go where the damaged ones were, and nearly always fit there. They need not, since the
-   * copy may end inside a block, or another release of the library may have packed it.
+   * Fills the gaps from a good copy of some of the content's items, and leaves sound blocks alone.
+   * New blocks go where the damaged ones were, and nearly always fit there. They need not, since
+   * the copy may end inside a block, or another release of the library may have packed it.
    *
    * @param file the file that is being read
    * @param length of all the content

@@ -1,10 +1,10 @@
 package dev.keelson.store.segment;
 
-import dev.keelson.store.packing.PackedFile;
 import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.packing.BlockPlaces;
+import dev.keelson.store.packing.PackedFile;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.Closeable;
 import java.io.IOException;
@@ -146,7 +146,8 @@ final class SegmentScanner implements Closeable {
 
   /** Makes the window cover the next {@code bytes}. Each window is new, as bodies point into it. */
   private boolean load(int bytes) {
-    if (start() >= 0 && at.position() + bytes <= windowPosition + window.limit()) {
+    if (at.position() >= windowPosition
+        && at.position() + bytes <= windowPosition + window.limit()) {
       return true;
     }
     long left = segment.bytes() - at.position();

@@ -50,7 +50,13 @@ final class SegmentWriter {
               blockBytes,
               buffer,
               packing.unshrunkBytes());
-      Point end = layOut(segment.end(), bodies, unpackedBuffer(), blockBytes, (run, at) -> blocks.add(run, at, true));
+      Point end =
+          layOut(
+              segment.end(),
+              bodies,
+              unpackedBuffer(),
+              blockBytes,
+              (run, at) -> blocks.add(run, at, true));
       blocks.flush();
       index.write(blocks.places());
       var grown = new Packing(packing.marker(), blocks.fileEnd(), false, blocks.unshrunkBytes());

@@ -2,12 +2,12 @@ package dev.keelson.sim.clients;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.partition.Outcome;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish.Sequence;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -85,7 +85,7 @@ public final class SimProducer {
 
   /** Sends messages at random instants, whatever the answers, until {@link #stop}. */
   public SimProducer sendSteadily(double perSecond, int messageBytes) {
-    sendLater(++loads, perSecond, List.of(SimBatches.noise(messageBytes).getBytes(UTF_8)));
+    sendLater(++loads, perSecond, messageBytes);
     return this;
   }
 
@@ -134,13 +134,15 @@ public final class SimProducer {
     }
   }
 
-  private void sendLater(int load, double perSecond, List<byte[]> values) {
+  private void sendLater(int load, double perSecond, int messageBytes) {
     simulation.after(
         (long) (random.nextExponential() * 1e9 / perSecond),
         () -> {
           if (load == loads) {
-            send(values);
-            sendLater(load, perSecond, values);
+            byte[] noise = new byte[messageBytes];
+            new SplittableRandom(31 * next.producer() + next.first()).nextBytes(noise);
+            send(List.of(noise));
+            sendLater(load, perSecond, messageBytes);
           }
         });
   }
