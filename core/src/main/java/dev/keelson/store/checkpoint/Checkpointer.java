@@ -220,7 +220,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   public void written(List<Segment.Growth> growths, long entryBytes) {
     if (entryBytes > 0) {
       long fileBytes =
-          growths.stream().mapToLong(each -> each.segment().bytes() - each.fromBytes()).sum();
+          growths.stream().mapToLong(each -> each.segment().fileBytes() - each.fromBytes()).sum();
       double weight = entryBytes / (double) (entryBytes + settings.checkpointBytes() / 4);
       packedShare += weight * (Math.min(1, fileBytes / (double) entryBytes) - packedShare);
     }
