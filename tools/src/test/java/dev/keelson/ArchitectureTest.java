@@ -258,7 +258,10 @@ class ArchitectureTest {
     assertThat(locking).containsExactlyInAnyOrderElementsOf(LOCKED_OFF_THE_LOOPS);
   }
 
-  /** The benchmark is a client, and reads as clients do. {@code boot} unpacks the jars, and {@code store.packing} only blocks that a node has packed. */
+  /**
+   * The benchmark is a client, and reads as clients do. {@code boot} unpacks the jars, and {@code
+   * store.packing} only blocks that a node has packed.
+   */
   @Test
   void onlyTheBoundedDecoderReadsRecords() {
     noClasses()
