@@ -191,6 +191,16 @@ public final class Raft {
     role.onLinkChanged(member);
   }
 
+  /**
+   * Asks a member that is no voter here for a pre-vote. If its log is the better one and it has no
+   * leader, it then campaigns, even as a learner.
+   */
+  public void promptToCampaign(long member) {
+    if (leader() == NOBODY && !membership().voters().contains(member)) {
+      host.send(member, new RequestPreVote(election.nextTerm(), log.lastIndex(), lastTerm()));
+    }
+  }
+
   /** Gives up any role and any leader, and lets others campaign first. */
   public void stepDown() {
     become(new Follower(this, NOBODY, host.nanos() + Election.PATIENCE_NANOS));
@@ -244,7 +254,8 @@ public final class Raft {
     if (voting.size() != 1) {
       return voting.isEmpty();
     }
-    long lacked = voting.getFirst().index();
+    // A follower that is behind this log's base is about to give its own up for a snapshot.
+    long lacked = Math.max(voting.getFirst().index(), log.baseIndex());
     return after.isMajority(
         voter ->
             !after.isSpare(voter)

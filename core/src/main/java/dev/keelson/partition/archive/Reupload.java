@@ -40,6 +40,7 @@ public final class Reupload {
   private final StoredLog log;
   private final Supplier<PartitionState> state;
   private final boolean isCompacted;
+  private final boolean isOfASpare;
   private long term = FOLLOWING;
   private long checkedTerm = FOLLOWING;
   private long checkedLosses = -1;
@@ -56,14 +57,17 @@ public final class Reupload {
 
   /**
    * A log that {@code isCompacted} cannot mend objects. It has a {@link Chain} in their place, so
-   * only the gaps below its start count.
+   * only the gaps below its start count. A follower checks what its log has, but one that {@code
+   * isOfASpare} also checks what it lacks, before it leaves that to the bucket.
    */
   public Reupload(
       Loop loop,
       Archive archive,
       StoredLog log,
       Supplier<PartitionState> state,
-      boolean isCompacted) {
+      boolean isCompacted,
+      boolean isOfASpare) {
+    this.isOfASpare = isOfASpare;
     this.isCompacted = isCompacted;
     this.loop = loop;
     this.archive = archive;
@@ -87,6 +91,10 @@ public final class Reupload {
 
   public boolean isCompacted() {
     return isCompacted;
+  }
+
+  public boolean isOfASpare() {
+    return isOfASpare;
   }
 
   /** Whether the last check still holds, and found no gap above the start. */
@@ -135,7 +143,7 @@ public final class Reupload {
     if (isBusy || loop.nanos() < retryAtNanos || !(isNews || isRoutine)) {
       return;
     }
-    long lowest = term == FOLLOWING ? heldOffset() : startOffset();
+    long lowest = term == FOLLOWING && !isOfASpare ? heldOffset() : startOffset();
     long from = isNews || gaps.isEmpty() ? lowest : Math.max(lowest, gaps.getFirst().firstOffset());
     Consumer<List<Gap>> onChecked =
         found -> {

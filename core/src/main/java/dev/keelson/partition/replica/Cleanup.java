@@ -129,7 +129,20 @@ public final class Cleanup {
       }
     }
     return new CleanupOffsets(
-        Math.min(startOffset, replica.tiered().awaitedFrom()), own.compactBelow(), purgeBelow);
+        Math.min(startOffset, replica.tiered().awaitedFrom()),
+        mustCompactionWait() ? 0 : own.compactBelow(),
+        purgeBelow);
+  }
+
+  /**
+   * A voter that compaction has passed needs a snapshot, which must wait for a spare to copy its
+   * history. If the spare failed first, nothing could commit. So it is compaction that waits.
+   */
+  private boolean mustCompactionWait() {
+    Progress spare = replica.voterWithoutHistory();
+    return spare != null
+        && replica.raft().followers().stream()
+            .anyMatch(each -> each.isVoter() && each.member() != spare.member() && !each.isCaughtUp());
   }
 
   /**

@@ -98,7 +98,24 @@ public final class LogComparison {
       IntStream.concat(assignedAndBystanders(), nodesOf(best().membership().members()))
           .distinct()
           .forEach(this::ask);
+      promptHoldersOfTheFloor();
     }
+  }
+
+  /** An old log may have named a voter that is only a learner by now, and so is asked by nobody. */
+  private void promptHoldersOfTheFloor() {
+    if (floor() != null) {
+      holdersOfTheFloor().stream()
+          .filter(member -> member != replica.raft().self())
+          .forEach(replica.raft()::promptToCampaign);
+    }
+  }
+
+  private List<Long> holdersOfTheFloor() {
+    return ofVoters().stream()
+        .filter(report -> replica.standing().mayElect(report.end()))
+        .map(LogReport::member)
+        .toList();
   }
 
   private void ask(int node) {
@@ -300,11 +317,7 @@ public final class LogComparison {
               .toList()
           : unreported();
     }
-    List<Integer> holders =
-        ofVoters().stream()
-            .filter(report -> replica.standing().mayElect(report.end()))
-            .map(report -> nodeOf(report.member()))
-            .toList();
+    List<Integer> holders = nodesOf(holdersOfTheFloor()).boxed().toList();
     return holders.stream().anyMatch(node -> node == links.self() || links.isUp(node))
         ? List.of()
         : holders;
@@ -499,7 +512,7 @@ public final class LogComparison {
 
   /**
    * This replica's own report, and those of the members that any of them takes for a voter. No
-   * other member would ever campaign, so its log must not set the floor.
+   * commit has counted on another member's log, so it need not set the floor.
    */
   private List<LogReport> ofVoters() {
     var all =
@@ -510,16 +523,8 @@ public final class LogComparison {
             report ->
                 report.member() == replica.raft().self()
                     || all.stream()
-                        .filter(any -> !isOfAnEmptyNewcomer(any))
                         .anyMatch(any -> any.membership().voters().contains(report.member())))
         .toList();
-  }
-
-  /** It takes the first voters for the present ones, but asks none of them for a vote. */
-  private boolean isOfAnEmptyNewcomer(LogReport report) {
-    return report.member() != replica.raft().self()
-        && report.end().index() == 0
-        && !report.membership().contains(report.member());
   }
 
   private LogReport best() {

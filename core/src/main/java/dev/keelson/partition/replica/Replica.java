@@ -354,22 +354,45 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   /**
    * Such a replica sends no snapshot, serves no reader, does not compact, and must let nobody take
-   * its start for the partition's. A trim, the bucket or a copy of the history ends that.
+   * its start for the partition's. A trim, a bucket that it has checked or a copy of the history
+   * ends that.
    */
   @Override
   public boolean lacksHistory() {
     return lacksBelowOffset > 0;
   }
 
-  /** All that the log now has before the spare's start is durable. */
+  /** The voter that began as a spare, if it may lack messages that this leader's log has. */
+  public @Nullable Progress voterWithoutHistory() {
+    for (Progress follower : raft.followers()) {
+      Membership.Spare spare = raft.membership().spare(follower.member());
+      if (spare != null
+          && spare.offset() > Math.max(state.startOffset(), log.startOffset())
+          && follower.isVoter()
+          && !follower.hasAllUpTo(spare.index())) {
+        return follower;
+      }
+    }
+    return null;
+  }
+
+  /** This spare's log now starts no later than its leader's, and that is durable. */
   public void onHistoryCopied() {
     lacksBelowOffset = Math.min(lacksBelowOffset, log.startOffset());
-    noteIfWhole();
-    raft.onDurable();
+    leaveHistoryToArchive();
+  }
+
+  /** Makes a spare whole if all that it lacks counts as archived. */
+  void leaveHistoryToArchive() {
+    if (lacksBelowOffset <= state.unarchivedOffset()) {
+      lacksBelowOffset = 0;
+      noteIfWhole();
+      raft.onDurable();
+    }
   }
 
   private void noteIfWhole() {
-    if (lacksBelowOffset <= state.unarchivedOffset()) {
+    if (lacksBelowOffset <= state.startOffset()) {
       lacksBelowOffset = 0;
     }
     if (assignment != null && !isFenced()) {
@@ -1003,7 +1026,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     if (before != null && !state.cleanup().equals(before)) {
       log.allow(state.cleanup());
     }
-    if (lacksHistory() && lacksBelowOffset <= state.unarchivedOffset()) {
+    if (lacksHistory() && lacksBelowOffset <= state.startOffset()) {
       noteIfWhole();
     }
     listener.onCommit();

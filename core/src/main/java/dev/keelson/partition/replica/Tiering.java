@@ -140,9 +140,12 @@ public final class Tiering {
         local != null || hasArchivedMessages(), policy.compacts() || hasCompactedMessages());
     replica.setArchiveInDoubt(
         local != null && reupload != null && !(isTrusted && reupload.isWhole()));
-    replica.relyOnArchive(
-        isTrusted && local != null && reupload != null && reupload.mayDropArchived(),
-        toKeep(local));
+    boolean relies = isTrusted && local != null && reupload != null && reupload.mayDropArchived();
+    if (replica.lacksHistory() && relies && requireNonNull(reupload).isWhole()) {
+      replica.leaveHistoryToArchive();
+    }
+    // A spare can send no snapshot, so it keeps the entries that another voter may need.
+    replica.relyOnArchive(relies && !replica.lacksHistory(), toKeep(local));
     long waitedMillis = backlogAgeMillis(local != null);
     replica.tiered().noteStart();
     replica
@@ -247,12 +250,13 @@ public final class Tiering {
     if (reupload != null
         && (!isWanted
             || reuploadMember != replica.member()
-            || reupload.isCompacted() != isCompacted)) {
+            || reupload.isCompacted() != isCompacted
+            || (replica.lacksHistory() && !reupload.isOfASpare()))) {
       reupload.close();
       reupload = null;
     }
     if (reupload == null && isWanted) {
-      reupload = new Reupload(loop, archive, log, replica::state, isCompacted);
+      reupload = new Reupload(loop, archive, log, replica::state, isCompacted, replica.lacksHistory());
       reuploadMember = replica.member();
     }
   }

@@ -67,6 +67,7 @@ public final class DamageRepair {
   private final Consumer<NodeEvent> events;
   private final RetainedDataCopier copier;
   private final HoleFiller holes;
+  private final SpareFiller spares;
   private final Set<Long> underWay = new HashSet<>();
 
   public DamageRepair(
@@ -83,16 +84,25 @@ public final class DamageRepair {
     this.replicas = replicas;
     this.events = events;
     this.copier = new RetainedDataCopier(loop, store, links, calls, replicas);
-    this.holes = new HoleFiller(loop, links, directory, replicas, copier);
+    this.holes = new HoleFiller(loop, links, directory, copier);
+    this.spares = new SpareFiller(loop, links, directory, copier);
+    links.rpc().respond(Service.LOG_RANGE, LogRange.Question::decode, this::answerRange);
     calls.respond(
         Service.REPAIR,
         in -> new Request(in.getLong(), in.getLong()),
         (request, reply) -> serve(request.partitionId, request.index, reply));
   }
 
-  /** Called a few times a second for each replica. See {@link HoleFiller}. */
+  private void answerRange(int from, LogRange.Question question, Consumer<ByteBuffer> reply) {
+    Replica replica = replicas.apply(question.partitionId());
+    spares.onAskedForRange(from, replica);
+    holes.answer(from, replica, question, reply);
+  }
+
+  /** Called a few times a second for each replica. See {@link HoleFiller}, {@link SpareFiller}. */
   public void lookForHole(Replica replica) {
     holes.review(replica);
+    spares.review(replica);
   }
 
   /** How many voters here are not whole. No partition counts on a learner or a deleted replica. */
@@ -103,10 +113,12 @@ public final class DamageRepair {
     return (int) voters;
   }
 
+  /** A snapshot takes the follower's log, so its sender must have all that the follower gives up. */
   public boolean maySendSnapshot(Replica leader, Progress follower) {
     return !leader.lacksHistory()
+        && !leader.log().lacksRetainedData()
         && holes.maySendSnapshot(leader)
-        && !(follower.isVoter() && holes.mustFillASpareFirst(leader, follower));
+        && !(follower.isVoter() && spares.mustFillASpareFirst(leader, follower));
   }
 
   /** Also copies the retained data, if the replica lacks it. */

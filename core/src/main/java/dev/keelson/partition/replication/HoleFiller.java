@@ -5,17 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.Assignment;
-import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager.Directory;
-import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.replication.LogRange.Question;
 import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.peer.node.LoopLinks;
-import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
-import dev.keelson.raft.Membership;
-import dev.keelson.raft.Progress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,10 +18,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,60 +37,21 @@ import org.slf4j.LoggerFactory;
 public final class HoleFiller {
   private static final Logger LOG = LoggerFactory.getLogger(HoleFiller.class);
   private static final long PAUSE_NANOS = Nanos.seconds(1);
-  private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
-  private static final long FAR_BEHIND_NANOS = Nanos.seconds(10);
-  private static final long WEIGH_GAP_NANOS = Nanos.seconds(10);
-  private static final long LEAST_WEIGHED_BYTES = 1 << 20;
-
-  /** Asks for a {@link Range}, once any messages below the offset have been set aside. */
-  private record Question(long partitionId, long setAsideBelow) {
-    ByteBuffer encode() {
-      var out = ByteBuffer.allocate(2 * Long.BYTES).putLong(partitionId);
-      return (setAsideBelow > 0 ? out.putLong(setAsideBelow) : out).flip();
-    }
-
-    static Question decode(ByteBuffer in) {
-      return new Question(in.getLong(), in.hasRemaining() ? in.getLong() : 0);
-    }
-  }
-
-  /**
-   * Where a node's log starts, and where its partition starts and ends as far as it knows. Only a
-   * spare is told the log's size.
-   */
-  private record Range(
-      int node, long logStartOffset, long startOffset, long endOffset, long sizeBytes) {}
 
   private final Loop loop;
   private final LoopLinks links;
   private final Directory directory;
   private final RetainedDataCopier copier;
   private final Set<Replica> underWay = new HashSet<>();
-  private final Set<Replica> latelyWeighed = new HashSet<>();
-
-  /** The leaders that are about to look for voters which are far behind. */
-  private final Set<Replica> watched = new HashSet<>();
 
   /** The leaders whose hole is to become the start of their partition. */
   private final Set<Replica> settled = new HashSet<>();
 
-  HoleFiller(
-      Loop loop,
-      LoopLinks links,
-      Directory directory,
-      LongFunction<@Nullable Replica> replicas,
-      RetainedDataCopier copier) {
+  HoleFiller(Loop loop, LoopLinks links, Directory directory, RetainedDataCopier copier) {
     this.loop = loop;
     this.links = links;
     this.directory = directory;
     this.copier = copier;
-    links
-        .rpc()
-        .respond(
-            Service.LOG_RANGE,
-            Question::decode,
-            (from, question, reply) ->
-                answer(from, replicas.apply(question.partitionId), question, reply));
   }
 
   public static boolean hasHole(Replica replica) {
@@ -117,145 +71,12 @@ public final class HoleFiller {
     return !hasHole(leader) || settled.contains(leader) || !directory.isComparingLogs();
   }
 
-  /**
-   * A snapshot takes a voter's log until it has copied the compacted data. Beside a spare, that
-   * would leave the history on the leader alone. So this tells the spare to copy it first. Even if
-   * nothing can commit meanwhile, only a spare that is gone for good is not waited for.
-   */
-  boolean mustFillASpareFirst(Replica leader, Progress voter) {
-    Progress spare = voterWithoutHistory(leader);
-    if (spare == null || spare.member() == voter.member()) {
-      return false;
-    }
-    int node = nodeOf(spare.member());
-    if (links.isUp(node) && underWay.add(leader)) {
-      ask(node, new Question(leader.partitionId(), 0), _ -> endLater(leader));
-    }
-    return !leader.hasLostItsDisk(spare.member()) && !directory.isDead(node);
-  }
-
-  /** Compaction waits minutes for a voter that is behind. By then the spare may be down. */
-  private void fillASpareEarly(Replica leader) {
-    Assignment assignment = leader.assignment();
-    long commitIndex = leader.log().commitIndex();
-    if (assignment != null
-        && assignment.policy().compacts()
-        && voterWithoutHistory(leader) != null
-        && watched.add(leader)) {
-      loop.schedule(
-          FAR_BEHIND_NANOS,
-          () -> {
-            watched.remove(leader);
-            leader.raft().followers().stream()
-                .filter(each -> each.isVoter() && each.durableIndex() < commitIndex)
-                .forEach(each -> mustFillASpareFirst(leader, each));
-          });
-    }
-  }
-
-  private static @Nullable Progress voterWithoutHistory(Replica leader) {
-    for (Progress follower : leader.raft().followers()) {
-      Membership.Spare spare = leader.raft().membership().spare(follower.member());
-      if (spare != null
-          && spare.offset() > leader.state().unarchivedOffset()
-          && follower.isVoter()
-          && !follower.hasAllUpTo(spare.index())) {
-        return follower;
-      }
-    }
-    return null;
-  }
-
   void review(Replica replica) {
-    if (replica.lacksHistory()) {
-      if (isToStay(replica)) {
-        copyHistory(replica);
-      } else {
-        copyHistoryIfSmaller(replica);
-      }
-    } else if (hasHole(replica)) {
+    if (hasHole(replica)) {
       survey(replica);
     } else if (!settled.isEmpty()) {
       settled.remove(replica);
     }
-    if (!replica.raft().membership().spares().isEmpty() && replica.raft().isAccepting()) {
-      fillASpareEarly(replica);
-    }
-  }
-
-  private boolean isToStay(Replica spare) {
-    Assignment assignment = spare.assignment();
-    Membership members = spare.raft().membership();
-    return assignment != null
-        && (assignment.slots().contains(new ReplicaSlot(links.self(), spare.log().generation()))
-            || (members.contains(spare.member()) && !members.isSpare(spare.member())));
-  }
-
-  /**
-   * A spare does not compact, so beside a disk that stays slow it could fill its node. Once it has
-   * outgrown the leader's whole log, it costs less to copy the history and compact.
-   */
-  private void copyHistoryIfSmaller(Replica spare) {
-    Assignment assignment = spare.assignment();
-    if (assignment == null
-        || !assignment.policy().compacts()
-        || spare.log().sizeBytes() < LEAST_WEIGHED_BYTES
-        || !links.isUp(spare.leaderNode())
-        || !latelyWeighed.add(spare)) {
-      return;
-    }
-    loop.schedule(WEIGH_GAP_NANOS, () -> latelyWeighed.remove(spare));
-    ask(
-        spare.leaderNode(),
-        new Question(spare.partitionId(), 0),
-        range -> {
-          if (range != null && !spare.isDeleted() && range.sizeBytes < spare.log().sizeBytes()) {
-            copyHistory(spare);
-          }
-        });
-  }
-
-  /** The spare goes on voting meanwhile. */
-  private void copyHistory(Replica spare) {
-    int leader = spare.leaderNode();
-    if (!links.isUp(leader) || !underWay.add(spare)) {
-      return;
-    }
-    ask(
-        leader,
-        new Question(spare.partitionId(), 0),
-        range -> {
-          if (range == null
-              || spare.isDeleted()
-              || spare.isFenced()
-              || !spare.lacksHistory()
-              || range.logStartOffset >= spare.log().startOffset()) {
-            endLater(spare);
-            return;
-          }
-          copier.refill(
-              spare,
-              leader,
-              range.logStartOffset,
-              source -> {
-                if (source >= 0 && !spare.isDeleted()) {
-                  spare.onHistoryCopied();
-                }
-                endLater(spare);
-              });
-        });
-  }
-
-  private void ask(int peer, Question question, Consumer<@Nullable Range> done) {
-    links
-        .rpc()
-        .call(
-            peer,
-            Service.LOG_RANGE,
-            question.encode(),
-            REPLY_WITHIN_NANOS,
-            in -> decodeRange(peer, in),
-            reply -> done.accept(reply == null ? null : reply.orElse(null)));
   }
 
   private void endLater(Replica replica) {
@@ -268,20 +89,14 @@ public final class HoleFiller {
     }
   }
 
-  private void answer(
-      int from, @Nullable Replica replica, Question question, Consumer<ByteBuffer> reply) {
-    if (replica != null && replica.lacksHistory() && from == replica.leaderNode()) {
-      copyHistory(replica); // See mustFillASpareFirst. No survey asks a spare.
-    }
+  void answer(int from, @Nullable Replica replica, Question question, Consumer<ByteBuffer> reply) {
     if (replica == null || replica.assignment() == null || !isComparable(replica)) {
       reply.accept(ByteBuffer.allocate(0));
       return;
     }
     boolean isForSpare = replica.assignment().hasSpareOn(from);
-    var range = ByteBuffer.allocate(4 * Long.BYTES).putLong(replica.log().startOffset());
-    range.putLong(replica.state().unarchivedOffset()).putLong(replica.state().endOffset());
-    (isForSpare ? range.putLong(replica.log().sizeBytes()) : range).flip();
-    setAside(replica, question.setAsideBelow, () -> reply.accept(range));
+    ByteBuffer range = LogRange.encode(replica, isForSpare);
+    setAside(replica, question.setAsideBelow(), () -> reply.accept(range));
     if (replica.raft().isLeader() && !isForSpare) {
       survey(replica); // The caller has a hole, though this log may have none.
     }
@@ -300,7 +115,7 @@ public final class HoleFiller {
     private final Replica replica;
     private final long member;
     private final List<Integer> peers;
-    private final List<Range> ranges = new ArrayList<>();
+    private final List<LogRange> ranges = new ArrayList<>();
 
     Survey(Replica replica) {
       this.replica = replica;
@@ -330,7 +145,8 @@ public final class HoleFiller {
           end();
           return;
         }
-        ask(
+        LogRange.ask(
+            links,
             peer,
             new Question(replica.partitionId(), setAsideBelow),
             range -> {
@@ -347,27 +163,27 @@ public final class HoleFiller {
     private void compare() {
       long ownStart = replica.log().startOffset();
       ranges.add(
-          new Range(
+          new LogRange(
               links.self(),
               ownStart,
               replica.state().unarchivedOffset(),
               Long.MAX_VALUE,
               Long.MAX_VALUE));
-      ranges.sort(Comparator.comparingLong(Range::logStartOffset));
+      ranges.sort(Comparator.comparingLong(LogRange::logStartOffset));
       // Once the migration is over, the stream has kept the messages, and a tie cannot undo that.
       int middle = (ranges.size() - (directory.isComparingLogs() ? 0 : 1)) / 2;
-      long expiredBelow = ranges.get(middle).logStartOffset;
-      Range fullest =
-          ranges.stream().filter(range -> range.endOffset >= ownStart).findFirst().orElseThrow();
-      long start = Math.max(expiredBelow, fullest.logStartOffset);
-      long committedStart = ranges.stream().mapToLong(Range::startOffset).max().orElseThrow();
+      long expiredBelow = ranges.get(middle).logStartOffset();
+      LogRange fullest =
+          ranges.stream().filter(range -> range.endOffset() >= ownStart).findFirst().orElseThrow();
+      long start = Math.max(expiredBelow, fullest.logStartOffset());
+      long committedStart = ranges.stream().mapToLong(LogRange::startOffset).max().orElseThrow();
       if (Math.max(start, committedStart) < ownStart) {
         LOG.info(
             "partition {} is copying older messages from node {}",
             replica.partitionId(),
-            fullest.node);
+            fullest.node());
         replica.log().allow(replica.state().cleanup());
-        copier.refill(replica, fullest.node, start, _ -> end());
+        copier.refill(replica, fullest.node(), start, _ -> end());
       } else if (mayDecide()
           && start > replica.state().startOffset()
           && replica.state().archive().endOffset() == 0
@@ -387,10 +203,10 @@ public final class HoleFiller {
     }
 
     /** Such a follower may turn out to be the fullest, once it knows what has been committed. */
-    private boolean mayYetReachThisLog(Range range) {
-      return range.endOffset < replica.log().startOffset()
+    private boolean mayYetReachThisLog(LogRange range) {
+      return range.endOffset() < replica.log().startOffset()
           && replica.raft().followers().stream()
-              .filter(each -> nodeOf(each.member()) == range.node)
+              .filter(each -> nodeOf(each.member()) == range.node())
               .filter(each -> !replica.hasLostItsDisk(each.member()))
               .anyMatch(each -> each.nextIndex() > replica.log().baseIndex());
     }
@@ -411,17 +227,5 @@ public final class HoleFiller {
     private void end() {
       endLater(replica);
     }
-  }
-
-  private static Optional<Range> decodeRange(int node, ByteBuffer in) {
-    return in.hasRemaining()
-        ? Optional.of(
-            new Range(
-                node,
-                RaftCodec.natural(in),
-                RaftCodec.natural(in),
-                RaftCodec.natural(in),
-                in.hasRemaining() ? RaftCodec.natural(in) : Long.MAX_VALUE))
-        : Optional.empty();
   }
 }

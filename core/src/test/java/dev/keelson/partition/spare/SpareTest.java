@@ -23,6 +23,8 @@ import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.fetch.LocalFollower;
 import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.CleanupCommand;
+import dev.keelson.raft.Entry;
 import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -247,24 +249,43 @@ class SpareTest {
   @Test
   void wipedSpareMakesNoVoterWaitForWhatOnlyTheOldReplicaHas() {
     start();
-    old.disk().freeze();
-    new Cover(cluster).awaitVotersOff(old);
-    old.disk().thaw();
-    cluster.runFor(seconds(1));
-    List.of(leader, other, spare).forEach(node -> node.disk().freeze());
-    cluster.publish(leader, STREAM, "never saved");
-    cluster.runFor(millis(50));
-    assertThat(replicaOn(old).log().durableIndex())
-        .isGreaterThan(replicaOn(leader).log().durableIndex());
-    List.of(leader, other, spare).forEach(SimNode::cutPower);
-    List.of(leader, other, spare).forEach(node -> node.disk().thaw());
+    cutPowerWhileTheOldReplicaHasTheLongestLog();
     spare.wipe();
 
     spare.start();
     other.start();
     cluster.runFor(seconds(10));
     leader.start();
-    assertHistoryThen();
+    assertHistoryThen("unanswered");
+  }
+
+  /** The renamed member's log still takes the old replica for a voter. */
+  @Test
+  void voterRestoredFromACopyMakesNoOtherWaitForWhatOnlyTheOldReplicaHas() {
+    start();
+    SimDisk.Backup beforeTheSpare = other.disk().backup();
+    cutPowerWhileTheOldReplicaHasTheLongestLog();
+
+    other.tamper(disk -> disk.restore(beforeTheSpare));
+    other.start();
+    spare.start();
+    cluster.runFor(seconds(10));
+    leader.start();
+    assertHistoryThen("unanswered");
+  }
+
+  private void cutPowerWhileTheOldReplicaHasTheLongestLog() {
+    old.disk().freeze();
+    new Cover(cluster).awaitVotersOff(old);
+    old.disk().thaw();
+    cluster.runFor(seconds(1));
+    List.of(leader, other, spare).forEach(node -> node.disk().freeze());
+    cluster.publish(leader, STREAM, "unanswered");
+    cluster.runFor(millis(50));
+    assertThat(replicaOn(old).log().durableIndex())
+        .isGreaterThan(replicaOn(leader).log().durableIndex());
+    List.of(leader, other, spare).forEach(SimNode::cutPower);
+    List.of(leader, other, spare).forEach(node -> node.disk().thaw());
   }
 
   @Test
@@ -310,6 +331,33 @@ class SpareTest {
 
     cluster.bucket().heal();
     assertSpareBecomesWholeAndServes(HISTORY);
+  }
+
+  /** The old replica is behind the spare's start, so a whole spare would send it a snapshot. */
+  @Test
+  void bucketThatHasLostTheHistoryMakesNoSpareWhole() {
+    create(Simulation.setup(4).archive(true), List.of(1, 2, 4));
+    HISTORY.forEach(this::save);
+    old.cutPower();
+    save("newer");
+    cluster.await(
+        "the upload", () -> replicaOn(leader).state().unarchivedOffset() > HISTORY.size());
+    cluster.bucket().keysOf(partitionId()).forEach(cluster.bucket().objects::remove);
+    cluster.bucket().isFull = true;
+    cluster.history.of(partitionId()).mayLoseCommits = true; // No check may rely on the bucket.
+    new Cover(cluster).awaitVotersOff(old);
+    cluster.runFor(seconds(5));
+
+    other.crash();
+    save("newest");
+    leader.crash();
+    other.start();
+    cluster.runFor(seconds(5));
+    old.start();
+    cluster.runFor(seconds(5));
+
+    assertThat(replicaOn(old).log().startOffset()).isZero();
+    assertHistoryThen("newer", "newest");
   }
 
   /** The leader dies with a message that only the spare shares, so that the spare is elected. */
@@ -405,6 +453,47 @@ class SpareTest {
     assertHistoryThen(NEWER);
   }
 
+  /** Only the frozen spare could give the new leader its data. */
+  @Test
+  void leaderThatLacksItsCompactedDataTakesNoLogFromTheOldReplica() {
+    startCompacted();
+    leader.cutFrom(old);
+    new Cover(cluster).awaitVotersOff(old);
+    other.crash();
+    save(NEWER);
+    awaitCompaction();
+    other.start();
+    cluster.await("its snapshot", this::isOtherCopyingCompactedData);
+    List.of(leader, spare).forEach(node -> node.disk().freeze());
+    cluster.runFor(seconds(1));
+    leader.crash();
+    cluster.await("its election", () -> replicaOn(other).raft().isLeader());
+    cluster.runFor(seconds(10));
+
+    assertThat(isOtherCopyingCompactedData()).isTrue();
+    assertThat(replicaOn(old).log().lacksRetainedData()).isFalse();
+    spare.disk().thaw();
+    assertHistoryThen(NEWER);
+  }
+
+  /** The spare is up for long enough to commit a compaction, but not to copy its history. */
+  @Test
+  void voterThatWasLongAwayNeedsNoSpareToCatchUp() {
+    String newest = keyed("newest") + "value";
+    leaveOtherBehind();
+    spare.crash();
+    cluster.runFor(seconds(300));
+    spare.start();
+    cluster.runUntil(() -> replicaOn(leader).log().base().offset() > HISTORY.size(), seconds(8));
+    assertThat(replicaOn(spare).lacksHistory()).isTrue();
+    spare.crash();
+
+    other.start();
+    cluster.runFor(seconds(10));
+    save(newest);
+    assertHistoryThen(NEWER, newest);
+  }
+
   @Test
   void spareCopiesItsHistoryWhileCompactionWaitsForTheOtherVoter() {
     leaveOtherBehind();
@@ -461,11 +550,20 @@ class SpareTest {
     save(NEWER);
   }
 
+  /** Compaction waits for the other voter, but may have been decided before the spare voted. */
   private void compactBeforeTheSpareIsWhole() {
     leaveOtherBehind();
     spare.crash();
     cluster.runFor(seconds(300));
     spare.start();
+    cluster.await("a commit", () -> replicaOn(leader).raft().isEstablished());
+    var compact = new CleanupCommand.Compact(HISTORY.size() + 1);
+    leader.<Long>requestOnShard(
+        partitionId(),
+        reply ->
+            reply.accept(replicaOn(leader).raft().propose(Entry.Kind.COMMAND, 0, 0, compact.encode())),
+        0L,
+        _ -> {});
     awaitCompaction();
     assertThat(replicaOn(spare).lacksHistory()).isTrue();
   }

@@ -551,10 +551,14 @@ public final class PartitionHistory {
 
   /** The offset after the saved messages that the member has fsynced, or had before a rollback. */
   long savedEndOf(long member) {
-    return Stream.concat(
-            Stream.ofNullable(durable.get(member)),
-            rollbacks.getOrDefault(member, List.of()).stream().map(Rollback::lost))
-        .mapToLong(this::savedEndOf)
+    WrittenEntry upTo = durable.get(member);
+    return Math.max(upTo == null ? 0 : savedEndOf(upTo), rolledBackEndOf(member));
+  }
+
+  /** As {@link #savedEndOf(long)}, for only what the member has lost in rollbacks. */
+  long rolledBackEndOf(long member) {
+    return rollbacks.getOrDefault(member, List.of()).stream()
+        .mapToLong(rollback -> savedEndOf(rollback.lost()))
         .max()
         .orElse(0);
   }

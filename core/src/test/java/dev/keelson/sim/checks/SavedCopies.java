@@ -4,6 +4,7 @@ import static dev.keelson.sim.checks.Invariant.SAVED_STAYS_ON_MAJORITY;
 import static dev.keelson.sim.checks.Invariant.SPARE_TAKES_NO_LOGS_PLACE;
 
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.raft.Membership;
 import dev.keelson.sim.SimNode;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,9 @@ public final class SavedCopies {
 
   /** A node with a new incarnation keeps its logs, as other members. */
   private final Map<ReplicaSlot, Long> lastMembers = new HashMap<>();
+
+  /** The members that have given up their logs for a snapshot, and lack the compacted data. */
+  private final Set<Long> copying = new HashSet<>();
 
   private final Set<Long> sparesThatVoted = new HashSet<>();
 
@@ -53,6 +58,14 @@ public final class SavedCopies {
   long firstOffsetOf(long member) {
     long first = firstOffsets.getOrDefault(member, 0L);
     return first > coveredOffset ? first : 0;
+  }
+
+  void setCopying(long member, boolean isCopying) {
+    if (isCopying) {
+      copying.add(member);
+    } else {
+      copying.remove(member);
+    }
   }
 
   /** A member has replaced its log with one that holds, or will copy, all from {@code offset}. */
@@ -81,7 +94,7 @@ public final class SavedCopies {
     if (votersDiffer && leadersLast.membership != null) {
       membersSoFar.addAll(leadersLast.membership.members());
     }
-    if (votersDiffer && !firstOffsets.isEmpty()) {
+    if (votersDiffer && mayAnyLackMessages()) {
       lookAtWhatIsCovered(leader);
       check(leader);
     }
@@ -116,6 +129,10 @@ public final class SavedCopies {
     }
   }
 
+  private boolean mayAnyLackMessages() {
+    return !firstOffsets.isEmpty() || !copying.isEmpty();
+  }
+
   private void lookAtWhatIsCovered(SimNode node) {
     coveredOffset = Math.max(coveredOffset, partition.lastCommitted().startOffset);
     if (node.simulation.hasArchive()) {
@@ -129,12 +146,12 @@ public final class SavedCopies {
    * leave an older message on too few. The number of copies falls only where some log ends.
    */
   private void check(SimNode node) {
-    if (savedBy == null || firstOffsets.isEmpty() || partition.mayLoseCommits) {
+    if (savedBy == null || !mayAnyLackMessages() || partition.mayLoseCommits) {
       return;
     }
     for (List<Long> voters : partition.electoratesAt(savedBy)) {
       List<Long> spares = voters.stream().filter(firstOffsets::containsKey).toList();
-      if (spares.isEmpty()) {
+      if (spares.isEmpty() && voters.stream().noneMatch(copying::contains)) {
         continue;
       }
       sparesThatVoted.addAll(spares);
@@ -143,15 +160,25 @@ public final class SavedCopies {
             "%s of the voters %s of %s lack history"
                 .formatted(MemberIds.describe(spares), MemberIds.describe(voters), partition));
       }
-      requireOnMajority(coveredOffset, voters, node);
-      voters.forEach(voter -> requireOnMajority(partition.savedEndOf(voter), voters, node));
+      boolean isSpareLost = spares.stream().anyMatch(spare -> isGoneForGood(spare, node));
+      LongUnaryOperator savedEndOf =
+          voter -> copying.contains(voter) && !isSpareLost ? partition.rolledBackEndOf(voter) : partition.savedEndOf(voter);
+      requireOnMajority(coveredOffset, voters, savedEndOf, node);
+      voters.forEach(voter -> requireOnMajority(savedEndOf.applyAsLong(voter), voters, savedEndOf, node));
     }
   }
 
-  private void requireOnMajority(long offset, List<Long> voters, SimNode node) {
+  /** A snapshot cannot wait for such a spare, any more than for a whole replica's lost disk. */
+  private static boolean isGoneForGood(long spare, SimNode any) {
+    int id = ReplicaSlot.nodeOf(spare);
+    return ValueFamily.DEAD_NODES.has(any.simulation.metadata(), id)
+        || any.simulation.node(id).promises.wasTamperedWith();
+  }
+
+  private void requireOnMajority(long offset, List<Long> voters, LongUnaryOperator savedEndOf, SimNode node) {
     List<Long> holders =
         voters.stream()
-            .filter(voter -> firstOffsetOf(voter) <= offset && offset < partition.savedEndOf(voter))
+            .filter(voter -> firstOffsetOf(voter) <= offset && offset < savedEndOf.applyAsLong(voter))
             .toList();
     if (offset >= coveredOffset
         && offset < partition.lastCommitted().endOffset

@@ -130,6 +130,7 @@ public final class WatchedLog implements StoredLog {
   private void noteStart() {
     if (last.index > 0) {
       history.copies.holdsFrom(slot(), member(), log.startOffset());
+      history.copies.setCopying(member(), log.lacksRetainedData());
     }
   }
 
@@ -180,6 +181,7 @@ public final class WatchedLog implements StoredLog {
     }
     durable();
     log.reset(base, startOffset, snapshot);
+    history.copies.setCopying(member(), log.lacksRetainedData());
     history.copies.startedAgain(slot(), member(), startOffset, node);
     last = start;
     durable = start.upTo(0);
@@ -392,6 +394,7 @@ public final class WatchedLog implements StoredLog {
     if (compaction != null) {
       history.compaction.allow();
     }
+    noteStart(); // A spare that has copied its history may compact from now on.
     this.compaction = compaction;
     log.compact(compaction);
   }
