@@ -254,13 +254,16 @@ public final class Raft {
     if (voting.size() != 1) {
       return voting.isEmpty();
     }
+    long lacked = voting.getFirst().index();
+    return after.isMajority(voter -> !after.isSpare(voter) && isKnownToHold(voter, lacked));
+  }
+
+  /** Whether this leader knows that the member has fsynced all up to the index, and keeps it. */
+  public boolean isKnownToHold(long member, long index) {
     // A follower that is behind this log's base is about to give its own up for a snapshot.
-    long lacked = Math.max(voting.getFirst().index(), log.baseIndex());
-    return after.isMajority(
-        voter ->
-            !after.isSpare(voter)
-                && (voter != self || log.durableIndex() >= lacked)
-                && isSelfOrFollower(voter, follower -> follower.hasAllUpTo(lacked)));
+    long neededIndex = Math.max(index, log.baseIndex());
+    return (member != self || log.durableIndex() >= neededIndex)
+        && isSelfOrFollower(member, follower -> follower.hasAllUpTo(neededIndex));
   }
 
   /**

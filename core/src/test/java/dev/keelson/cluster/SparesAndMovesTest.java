@@ -175,7 +175,7 @@ class SparesAndMovesTest {
   }
 
   @Test
-  void noWholeLogIsDeletedWhileASpareVotes() {
+  void noWholeLogIsDeletedWhileASlotMayLackWhatTheSpareLacks() {
     var scene = new Scene(Simulation.setup(6));
     Simulation cluster = scene.cluster;
 
@@ -187,6 +187,24 @@ class SparesAndMovesTest {
     scene.dead.start();
     scene.expectWholeReplicas();
     assertThat(scene.cover.placementOf("scans").slotOf(scene.other.id())).isNull();
+  }
+
+  @Test
+  void soundNodeIsDrainedWhileAnotherStaysSlow() {
+    Simulation cluster = Simulation.ofNodes(7).withStreams("s", 14);
+    List<SimProducer> producers = load(cluster, 10);
+    cluster.runFor(seconds(10));
+    SimNode slow = cluster.followersOf("s0").getFirst();
+    SimNode sound = cluster.followersOf("s0").getLast();
+    slow.disk().setSyncNanos(seconds(2));
+    new Cover(cluster).awaitVotersOff(slow);
+
+    assertThat(cluster.submit(new Command.DrainNode(sound.id()))).isEqualTo(DONE);
+
+    Stories.awaitCoarsely(
+        cluster, "the drain", () -> cluster.metadata().partitionsOn(sound.id()) == 0);
+    new Cover(cluster).awaitVotersOff(slow, sound);
+    stopAndExpectAllSaved(cluster, producers);
   }
 
   @Test

@@ -68,7 +68,7 @@ final class Lineup {
   boolean isInPlace() {
     return now.members().stream().allMatch(this::isWanted)
         && areSlotsFilled()
-        && (assignment.leaving().isEmpty() || !doesSpareVote());
+        && (assignment.leaving().isEmpty() || !needsLeavingLogs());
   }
 
   /** Each has a whole member, which votes unless a spare is wanted in its place. */
@@ -80,8 +80,16 @@ final class Lineup {
                     .stream().anyMatch(member -> isIn(slot, member) && !now.isSpare(member)));
   }
 
-  private boolean doesSpareVote() {
-    return now.voters().stream().anyMatch(now::isSpare);
+  /** While a spare votes, no whole log goes until every slot has what the spare lacks. */
+  private boolean needsLeavingLogs() {
+    return now.spares().stream()
+        .filter(spare -> now.voters().contains(spare.member()))
+        .anyMatch(spare -> !assignment.slots().stream().allMatch(slot -> holds(slot, spare.index())));
+  }
+
+  private boolean holds(ReplicaSlot slot, long index) {
+    return now.members().stream()
+        .anyMatch(member -> isIn(slot, member) && raft.isKnownToHold(member, index));
   }
 
   /** Completes the swap or calls it off, which are both safe at any time. */
@@ -177,10 +185,9 @@ final class Lineup {
         .orElse(null);
   }
 
-  /** While a spare votes, a whole log that is being moved away is one of only three. */
   private boolean isStillNeeded(long learner, LongPredicate mayLeave) {
     return assignment.leaving().stream().anyMatch(slot -> isIn(slot, learner))
-        && (doesSpareVote() || !areSlotsFilled() || !mayLeave.test(learner));
+        && (needsLeavingLogs() || !areSlotsFilled() || !mayLeave.test(learner));
   }
 
   private Rank rankOf(long member) {

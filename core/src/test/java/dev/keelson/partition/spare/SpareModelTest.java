@@ -65,6 +65,7 @@ class SpareModelTest {
             Scope.of("ss", 5, 1, DELETIONS).withWipe(),
             Scope.of("ss", 5, 1).withRollback(),
             Scope.of("sw", 5, 1, RECOVERIES).withWipe(),
+            Scope.of("sw", 5, 1, DELETIONS).withWipe(),
             Scope.of("s", 5, 1, ABSENCE, DELETIONS).withRollback()));
   }
 

@@ -147,19 +147,30 @@ record SpareSteps(Scope scope, @Nullable Rule leftOut) {
         || !(isCommitted || leftOut == Rule.LOG_IS_DELETED_ONLY_AFTER_THE_COMMIT)) {
       return;
     }
-    boolean keepsWholeLogs =
-        (p.those(m -> p.get(m).isSpare()) & voters.all()) != 0
-            && leftOut != Rule.NO_WHOLE_LOG_IS_DELETED_WHILE_A_SPARE_VOTES;
     for (int i = 0; i < p.size(); i++) {
       int m = i;
       Member member = p.get(m);
       if (m != l
           && !voters.contains(m)
           && member.takesPart()
-          && (member.isSpare() || !keepsWholeLogs)) {
+          && (member.isSpare() || !isNeededBesideASpare(p, l, m))) {
         step.to(Promises.afterDeleting(p, m, voters), () -> nameOf(m) + " is deleted");
       }
     }
+  }
+
+  /** The leader believes a failed disk's last report, since it may not have heard of the fault. */
+  private boolean isNeededBesideASpare(Partition p, int l, int whole) {
+    long log = p.get(l).log();
+    int spares = p.those(m -> p.get(m).isSpare());
+    int voting = spares & Logs.voters(log).all();
+    if (voting == 0 || leftOut == Rule.THREE_LOGS_KEEP_WHAT_A_VOTING_SPARE_LACKS) {
+      return false;
+    }
+    int start = p.get(Integer.numberOfTrailingZeros(voting)).start();
+    int holders =
+        RaftSteps.acknowledging(p, l, start) | p.those(m -> Logs.shared(p.get(m).owed(), log) >= start);
+    return Integer.bitCount(holders & ~spares & ~(1 << whole)) < 3;
   }
 
   private void dropEntries(Partition p, int m, Step step) {
