@@ -108,6 +108,36 @@ class SparePolicyTest {
   }
 
   @Test
+  void nodeWithLittleFreeSpaceGetsNoSpare() {
+    start(Simulation.setup(6), 18);
+    cluster.nodes().forEach(node -> node.disk().setCapacityBytes(1L << 30));
+    cluster.node(2).disk().setCapacityBytes(100 << 20);
+    cluster.runFor(seconds(30));
+
+    cluster.node(6).cutPower();
+    cover.awaitVotersOff(cluster.node(6));
+
+    assertThat(cover.wanted()).isNotEmpty().noneMatch(spare -> spare.slot().node() == 2);
+  }
+
+  /** In a large cluster the controller has no link to most nodes, and sees no write of theirs. */
+  @Test
+  void frozenDiskFarFromTheControllerDisplacesOneThatIsALittleSlow() {
+    start(Simulation.setup(12), 24);
+    List<SimNode> last = cluster.nodes().reversed();
+    last.subList(1, 3).forEach(node -> node.disk().setSyncNanos(millis(40)));
+    cluster.await("their spares", () -> cluster.metadata().coveredNodes().size() == 2);
+    SimNode frozen = last.getFirst();
+    cluster.leaderOf(Cluster.CONTROLLER_PARTITION).cutFrom(frozen);
+    cluster.runFor(seconds(5));
+
+    frozen.disk().freeze();
+    cluster.runFor(seconds(5));
+
+    assertThat(cover.wanted()).anyMatch(spare -> spare.forNode() == frozen.id());
+  }
+
+  @Test
   void secondBadDiskCostsNothing() {
     start(Simulation.setup(4), 8);
     List<SimNode> followers = cluster.followersOf("s0");

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 
 /**
- * What a survey shows of the sizes of replicas. A node names only its largest, so each of its
+ * What a survey shows of the sizes of replicas, and of the room for more. A node names only its largest, so each of its
  * others is taken to have their mean size.
  */
 public final class ReplicaSizes {
@@ -16,6 +16,7 @@ public final class ReplicaSizes {
 
   private final Map<Long, Long> namedBytes = new HashMap<>();
   private final Map<Integer, Long> unnamedBytesByNode = new HashMap<>();
+  private final Map<Integer, Long> freeBytesByNode = new HashMap<>();
   private long totalBytes;
 
   private ReplicaSizes() {}
@@ -37,6 +38,7 @@ public final class ReplicaSizes {
       restBytes -= held.bytes();
     }
     unnamedBytesByNode.put(node, restBytes / Math.max(1, replicas - disk.largest().size()));
+    freeBytesByNode.put(node, disk.freeBytes());
     totalBytes += disk.storedBytes();
   }
 
@@ -50,6 +52,12 @@ public final class ReplicaSizes {
                 .filter(unnamedBytesByNode::containsKey)
                 .mapToLong(unnamedBytesByNode::get)
                 .max();
+  }
+
+  /** Empty if the node has not reported. */
+  public OptionalLong freeBytesOf(int node) {
+    Long bytes = freeBytesByNode.get(node);
+    return bytes == null ? OptionalLong.empty() : OptionalLong.of(bytes);
   }
 
   public long meanNodeBytes() {

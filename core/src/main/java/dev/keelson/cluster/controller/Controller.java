@@ -156,7 +156,7 @@ public final class Controller {
     log = new ControllerLog(loop, leadership, cache);
     placer = new Placer(node -> health.canTakeReplicas(node) && rollCall.isPresent(node));
     mover = new ReplicaMover(loop, health, placer, leaders, gossip::rosterOf, settings);
-    spares = new SparePolicy(loop, health, gossip);
+    spares = new SparePolicy(loop, health, gossip, mover::sizes);
     makesSpares = settings.makesSpares();
     balancer =
         new TrafficBalancer(loop, cache::metadata, survey::ask, health::canBePreferred, mover);

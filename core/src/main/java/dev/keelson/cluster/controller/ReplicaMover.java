@@ -139,6 +139,10 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     planned.add(move);
   }
 
+  ReplicaSizes sizes() {
+    return sizes;
+  }
+
   @Override
   public void onSizes(ReplicaSizes surveyed) {
     sizes = surveyed;

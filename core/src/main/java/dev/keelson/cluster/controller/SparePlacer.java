@@ -1,5 +1,6 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.balance.ReplicaSizes;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
@@ -27,13 +28,15 @@ final class SparePlacer {
 
   private final Metadata metadata;
   private final NodeTroubles troubles;
+  private final ReplicaSizes sizes;
   private final Racks racks;
   private final Capacity capacity;
   private final Map<Integer, Set<Integer>> coReplicas = new HashMap<>();
   private final Int2IntCounterMap spares = new Int2IntCounterMap(0);
   private final Map<Need, List<Integer>> candidates = new HashMap<>();
 
-  SparePlacer(MetadataDelta delta, NodeTroubles troubles) {
+  SparePlacer(MetadataDelta delta, NodeTroubles troubles, ReplicaSizes sizes) {
+    this.sizes = sizes;
     metadata = delta.committed();
     this.troubles = troubles;
     racks = new Racks(metadata.nodes());
@@ -69,6 +72,8 @@ final class SparePlacer {
       metadata.shapes().forEach(this::count);
     }
     Node old = metadata.node(forNode);
+    long enoughBytes = medianFreeBytes(nodes) / 2;
+    nodes = preferring(nodes, node -> sizes.freeBytesOf(node.id()).orElse(enoughBytes) >= enoughBytes);
     nodes = preferring(nodes, node -> old != null && node.rack().equals(old.rack()));
     nodes = preferring(nodes, node -> troubles.isBeyondDoubt(node.id()));
     return nodes.stream()
@@ -77,6 +82,12 @@ final class SparePlacer {
             Comparator.comparingLong((Integer id) -> newLinks(id, forNode, voters))
                 .thenComparingInt(metadata::partitionsOn))
         .toList();
+  }
+
+  /** A spare grows for as long as the fault lasts, and a full node fails all its partitions. */
+  private long medianFreeBytes(List<Node> nodes) {
+    long[] known = nodes.stream().flatMapToLong(node -> sizes.freeBytesOf(node.id()).stream()).sorted().toArray();
+    return known.length == 0 ? 0 : known[known.length / 2];
   }
 
   private static List<Node> preferring(List<Node> nodes, Predicate<Node> isBetter) {

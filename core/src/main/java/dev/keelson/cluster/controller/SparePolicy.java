@@ -1,6 +1,7 @@
 package dev.keelson.cluster.controller;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.balance.ReplicaSizes;
 import dev.keelson.cluster.gossip.LeaderGossip;
 import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.metadata.Change;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,10 +47,9 @@ final class SparePolicy {
   private static final int VISITS_PER_CHECK = 4_096;
 
   // Each change makes a replica and several Raft commits, beside the publishes. So a round's
-  // changes
-  // are spread over some seconds, apart from those of partitions whose publishes already wait.
+  // changes are spread over some seconds, apart from those of partitions whose publishes wait.
   private static final int CHECKS_PER_ROUND = 14;
-  private static final int FEWEST_CHANGES_PER_CHECK = 2;
+  private static final int FEWEST_CHANGES_PER_CHECK = 8;
   private static final int MOST_CHANGES_PER_CHECK = 96;
 
   private static final int FEWEST_REPLICAS = 3;
@@ -59,6 +60,7 @@ final class SparePolicy {
   private final Loop loop;
   private final NodeHealth health;
   private final LeaderGossip leaders;
+  private final Supplier<ReplicaSizes> sizes;
   private final NodeTroubles troubles;
   private final Lags lags;
 
@@ -71,7 +73,8 @@ final class SparePolicy {
   private long checkAtNanos;
   private int knownSpares;
 
-  SparePolicy(Loop loop, NodeHealth health, LeaderGossip leaders) {
+  SparePolicy(Loop loop, NodeHealth health, LeaderGossip leaders, Supplier<ReplicaSizes> sizes) {
+    this.sizes = sizes;
     this.loop = loop;
     this.health = health;
     this.leaders = leaders;
@@ -122,7 +125,7 @@ final class SparePolicy {
   }
 
   private int visitSome(MetadataDelta delta) {
-    var placer = new SparePlacer(delta, troubles);
+    var placer = new SparePlacer(delta, troubles, sizes.get());
     int changes = 0;
     int unhurried = 0;
     for (int i = 0;

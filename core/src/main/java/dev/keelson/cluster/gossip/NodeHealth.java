@@ -61,6 +61,10 @@ public final class NodeHealth {
   private static final long FULL_NANOS = Nanos.seconds(30);
 
   private static final long STALLED_WRITE_NANOS = Nanos.millis(500);
+
+  /** So that a disk which stalls now and then does not tell every node of each stall. */
+  private static final long STALL_LASTS_NANOS = Nanos.seconds(5);
+
   private static final long FLOOD_GAP_NANOS = Nanos.millis(10);
   private static final int MAX_NODES = 100_000;
   private static final Fitness[] FITNESSES = Fitness.values();
@@ -72,8 +76,9 @@ public final class NodeHealth {
       Fitness fitness,
       boolean keepsMovesWaiting,
       boolean refusesClients,
-      boolean isSlow) {
-    static final Status UNHEARD = new Status(0, false, Fitness.FIT, false, false, false);
+      boolean isSlow,
+      boolean hasStalled) {
+    static final Status UNHEARD = new Status(0, false, Fitness.FIT, false, false, false, false);
 
     static Status read(Decoder in) {
       return in.end(
@@ -83,12 +88,13 @@ public final class NodeHealth {
               in.constant(FITNESSES),
               in.tagged(1, in::flag, false),
               in.tagged(2, in::flag, false),
-              in.tagged(3, in::flag, false)));
+              in.tagged(3, in::flag, false),
+              in.tagged(4, in::flag, false)));
     }
 
     Status with(long newSequence, boolean isSuspected) {
       return new Status(
-          newSequence, isSuspected, fitness, keepsMovesWaiting, refusesClients, isSlow);
+          newSequence, isSuspected, fitness, keepsMovesWaiting, refusesClients, isSlow, hasStalled);
     }
 
     boolean supersedes(Status other) {
@@ -111,6 +117,7 @@ public final class NodeHealth {
   private final Set<Integer> unsent = new TreeSet<>();
   private volatile AwakeClock awakeClock = new AwakeClock(0, 0);
   private long refusesClientsUntilNanos;
+  private long stalledUntilNanos;
 
   NodeHealth(Loop loop, Peers peers, GossipPeers gossipPeers, MetadataCache cache) {
     this.loop = loop;
@@ -188,6 +195,14 @@ public final class NodeHealth {
   }
 
   /**
+   * Whether the disk is slow, and a write has lately taken half a second. Unlike {@link
+   * #hasStalledWrite}, this needs no link to the node.
+   */
+  public boolean hasStalled(int node) {
+    return statusOf(node).hasStalled();
+  }
+
+  /**
    * Whether new partitions may be placed on the node. A slow disk does not prevent that: slowness
    * passes, and meanwhile the partition layer moves leadership elsewhere.
    */
@@ -239,6 +254,9 @@ public final class NodeHealth {
     Status own = statusOf(peers.self());
     // An older node would echo the status without this field, which this node would then refute.
     boolean isSlow = disk.isSlow() && cache.metadata().isOn(Feature.SPARES);
+    if (disk.shownFitness() == Fitness.SLOW && disk.latencyNanos() >= STALLED_WRITE_NANOS) {
+      stalledUntilNanos = loop.nanos() + STALL_LASTS_NANOS;
+    }
     var now =
         new Status(
             own.sequence(),
@@ -246,7 +264,8 @@ public final class NodeHealth {
             disk.fitness(),
             keepsMovesWaiting,
             loop.nanos() < refusesClientsUntilNanos,
-            isSlow);
+            isSlow,
+            cache.metadata().isOn(Feature.SPARES) && loop.nanos() < stalledUntilNanos);
     if (!now.equals(own)) {
       put(peers.self(), now.with(own.sequence() + 1, false));
     }
@@ -366,6 +385,7 @@ public final class NodeHealth {
           .ignorable(1, status.keepsMovesWaiting(), false, out::flag)
           .ignorable(2, status.refusesClients(), false, out::flag)
           .ignorable(3, status.isSlow(), false, out::flag)
+          .ignorable(4, status.hasStalled(), false, out::flag)
           .end();
     }
     return out.end().written();
