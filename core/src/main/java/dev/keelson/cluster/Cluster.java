@@ -108,6 +108,9 @@ public interface Cluster {
    */
   List<Integer> neighbours();
 
+  /** The nodes to which this one has a link that is up. */
+  List<Integer> linkedNodes();
+
   /** Runs {@code listener} after each change to the metadata. */
   void onChange(Runnable listener);
 

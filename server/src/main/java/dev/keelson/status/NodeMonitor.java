@@ -302,7 +302,8 @@ public final class NodeMonitor {
             all,
             publishes.usualLongestWaitMillis(),
             status.waiting().awaiting() > 0 ? cluster.recoveries().doubtedStart() : "",
-            mqttRules);
+            mqttRules,
+            cluster.linkedNodes());
     staleAtNanos =
         loop.nanos() + Math.max(FRESH_NANOS, replicas().size() * FRESH_NANOS_PER_REPLICA);
     return report;

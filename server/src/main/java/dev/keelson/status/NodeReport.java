@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitMillis see {@link PublishStats#usualLongestWaitMillis}
  * @param doubtedStart see {@link dev.keelson.cluster.Recoveries#doubtedStart}
  * @param mqttRules the digest of the node's rules, or null if it does not listen for MQTT
+ * @param linkedNodes null from a node of 0.5.0
  */
 record NodeReport(
     NodeStatus status,
@@ -35,11 +36,12 @@ record NodeReport(
     List<Notice> notices,
     long waitMillis,
     String doubtedStart,
-    @Nullable Long mqttRules) {
+    @Nullable Long mqttRules,
+    @Nullable List<Integer> linkedNodes) {
   private static final int NOTICES_TAG = 7;
 
   NodeReport(NodeStatus status, DurationHistogram latencies, String divergence) {
-    this(status, latencies, divergence, List.of(), 0, "", null);
+    this(status, latencies, divergence, List.of(), 0, "", null, null);
   }
 
   /** What the nodes have to say, and what shows only when their reports are compared. */
@@ -104,6 +106,7 @@ record NodeReport(
         status.replicasByNode(),
         Map.<Integer, ReplicaTally>of(),
         all -> out.list(all.entrySet(), each -> each.getValue().write(out.number(each.getKey()))));
+    out.ignorable(62, linkedNodes, null, nodes -> out.list(nodes, node -> out.number(node)));
     return out.end().written();
   }
 
@@ -149,6 +152,7 @@ record NodeReport(
             61, () -> in.list(() -> Map.entry(in.integer(), ReplicaTally.read(in))), List.of());
     var replicasByNode = new TreeMap<Integer, ReplicaTally>();
     tallies.forEach(each -> replicasByNode.put(each.getKey(), each.getValue()));
+    List<Integer> linkedNodes = in.tagged(62, () -> in.list(in::integer));
     in.end();
     return new NodeReport(
         new NodeStatus(
@@ -172,7 +176,8 @@ record NodeReport(
         notices,
         waitMillis,
         doubtedStart,
-        mqttRules);
+        mqttRules,
+        linkedNodes);
   }
 
   private static void write(Encoder out, Event event) {

@@ -9,6 +9,7 @@ import dev.keelson.partition.ReplicaStatus.Pace;
 import dev.keelson.status.streams.ExposedStreams;
 import dev.keelson.status.streams.StreamView;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ final class StopJudge {
     FULL("has a full disk", "have full disks"),
     SLOW("has a slow disk", "have slow disks"),
     SICK("is sick", "are sick"),
+    UNLINKED("has no link to another replica", "have no link to another replica"),
     BEHIND("has yet to catch up", "have yet to catch up");
 
     private final String one;
@@ -48,6 +50,7 @@ final class StopJudge {
   private final int stopped;
   private final boolean allowsFewReplicas;
   private final Map<Integer, NodeStatus.Disk> disks = new HashMap<>();
+  private final Map<Integer, List<Integer>> linkedNodes = new HashMap<>();
   private final Map<Flaw, Set<Integer>> flawedNodes = new EnumMap<>(Flaw.class);
   private final Set<Integer> earlierLeaders = new TreeSet<>();
   private int partitions;
@@ -60,7 +63,12 @@ final class StopJudge {
   StopJudge(int stopped, boolean allowsFewReplicas, List<NodeReport> reports) {
     this.stopped = stopped;
     this.allowsFewReplicas = allowsFewReplicas;
-    reports.forEach(report -> disks.put(report.status().node(), report.status().disk()));
+    for (NodeReport report : reports) {
+      disks.put(report.status().node(), report.status().disk());
+      if (report.linkedNodes() != null) {
+        linkedNodes.put(report.status().node(), report.linkedNodes());
+      }
+    }
   }
 
   /**
@@ -113,7 +121,25 @@ final class StopJudge {
       flaws.compute(follower.node(), (_, _) -> flawOf(follower, gossipedBehind));
     }
     flaws.remove(stopped);
+    if (led.leader() == stopped) {
+      outOfSuccessorsReach(led, flaws.keySet()).forEach(node -> flaws.put(node, Flaw.UNLINKED));
+    }
     return flaws;
+  }
+
+  /** The leader's links say nothing of those among its followers, which the next leader needs. */
+  private List<Integer> outOfSuccessorsReach(ReplicaStatus led, Set<Integer> flawed) {
+    List<Integer> sound =
+        led.followers().stream().map(Follower::node).filter(node -> !flawed.contains(node)).toList();
+    return sound.stream()
+        .map(next -> sound.stream().filter(node -> lacksLink(next, node) || lacksLink(node, next)).toList())
+        .min(Comparator.comparingInt(List::size))
+        .orElse(List.of());
+  }
+
+  private boolean lacksLink(int from, int to) {
+    List<Integer> linked = linkedNodes.get(from);
+    return from != to && linked != null && !linked.contains(to);
   }
 
   private @Nullable Flaw flawOf(Follower follower, List<Integer> gossipedBehind) {

@@ -159,6 +159,11 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
+  public List<Integer> linkedNodes() {
+    return neighbours();
+  }
+
+  @Override
   public void onChange(Runnable listener) {
     changeListeners.add(listener);
   }

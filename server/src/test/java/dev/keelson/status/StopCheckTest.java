@@ -4,12 +4,15 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A replica that could not carry a commit counts as missing, in the verdict and the check. */
@@ -34,6 +37,23 @@ class StopCheckTest {
     cluster.runFor(seconds(60));
 
     assertThat(check(1)).startsWith("false");
+  }
+
+  /** Node 1 leads the stream and the controller, so no leader sees the broken link. */
+  @Test
+  void aLeaderWhoseFollowersHaveNoLinkIsNotSafeToStop() {
+    var topic = new NewTopic("s", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)));
+    cluster = Simulation.ofNodes(3).withTopics(List.of(topic));
+    http = new SimHttp(cluster);
+    cluster.runFor(seconds(10));
+    cluster.node(2).cutFrom(cluster.node(3));
+    cluster.runFor(seconds(5));
+
+    assertThat(check(1))
+        .isEqualTo(
+            "false: its 2 partitions would have no sound majority without it; node 3 has no link"
+                + " to another replica");
+    assertThat(check(2)).startsWith("true");
   }
 
   @Test

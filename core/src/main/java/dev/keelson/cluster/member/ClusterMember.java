@@ -313,6 +313,11 @@ public final class ClusterMember implements Cluster {
   }
 
   @Override
+  public List<Integer> linkedNodes() {
+    return peers.up();
+  }
+
+  @Override
   public void onChange(Runnable listener) {
     cache.onChange(_ -> listener.run());
   }
