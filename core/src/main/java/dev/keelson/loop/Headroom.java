@@ -31,6 +31,9 @@ public final class Headroom {
 
   public final Pace scrub = new Pace(4e6, false);
 
+  /** Handing off the partitions of a slow disk, each of which counts as so many bytes. */
+  public final Pace handOffs = new Pace(8e6, false);
+
   private final List<Pace> paces = List.of(sending, receiving, replay, scrub);
   private final LongAdder publishes = new LongAdder();
   private final LongAdder squaredMicros = new LongAdder();
@@ -67,7 +70,7 @@ public final class Headroom {
     boolean areLate =
         waitNanos > Math.max((double) ALWAYS_ALLOWED_NANOS, TIMES_USUAL_WAIT * usualWaitNanos);
     // A longer wait becomes the usual one only while all background work is at its slowest.
-    quietTicks = paces.stream().allMatch(Pace::isQuiet) ? quietTicks + 1 : 0;
+    quietTicks = paces.stream().allMatch(Pace::isQuiet) && !handOffs.isInUse() ? quietTicks + 1 : 0;
     boolean isQuiet = quietTicks > DRAINING_TICKS;
     boolean mayBeDraining = areLate && quietTicks > 0 && !isQuiet;
     if (count > 0 && !mayBeDraining) {
@@ -78,6 +81,7 @@ public final class Headroom {
       usualWaitNanos = isQuiet ? levelNanos : Math.min(usualWaitNanos, levelNanos);
     }
     paces.forEach(pace -> pace.adjust(nowNanos, areLate, isDiskBehind));
+    handOffs.adjust(nowNanos, areLate, false);
     isCatchingUp = sending.isInUse() || receiving.isInUse();
   }
 }

@@ -103,6 +103,10 @@ final class Shard {
   private static final int TICKS_PER_SETTLED_REPORT = 40;
   private static final int TICKS_PER_CLEANUP_REVIEW = 8;
   private static final int TICKS_PER_BUSY_REVIEW = 4;
+  private static final int CLEANUP_REVIEWS_PER_REST = 5;
+
+  /** A slow node looks for leaders to hand off among so many of its replicas at each tick. */
+  private static final int REPLICAS_PER_LOOK = 256;
 
   /** A shard that has more replicas than this allows takes longer to get round them. */
   private static final int MAX_CLEANUP_REVIEWS_PER_TICK = 16;
@@ -153,6 +157,9 @@ final class Shard {
 
   private int seenWithoutTransactions;
   private final EndingsRoom endings;
+  private long cleanupRounds;
+  private int handOffTurn;
+  private boolean isHandingOffInTurns;
   private boolean anyFull;
 
   /** Whether this node is well, so that steady leaders may leave out ticks. */
@@ -444,7 +451,9 @@ final class Shard {
     anyFull = quorum.isAnyDiskFull();
     boolean isWell = !anyFull && links.health().fitness().canLead();
     mayLeaveOutTicks = isWell && links.mayCommitAll();
-    if (!isWell) {
+    isHandingOffInTurns = !anyFull && balancer.hasTimeToHandOff();
+    int turns = isHandingOffInTurns ? offerSomeLeaders() : 0;
+    if (!isWell && !isHandingOffInTurns) {
       wakeLeaders();
     }
     if (hasFollowerReads && !LocalFollower.isFit(links.health())) {
@@ -455,7 +464,7 @@ final class Shard {
     for (int i = 0; i < active.due().size(); i++) {
       active.due().get(i).tick();
     }
-    balancer.tick(toBalance, active.ticksPerRotation());
+    balancer.tick(toBalance, isHandingOffInTurns ? turns : active.ticksPerRotation());
     toBalance.clear();
     produce.tick(node.isCutOff.getAsBoolean());
     replication.tick();
@@ -471,6 +480,22 @@ final class Shard {
     }
   }
 
+  /** Offers the balancer one part of the leaders, and returns into how many they are divided. */
+  private int offerSomeLeaders() {
+    int replicas = all.size() * loop.loops().shards().size();
+    int turns = Math.clamp(replicas / REPLICAS_PER_LOOK, 1, TICKS_PER_RECONFIGURATION);
+    handOffTurn = (handOffTurn + 1) % turns;
+    for (int i = handOffTurn; i < all.size(); i += turns) {
+      Hosted hosted = all.get(i);
+      if (hosted.replica.raft().isLeader()) {
+        active.wake(hosted);
+        hosted.catchUpOnLinks();
+        toBalance.add(hosted.replica);
+      }
+    }
+    return turns;
+  }
+
   /** Messages expire while their partition sleeps, so every replica has its turn at this. */
   private void reviewSomeCleanups() {
     int turns =
@@ -479,6 +504,7 @@ final class Shard {
     if (cleanupTurn == 0) {
       withoutTransactions = seenWithoutTransactions;
       seenWithoutTransactions = 0;
+      cleanupRounds++;
     }
     for (int i = cleanupTurn; i < all.size(); i += turns) {
       all.get(i).cleanup.review();
@@ -491,6 +517,9 @@ final class Shard {
       }
       shareAborts(all.get(i));
       repairs.lookForHole(replica);
+      if ((cleanupRounds + i / turns) % CLEANUP_REVIEWS_PER_REST == 0) {
+        all.get(i).reviewIfResting();
+      }
     }
   }
 
@@ -586,7 +615,23 @@ final class Shard {
           && !replica.isInDoubt()
           && appender.isQuiet()
           && (!replica.raft().isLeader()
-              || (seal.isSettled() && Reconfiguration.isSettled(replica, links)));
+              || (seal.isSettled() && maySleepAsLeader()));
+    }
+
+    private boolean maySleepAsLeader() {
+      return mayNeedBalancing
+          ? Reconfiguration.isSettled(replica, links)
+          : Reconfiguration.isAtRest(replica, links);
+    }
+
+    /** Nothing wakes a leader when a peer's disk recovers, or its spare becomes whole. */
+    void reviewIfResting() {
+      if (!isAwake() && replica.raft().isLeader() && !Reconfiguration.isSettled(replica, links)) {
+        reconfigure(false);
+        if (balancer.mayAct(replica)) {
+          onActivity();
+        }
+      }
     }
 
     @Override
@@ -694,21 +739,20 @@ final class Shard {
       appender.tick();
       if (replica.raft().isLeader()) {
         // A busy leader stays awake, and Raft measures its followers only this often anyway.
-        if (busyTicksLeft == 0
-            || mayNeedBalancing
+        if ((busyTicksLeft == 0 && replica.raft().isQuiet())
             || reportedRoster == null
-            || !links.health().fitness().canLead()
+            || (!isHandingOffInTurns && (mayNeedBalancing || !links.health().fitness().canLead()))
             || active.hasPeriodEnded(this, TICKS_PER_BUSY_REVIEW)) {
           reportRoster();
           mayNeedBalancing = balancer.mayAct(replica);
         }
         if (active.hasPeriodEnded(this, TICKS_PER_RECONFIGURATION)) {
           boolean reportDue = active.hasPeriodEnded(this, TICKS_PER_SETTLED_REPORT);
-          if (reportDue || !Reconfiguration.isSettled(replica, links)) {
+          if (reportDue || !Reconfiguration.isAtRest(replica, links)) {
             reconfigure(reportDue);
           }
         }
-        if (mayNeedBalancing) {
+        if (mayNeedBalancing && !isHandingOffInTurns) {
           toBalance.add(replica);
         }
       }

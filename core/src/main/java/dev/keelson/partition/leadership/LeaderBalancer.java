@@ -5,7 +5,9 @@ import static dev.keelson.partition.replica.QuorumHealth.STUCK_NANOS;
 import static dev.keelson.partition.replica.QuorumHealth.STUCK_WHILE_BUSY_NANOS;
 import static dev.keelson.partition.replica.QuorumHealth.isWell;
 
+import dev.keelson.loop.Headroom;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.Pace;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
@@ -88,6 +90,13 @@ public final class LeaderBalancer {
 
   private static final long BETWEEN_YIELDS_NANOS = Nanos.seconds(5);
   private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
+
+  /** However late the publishes are, a slow disk's hand-offs take no longer. */
+  private static final long HAND_OFF_AT_LATEST_NANOS = Nanos.seconds(12);
+
+  /** At its slowest, {@link Headroom#handOffs} then allows 80 a second. */
+  private static final long BYTES_PER_HAND_OFF = 100_000;
+
   private static final long FEWEST_TICKS_TO_HAND_OFF = 8;
 
   // How long a sick leader waits for a successor, before it withdraws instead. Unless packets are
@@ -233,14 +242,36 @@ public final class LeaderBalancer {
       }
     }
     movable.sort(QUIETEST_FIRST);
+    long leaders = (long) led.size() * ticksPerRotation;
     long allowance =
         own.canLead()
             ? 1 + (long) movable.size() * ticksPerRotation / WAITING_PER_HAND_BACK
-            : handOffsDue((long) led.size() * ticksPerRotation, movable);
+            : handOffsDue(leaders, movable);
     allowance = Math.min(allowance, maxElectionsAtOnce());
-    for (int i = 0; i < movable.size() && allowance > 0; i++) {
-      allowance -= tryTransfer(movable.get(i), own) ? 1 : 0;
+    long unpaced = hasTimeToHandOff() ? handOffsOverdue(leaders) : allowance;
+    Pace pace = loop.loops().headroom().handOffs;
+    for (int i = 0, done = 0; i < movable.size() && done < allowance; i++) {
+      boolean isPaced = done >= unpaced;
+      if (isPaced && pace.delayNanos(loop.nanos()) >= Links.TICK_NANOS) {
+        break;
+      } else if (tryTransfer(movable.get(i), own)) {
+        done++;
+        pace.spend(isPaced ? BYTES_PER_HAND_OFF : 0, loop.nanos());
+      }
     }
+  }
+
+  /** Commits do not need a slow leader's disk, for as long as it has memory to write into. */
+  public boolean hasTimeToHandOff() {
+    return links.health().fitness() == Fitness.SLOW
+        && links.sickness() == null
+        && !links.health().isMemoryShort();
+  }
+
+  /** How many must go in this tick, whatever that costs the publishes. */
+  private long handOffsOverdue(long leaders) {
+    long leftNanos = couldLeadAtNanos + HAND_OFF_AT_LATEST_NANOS - loop.nanos();
+    return leaders / Math.max(FEWEST_TICKS_TO_HAND_OFF, leftNanos / Links.TICK_NANOS);
   }
 
   /** False if {@link #tick} would do nothing for this leader. */

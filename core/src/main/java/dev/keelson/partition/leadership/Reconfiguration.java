@@ -11,6 +11,7 @@ import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -91,17 +92,48 @@ public final class Reconfiguration {
    */
   public static boolean isSettled(Replica replica, LoopLinks links) {
     Assignment assignment = replica.assignment();
-    Membership now = replica.raft().membership();
     return assignment != null
-        && !assignment.moving()
         && assignment.spares().isEmpty()
-        && now.spares().isEmpty()
         && (assignment.slots().getFirst().node() == links.self()
             || !links.isUp(assignment.slots().getFirst().node()))
-        && now.learners().isEmpty()
-        && now.voters().size() == assignment.slots().size()
-        && !now.swapping()
-        && new Reconfiguration(replica, assignment, links).allSlotsVote();
+        && isAtRest(replica, links);
+  }
+
+  /**
+   * Whether the membership is what the assignment asks for while a node is bad: the wanted spares
+   * vote, and the leader may be in any slot. It may stay so for hours, and no next step is urgent.
+   */
+  public static boolean isAtRest(Replica replica, LoopLinks links) {
+    Assignment assignment = replica.assignment();
+    Membership now = replica.raft().membership();
+    if (assignment == null
+        || assignment.moving()
+        || now.swapping()
+        || now.voters().size() != assignment.slots().size()
+        || now.learners().size() != assignment.spares().size()) {
+      return false;
+    }
+    return assignment.spares().isEmpty()
+        ? now.spares().isEmpty() && allVote(assignment.slots(), now, links)
+        : assignment.spares().stream().allMatch(spare -> votesIn(spare.slot(), now, links));
+  }
+
+  private static boolean allVote(List<ReplicaSlot> slots, Membership members, LoopLinks links) {
+    for (ReplicaSlot slot : slots) {
+      if (!votesIn(slot, members, links)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean votesIn(ReplicaSlot slot, Membership members, LoopLinks links) {
+    for (long voter : members.voters()) {
+      if (isIn(slot, voter, links)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean advance(
@@ -279,11 +311,7 @@ public final class Reconfiguration {
   }
 
   private boolean allSlotsVote() {
-    return assignment.slots().stream().allMatch(slot -> hasVoterOn(slot.node()));
-  }
-
-  private boolean hasVoterOn(int node) {
-    return now.voters().stream().anyMatch(voter -> nodeOf(voter) == node && hasSlot(voter));
+    return allVote(assignment.slots(), now, links);
   }
 
   private static boolean sameNode(long member, long other) {
