@@ -1,21 +1,17 @@
 package dev.keelson.cli.bench;
 
-import dev.keelson.bench.Testbed;
 import dev.keelson.bench.starved.StarvedBench;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -56,19 +52,9 @@ final class BenchStarvedCommand implements Callable<Integer> {
       description = "Another installation's bin/keelson, to run the nodes.")
   Path launcher = LocalCluster.launcher();
 
-  @Option(
-      names = "--under",
-      paramLabel = "DIR",
-      description = "Where the nodes keep their data until the end.")
-  Path dataParent = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(names = "--logs", paramLabel = "DIR", description = "Save the nodes' logs here.")
-  @Nullable Path logs;
+  @Mixin DrillCluster local = new DrillCluster();
 
   @Mixin BenchOutput output = new BenchOutput();
-
-  @Parameters(paramLabel = "SERVER_OPTION", description = "After --, options for the nodes.")
-  List<String> serverOptions = List.of();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -79,22 +65,17 @@ final class BenchStarvedCommand implements Callable<Integer> {
     } else if (!Files.isExecutable(launcher)) {
       throw new CommandFailure(launcher + " is no program. Give an installation's bin/keelson.");
     }
-    var plan = Testbed.nodes(nodes, 2).under(dataParent);
-    try (LocalCluster cluster = plan.flags(serverOptions.toArray(String[]::new)).build()) {
-      cluster.nodes().forEach(node -> node.install(launcher.toAbsolutePath()));
-      cluster.startAll();
-      try {
-        var bench = new StarvedBench(cluster, rounds, windowSeconds, rate, seed);
-        var outcome = bench.run(spec.commandLine().getErr()::println);
-        int status = output.deliver(outcome.result());
-        // Beside JSON, the words go where they will not be parsed.
-        var words = output.json ? spec.commandLine().getErr() : spec.commandLine().getOut();
-        words.println("\n" + outcome.report());
-        words.flush();
-        return status;
-      } finally {
-        BenchCommand.saveLogs(cluster, logs);
-      }
-    }
+    return local.run(local.plan(nodes), launcher, this::measure);
+  }
+
+  private int measure(LocalCluster cluster) throws IOException, InterruptedException {
+    var bench = new StarvedBench(cluster, rounds, windowSeconds, rate, seed);
+    var outcome = bench.run(spec.commandLine().getErr()::println);
+    int status = output.deliver(outcome.result());
+    // Beside JSON, the words go where they will not be parsed.
+    var words = output.json ? spec.commandLine().getErr() : spec.commandLine().getOut();
+    words.println("\n" + outcome.report());
+    words.flush();
+    return status;
   }
 }

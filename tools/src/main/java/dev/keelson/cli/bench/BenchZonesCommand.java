@@ -1,21 +1,16 @@
 package dev.keelson.cli.bench;
 
-import dev.keelson.bench.Testbed;
 import dev.keelson.bench.ZoneDrill;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.Workload;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -43,19 +38,9 @@ final class BenchZonesCommand implements Callable<Integer> {
       description = "How long the load lasts, and so the drill at most (default: 70).")
   int seconds = 70;
 
-  @Option(
-      names = "--under",
-      paramLabel = "DIR",
-      description = "Where the nodes keep their data until the end.")
-  Path dataParent = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(names = "--logs", paramLabel = "DIR", description = "Save the nodes' logs here.")
-  @Nullable Path logs;
+  @Mixin DrillCluster local = new DrillCluster();
 
   @Mixin BenchOutput output = new BenchOutput();
-
-  @Parameters(paramLabel = "SERVER_OPTION", description = "After --, options for the nodes.")
-  List<String> serverOptions = List.of();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -73,16 +58,14 @@ final class BenchZonesCommand implements Callable<Integer> {
             seconds,
             Workload.Sizes.USUAL,
             Workload.Bursts.NONE);
-    var plan = Testbed.nodes(nodes, 2).racks(ZoneDrill.ZONES).under(dataParent);
-    try (LocalCluster cluster = plan.flags(serverOptions.toArray(String[]::new)).start()) {
-      try {
-        var drill = new ZoneDrill(cluster, workload, spec.commandLine().getErr()::println);
-        Result result = drill.run();
-        drill.timeline().forEach(spec.commandLine().getErr()::println);
-        return output.deliver(result);
-      } finally {
-        BenchCommand.saveLogs(cluster, logs);
-      }
-    }
+    return local.run(
+        local.plan(nodes).racks(ZoneDrill.ZONES),
+        LocalCluster.launcher(),
+        cluster -> {
+          var drill = new ZoneDrill(cluster, workload, spec.commandLine().getErr()::println);
+          Result result = drill.run();
+          drill.timeline().forEach(spec.commandLine().getErr()::println);
+          return output.deliver(result);
+        });
   }
 }
