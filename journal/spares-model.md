@@ -65,7 +65,7 @@ None breaks a promise. Those with a † run only under `bin/search-models`, and 
 | **A spare that is made while a node is out shuts that node out from its start.** | See below. |
 | The metadata names each spare before it joins. A log is deleted only once a membership without it is committed. | A rebooted replica does not ask D; or the old replica is deleted while its copies still count. |
 | **A spare that went back to before it was made starts again where it did,** and no later. | What A and D saved since its start is only on A. |
-| **While a spare votes, no whole log is deleted.** | D replaces C, B's disk is wiped, and C is deleted. The history is on A alone. |
+| **While a spare votes, a whole log is deleted only if three others have what the spare lacks.** | D replaces C, B's disk is wiped, and C is deleted. The history is on A alone. |
 | A recovery goes on from the best log, takes no spare for a whole one, and keeps what only a spare or a learner has. | A silent gap; dropped messages. |
 
 ## What the search changed
@@ -92,6 +92,7 @@ Another model tried to refute this one. It widened four steps (a leading spare c
 
 - **To delete the old replica can leave one real copy.** D replaces C, B's disk is wiped or goes back, and C is deleted. The history is then on A alone, where without a spare it would be on A and C. Promise 1 misses that, since a failed disk counts for what it held.
   So one more rule is needed: **while a spare votes, no whole log is deleted,** by a drain or a removal either. Promise 6 is for that, and is little more than the rule again.
+  That kept a sound node's drain waiting beside a slow disk. So a log may now go once three others are known to have what the spare lacks, and a slow learner can be one of them. The counts above are from before that change.
 - **"In their present incarnations" was not shown to be needed.** I guessed that it was not, since a disk that goes back just after the swap does the same harm. So I let the leader believe any old report, and the search refuted me in 15 steps.
   An old report is harmless only until the rebooted replica has compared logs, since its floor then covers whatever was done on its word.
 - **The second half of promise 5 could not fail while all the rules held.** A recovery that always chose an empty log passed too. The promise now has a third part, searched with two terms at most.

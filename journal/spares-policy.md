@@ -10,7 +10,7 @@ The only stored state is each placement's spares, so a new controller needs noth
 
 | question | answer | why |
 |---|---|---|
-| When is a node bad? | Down for 1.5 s, or slow or sick for 1 s, after gossip says so. A replica is far behind 4 s after its leader says that it lags. | The second lets the other nodes report, if all are slow. |
+| When is a node bad? | Down for 1.5 s, or slow or sick for 1 s, after gossip says so. A disk that has stalled for half a second beside quick peers is bad at once. A replica is far behind 4 s after its leader says that it lags. | The second lets the other nodes report, if all are slow. |
 | Which partitions get a spare? | Those with no slack: one bad replica of three, or two of five. Not hidden ones, nor those without a majority. | |
 | When is none made? | When most nodes are unwell, or more lag than may be covered. For a node that has not been heard of in the 30 s since a restart. | These are overloads and mass starts. |
 | Which nodes are covered? | Two, or a tenth. A node counts only once it has a spare. A dead or frozen one displaces a slow one. | The nodes of a lost rack can get no spares, and would otherwise keep them from a slow disk elsewhere. |
@@ -30,7 +30,7 @@ The only stored state is each placement's spares, so a new controller needs noth
   | all at once | 25.4 ms | 46.9 ms |
   | spread over 14 checks, which is 3.5 s | 13.4 ms | |
 
-  So a round's changes are spread, up to 96 at a check. Partitions with two bad replicas go first and are not spread, since their publishes already wait.
+  So a round's changes are spread, from 8 to 96 at a check. Partitions with two bad replicas go first and are not spread, since their publishes already wait.
 - **Letting the controller release a spare by health alone,** and leaving the catching up to the leader. A restarted node that is well but far behind would then be released and covered by turns.
   The old gossip could not tell a learner that has caught up from one that lags, so the roster got a list of those that stand by.
 
@@ -65,11 +65,13 @@ In the first two runs that was when the first spares were made. In the first, th
 - A test with spares showed that a node sent a group's request to its last coordinator, which had been dead for 24 s, and waited 2 s for a link. It now searches first if that node is known to be down.
 - Moves that only waited for a slow disk to recover kept their share of the budget for moves. So 210 of a dead node's 700 replicas were never rebuilt. `HeldMoves` now takes such moves off the budget.
 
+- On 120 machines, 72 nodes were covered in five minutes, most for disks of 25 to 60 ms, and so the limit of twelve was often reached. A frozen disk should displace those. But the controller knew that a disk had stalled only over a link of its own, and it has few. Gossip now says so.
+
 ## Limits
 
-- While a spare votes, no whole replica is deleted. So beside a slow disk a dead node's replicas are rebuilt, but its drain ends only when that disk has recovered or been drained too.
-- A sound node's drain waits in the same way, which it did not on 0.5.0. `keelson node drain` names the node that it waits for.
+- While a spare votes, a whole replica is deleted only once every slot has what the spare lacks. A slow disk soon has. Beside a dead or frozen one a drain waits, which it did not on 0.5.0, and `keelson node drain` names that node.
+- A move that waits so, and also keeps a node with no room for producers, stays on that node's budget of eight moves.
 - A partition has one wanted spare at most. With two bad replicas it has two sound voters, and no slack.
 - A slow node is never rebuilt unasked, so its spares stay as long as it is slow.
 - A recovery does not join a spare's log to an older whole one. What only the spare has comes back in a stream of its own.
-- A spare's node is chosen by its number of replicas and by not being full, and not by its free bytes.
+- A spare avoids nodes with under half the median free space, by a survey that may be 20 s old. Nothing compares that space with how fast the spare will grow.

@@ -36,11 +36,11 @@ So the swap, the swap back, replacing a bad spare and refilling a wiped voter ar
 | An elected spare takes nothing, and hands over without a commit | `Leader` | `spareWithTheOnlyCopyIsElectedTakesNothing…`, `spareThatIsElectedDuringItsSwap…` |
 | No leader hands over to a spare | `Leader` | `leaderHandsOverToNoSpare` |
 | Its own disk says that it lacks history | `Replica.snapshot` | `spareCopiesNoHistoryAndKnowsThat…` |
-| Only a trim or a bucket that covers its start makes it whole, or a copy | `Replica` | `trimMakesASpareWhole…`, `bucketMakesASpareWhole` |
+| Only a trim, a bucket in which it has seen its history, or a copy makes it whole | `Replica`, `Tiering` | `trimMakesASpareWhole…`, `bucketMakesASpareWhole`, `bucketThatHasLostTheHistory…` |
 | It sends no snapshot | `DamageRepair` | `spareWithTheOnlyCopyIsElectedAndServesNobody` |
 | Its start is no evidence of retention | `DamageRepair`, `HoleFiller`, `RetainedDataCopier` | `damagedHistoryIsNotGivenUp…`, `spareCopiesNoHistory…`, `wipedVoterDoesNotCopy…` |
 | It serves no follower read, and does not compact | `LocalFollower`, `Replica` | `spareServesNoFollowerRead`, `spareDoesNotCompact…` |
-| It copies its history before another voter is sent a snapshot | `HoleFiller` | `leaderIsLostJustAsTheOtherVoter…`, `spareCopiesItsHistoryWhile…` |
+| It copies its history before another voter is sent a snapshot | `SpareFiller` | `leaderIsLostJustAsTheOtherVoter…`, `spareCopiesItsHistoryWhile…` |
 | Its log counts after a reboot | `LogComparison` | `leaderThatWentBackGetsFromTheSpare…` |
 
 Each row was checked by breaking the code and running `SpareRulesTest` and `SpareTest`. Of 20 such mutants, 18 fail a test.
@@ -66,6 +66,14 @@ In the simulator, on six nodes, from the fault until the node has no vote left (
 
 On real processes, one run each of three outside workloads with two faults gave a p99 of 7 to 8 ms after the second fault, where 0.5.0 had 26 to 34 s. **The second in which the swaps happened had a p99 of 17, 29 and 25 ms,** so two of them missed the aim of 20.
 
+The same three workloads on a quiet machine with 32 cores, at 052359a1, three runs each. All passed.
+
+| | p99 after the second fault, ms | the worst second's p99 |
+|---|---|---|
+| a second slow disk | 7.0; 6.5; 7.5 | 9; 10; 13 |
+| two slow disks together | 7.7; 7.5; 6.9 | 16; 16; 19 |
+| a dead node and a slow disk | 7.6; 6.9; 7.1 | 32; 43; 80, in the second of the kill |
+
 **When nothing is wrong** there is no spare, and so no replica, link or byte for one. A follower reads one field for each commit and each acknowledgment, and a leader stores two for each acknowledgment. That was not timed by itself.
 
 The outside workload with one slow disk, in three alternating runs on 32 cores. f926271d has spares, and all the other changes of this release.
@@ -85,29 +93,45 @@ The medians differ by 6% in CPU, and the ranges overlap. Some cost is to be expe
   The first fix asked only the spares. The test's first versions showed nothing. The newcomer had joined the absence before its reboot, or the swap had reached the witness after all.
 - **The first tests missed four broken rules.** Two needed the old replica to be alive: with it dead, nobody asks a spare for a snapshot, and no survey of holes ends. One needed a wiped voter that is cut off from its leader. In the fourth, two whole voters elected each other before the spare had campaigned.
 - **A snapshot left the history on one disk.** A model that read the code found this. A voter that has fallen behind a compaction gives up its log, and then copies the compacted data. That was safe because a majority without it had all of that, which is untrue beside a spare.
-  If the leader's disk was lost during the copy, no voter could serve: on real processes, none of 4,001 keys could be read. The model has no compaction, and the simulator's check counts a log that is being copied as whole. Now the spare copies its history once another voter of a compacted partition is 10 to 20 s behind, and a snapshot waits for that copy.
+  If the leader's disk was lost during the copy, no voter could serve: on real processes, none of 4,001 keys could be read. The model has no compaction, and the simulator's check counted a log that is being copied as whole. Now the spare copies its history once another voter of a compacted partition is 10 to 20 s behind, and a snapshot waits for that copy.
   The first fix did not wait for a spare that was down, so that commits would go on. That left the same loss, with one more crash.
   To compact nothing while a spare votes would be simpler, but a full disk needs compaction.
 - **A compacted stream's spare grew without limit** beside a disk that stayed slow, since it neither compacts nor expires. A model found this by reading.
   Now a spare that holds more than the leader's whole log, and 1 MiB at least, copies the history and compacts. That copy is smaller than what it has taken already.
   A fixed size would be simpler, but would copy a large table for a short fault.
 - **A wiped spare could stop its partition for good.** One seed of `bin/simulate --spares --archive`, in about 2,500 with spares, showed it. The old replica goes on receiving entries as a learner, so its log can be the longest after a power cut.
-  The spare's new, empty log named the partition's first voters, so the rebooted voters took the old replica for one, and waited for its log. But nobody asked it for a vote, so it never campaigned. An empty newcomer's report now names no voters.
-  A member that has been renamed with an old log could do the same, by reading. That is not shown, and not changed.
+  The spare's new, empty log named the partition's first voters, so the rebooted voters took the old replica for one, and waited for its log. But nobody asked it for a vote, so it never campaigned. The first fix let an empty newcomer's report name no voters.
+  A member that was renamed with an old log [did the same](#a-second-reading), so that case is gone again.
+
+## A second reading
+
+Another model took the leads that reading had left open. Each test is in `SpareTest`, and failed before its fix.
+
+| lead | what the simulator showed | the fix |
+|---|---|---|
+| A bucket that has lost objects makes a spare whole. | It did, since a follower checks only the objects that its own log covers. The spare was elected, and **its snapshot took the old replica's log,** one of three copies of what the bucket had lost. | A spare checks the bucket from the partition's start, and until then drops no entry. So it becomes whole a listing later. |
+| A leader without its compacted data sends snapshots. | It took the old replica's log. No one lost disk makes that a loss, since a snapshot's receiver is never among the majority that have its base. With two, a recovery would have wanted that log. | It sends none. The follower could have copied only from the same sources, so little time is lost. |
+| A renamed member's old log blocks the floor. | The partition stopped for good. | A replica below its floor asks the floor's holders for a pre-vote, so a learner among them campaigns. To ignore more reports would have been as short, but lowers the floor, and I could not show that safe. |
+| Publishes wait for a spare that failed while a voter was behind a compaction (SP1). | They did. | Compaction waits in their place: it passes no voter until the spare has its history. That costs no room for long. If the spare is up it copies after 10 to 20 s, and if it is down or full nothing commits. |
+
+The snapshot still waits for a spare, as the rule of safety. Only a compaction that was decided just before the spare's vote can now bring that about, and the tests propose one by hand.
+By reading, a late acknowledgment could also have made a holder of a voter whose snapshot was on its way. A holder must now reach the leader's base. That has no test.
+
+`SavedCopies` now counts a log that is copying compacted data as empty, in every partition. With the snapshot's wait taken out, it names the step, where before only a later read failed.
+It excuses a partition whose spare has been declared dead or has had its disk tampered with, as it does a whole replica's lost disk.
 
 ## What is not hidden
 
 - Two disks that freeze together. The swap must commit on the old majority, and memory is no disk.
 - A second fault on three nodes, in a rack with no free node, or while the controller is down.
 - Two *lost* disks. What a spare lacks is on the two other voters and on the old replica, as far as that had come.
-- In a compacted partition, a spare that fails before it has copied its history, while the other whole voter is behind a compaction. Publishes wait until the spare is back, has lost its disk, or is declared dead.
 - A compacted stream keeps its tombstones for as long as a spare lacks history.
 
 ## Older tests that changed
 
 - A few stories need a bad replica to keep its vote, and so run `withoutSpares()`. Two of them, in `RegivenSlotTest` and `RestartWaitTest`, are about rollbacks, which are therefore not tried there with spares.
 - `ArchiveChecker` lets any log without an ordinary slot begin where it was started. That is more than the spares: it also covers a log that awaits its deletion.
-- `SavedCopies` counts a log that is copying compacted data as whole, and a dead learner too. So it cannot see the loss by a snapshot above, and scripted tests hold that rule.
+- `SavedCopies` counts a dead learner as whole when another log is deleted.
 - `FolderFixture` has no spare yet.
 
 ## What a spare can set off
