@@ -130,9 +130,16 @@ final class StopJudge {
   /** The leader's links say nothing of those among its followers, which the next leader needs. */
   private List<Integer> outOfSuccessorsReach(ReplicaStatus led, Set<Integer> flawed) {
     List<Integer> sound =
-        led.followers().stream().map(Follower::node).filter(node -> !flawed.contains(node)).toList();
+        led.followers().stream()
+            .map(Follower::node)
+            .filter(node -> !flawed.contains(node))
+            .toList();
     return sound.stream()
-        .map(next -> sound.stream().filter(node -> lacksLink(next, node) || lacksLink(node, next)).toList())
+        .map(
+            next ->
+                sound.stream()
+                    .filter(node -> lacksLink(next, node) || lacksLink(node, next))
+                    .toList())
         .min(Comparator.comparingInt(List::size))
         .orElse(List.of());
   }

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 
 /**
- * What a survey shows of the sizes of replicas, and of the room for more. A node names only its largest, so each of its
- * others is taken to have their mean size.
+ * What a survey shows of the sizes of replicas, and of the room for more. A node names only its
+ * largest, so each of its others is taken to have their mean size.
  */
 public final class ReplicaSizes {
   public static final ReplicaSizes UNKNOWN = new ReplicaSizes();

@@ -112,7 +112,8 @@ final class NodeTroubles {
     int unwell = 0;
     for (Node node : metadata.nodes()) {
       Trouble trouble = troubleOf(node.id());
-      watchOf(node.id()).observe(trouble, patienceNanos(node.id(), trouble), loop.nanos() - observedAtNanos);
+      watchOf(node.id())
+          .observe(trouble, patienceNanos(node.id(), trouble), loop.nanos() - observedAtNanos);
       if (health.isUp(node.id())) {
         up++;
         unwell += trouble != Trouble.NONE || health.hasJustStarted(node.id()) ? 1 : 0;

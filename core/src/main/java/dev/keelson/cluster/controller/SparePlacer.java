@@ -73,7 +73,8 @@ final class SparePlacer {
     }
     Node old = metadata.node(forNode);
     long enoughBytes = medianFreeBytes(nodes) / 2;
-    nodes = preferring(nodes, node -> sizes.freeBytesOf(node.id()).orElse(enoughBytes) >= enoughBytes);
+    nodes =
+        preferring(nodes, node -> sizes.freeBytesOf(node.id()).orElse(enoughBytes) >= enoughBytes);
     nodes = preferring(nodes, node -> old != null && node.rack().equals(old.rack()));
     nodes = preferring(nodes, node -> troubles.isBeyondDoubt(node.id()));
     return nodes.stream()
@@ -86,7 +87,11 @@ final class SparePlacer {
 
   /** A spare grows for as long as the fault lasts, and a full node fails all its partitions. */
   private long medianFreeBytes(List<Node> nodes) {
-    long[] known = nodes.stream().flatMapToLong(node -> sizes.freeBytesOf(node.id()).stream()).sorted().toArray();
+    long[] known =
+        nodes.stream()
+            .flatMapToLong(node -> sizes.freeBytesOf(node.id()).stream())
+            .sorted()
+            .toArray();
     return known.length == 0 ? 0 : known[known.length / 2];
   }
 

@@ -614,8 +614,7 @@ final class Shard {
       return replica.raft().isQuiet()
           && !replica.isInDoubt()
           && appender.isQuiet()
-          && (!replica.raft().isLeader()
-              || (seal.isSettled() && maySleepAsLeader()));
+          && (!replica.raft().isLeader() || (seal.isSettled() && maySleepAsLeader()));
     }
 
     private boolean maySleepAsLeader() {

@@ -84,7 +84,8 @@ final class Lineup {
   private boolean needsLeavingLogs() {
     return now.spares().stream()
         .filter(spare -> now.voters().contains(spare.member()))
-        .anyMatch(spare -> !assignment.slots().stream().allMatch(slot -> holds(slot, spare.index())));
+        .anyMatch(
+            spare -> !assignment.slots().stream().allMatch(slot -> holds(slot, spare.index())));
   }
 
   private boolean holds(ReplicaSlot slot, long index) {

@@ -142,7 +142,8 @@ public final class Cleanup {
     Progress spare = replica.voterWithoutHistory();
     return spare != null
         && replica.raft().followers().stream()
-            .anyMatch(each -> each.isVoter() && each.member() != spare.member() && !each.isCaughtUp());
+            .anyMatch(
+                each -> each.isVoter() && each.member() != spare.member() && !each.isCaughtUp());
   }
 
   /**

@@ -256,7 +256,8 @@ public final class Tiering {
       reupload = null;
     }
     if (reupload == null && isWanted) {
-      reupload = new Reupload(loop, archive, log, replica::state, isCompacted, replica.lacksHistory());
+      reupload =
+          new Reupload(loop, archive, log, replica::state, isCompacted, replica.lacksHistory());
       reuploadMember = replica.member();
     }
   }

@@ -113,7 +113,9 @@ public final class DamageRepair {
     return (int) voters;
   }
 
-  /** A snapshot takes the follower's log, so its sender must have all that the follower gives up. */
+  /**
+   * A snapshot takes the follower's log, so its sender must have all that the follower gives up.
+   */
   public boolean maySendSnapshot(Replica leader, Progress follower) {
     return !leader.lacksHistory()
         && !leader.log().lacksRetainedData()

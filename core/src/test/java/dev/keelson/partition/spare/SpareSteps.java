@@ -169,7 +169,8 @@ record SpareSteps(Scope scope, @Nullable Rule leftOut) {
     }
     int start = p.get(Integer.numberOfTrailingZeros(voting)).start();
     int holders =
-        RaftSteps.acknowledging(p, l, start) | p.those(m -> Logs.shared(p.get(m).owed(), log) >= start);
+        RaftSteps.acknowledging(p, l, start)
+            | p.those(m -> Logs.shared(p.get(m).owed(), log) >= start);
     return Integer.bitCount(holders & ~spares & ~(1 << whole)) < 3;
   }
 

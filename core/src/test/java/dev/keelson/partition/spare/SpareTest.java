@@ -561,7 +561,8 @@ class SpareTest {
     leader.<Long>requestOnShard(
         partitionId(),
         reply ->
-            reply.accept(replicaOn(leader).raft().propose(Entry.Kind.COMMAND, 0, 0, compact.encode())),
+            reply.accept(
+                replicaOn(leader).raft().propose(Entry.Kind.COMMAND, 0, 0, compact.encode())),
         0L,
         _ -> {});
     awaitCompaction();

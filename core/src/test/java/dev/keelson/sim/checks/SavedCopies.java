@@ -162,9 +162,13 @@ public final class SavedCopies {
       }
       boolean isSpareLost = spares.stream().anyMatch(spare -> isGoneForGood(spare, node));
       LongUnaryOperator savedEndOf =
-          voter -> copying.contains(voter) && !isSpareLost ? partition.rolledBackEndOf(voter) : partition.savedEndOf(voter);
+          voter ->
+              copying.contains(voter) && !isSpareLost
+                  ? partition.rolledBackEndOf(voter)
+                  : partition.savedEndOf(voter);
       requireOnMajority(coveredOffset, voters, savedEndOf, node);
-      voters.forEach(voter -> requireOnMajority(savedEndOf.applyAsLong(voter), voters, savedEndOf, node));
+      voters.forEach(
+          voter -> requireOnMajority(savedEndOf.applyAsLong(voter), voters, savedEndOf, node));
     }
   }
 
@@ -175,10 +179,12 @@ public final class SavedCopies {
         || any.simulation.node(id).promises.wasTamperedWith();
   }
 
-  private void requireOnMajority(long offset, List<Long> voters, LongUnaryOperator savedEndOf, SimNode node) {
+  private void requireOnMajority(
+      long offset, List<Long> voters, LongUnaryOperator savedEndOf, SimNode node) {
     List<Long> holders =
         voters.stream()
-            .filter(voter -> firstOffsetOf(voter) <= offset && offset < savedEndOf.applyAsLong(voter))
+            .filter(
+                voter -> firstOffsetOf(voter) <= offset && offset < savedEndOf.applyAsLong(voter))
             .toList();
     if (offset >= coveredOffset
         && offset < partition.lastCommitted().endOffset

@@ -31,11 +31,14 @@ final class DrillCluster {
   List<String> serverOptions = List.of();
 
   LocalCluster.Builder plan(int nodes) {
-    return Testbed.nodes(nodes, FSYNC_MILLIS).under(dataParent).flags(serverOptions.toArray(String[]::new));
+    return Testbed.nodes(nodes, FSYNC_MILLIS)
+        .under(dataParent)
+        .flags(serverOptions.toArray(String[]::new));
   }
 
   /** Starts the nodes with that launcher, and saves their logs however the drill ends. */
-  int run(LocalCluster.Builder plan, Path launcher, Drill drill) throws IOException, InterruptedException {
+  int run(LocalCluster.Builder plan, Path launcher, Drill drill)
+      throws IOException, InterruptedException {
     try (LocalCluster cluster = plan.build()) {
       try {
         cluster.nodes().forEach(node -> node.install(launcher.toAbsolutePath()));
