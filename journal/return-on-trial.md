@@ -33,6 +33,25 @@ On three real nodes with 60 partitions, one was stopped by SIGSTOP for 60 ms in 
 | 0.5.0 | five times, each with all 20 | 200 | 46 ms |
 | on trial | three times: with 20, with 2, and five minutes later with 2 | 28 | 23 ms |
 
+## A disk that is nearly slow
+
+**The problem.** With trials in place, [120 machines](where-the-time-goes.md) still moved 1,389 leaders in 165 s on streams with no injected fault. We had taken starvation to show as a sickness.
+More often it showed as a slow disk (620 hand-offs against 251), and a slow disk had no trial. Nor had it any margin: it is slow when a fifth of the time is spent far behind its peers, and it served its hold-down at anything under a fifth.
+
+The nodes' histograms of fsyncs showed that such noise lasts for minutes. Of the 64 nodes that were never slow or sick, 57 typically spent under 1% of the time behind. Most of those that relapsed spent 3 to 15%, all through their hold-downs.
+So the rules were replayed on those histograms, in steps of 5 s. The replay keeps each verdict where it fell, and so cannot see a verdict that a return caused.
+
+| a node returns | times that one left again | returns |
+|---|---|---|
+| after its hold-down | 34 | 56 |
+| and five minutes after a relapse | 21 | 31 |
+| once its last 15 s were under 2% behind, and five minutes after a relapse | 15 | 29 |
+| **once they were under 1% behind** | **13** | **30** |
+| the same, and five minutes after a relapse | 11 | 27 |
+
+The margin does nearly all of it, and costs a disk that is wholly well again no time. The five minutes were left out: two disks of three that had each been slow twice would leave the third node leading everything.
+The limit is 1%, and twice the share of the second calmest peer, so noise that all disks have keeps no node out. A sick node's trial waits for the same. `NoisyDiskTest` has the cases.
+
 ## Two smaller changes
 
 **Distance was blamed for a starved host.** A host that lacks CPU delays packets outside the process too, and the links can pass their limit before the stalls do. A node with late links and more stalls than its peers is now called short of CPU.

@@ -39,10 +39,12 @@ public final class DiskHealth {
   private final SlowDiskDetector inItself = new SlowDiskDetector(true);
 
   private final SlowReads reads = new SlowReads();
+  private final LateShare lateShare;
   private final SickNodeDetector sickNode;
   private Fitness announced;
   private Fitness logged;
   private boolean leaving;
+  private boolean awaitsCalm;
   private long lastSyncNanos;
   private long syncedAtNanos;
   private long ticksWithoutRoom;
@@ -62,6 +64,7 @@ public final class DiskHealth {
     this.store = store;
     this.tickNanos = tickNanos;
     detector = new SlowDiskDetector(isNew);
+    lateShare = new LateShare(tickNanos);
     announced = detector.fitness();
     logged = announced;
     store.onSync(
@@ -81,8 +84,9 @@ public final class DiskHealth {
         isFull ? store.bytesForLastMessages() : DiskReport.NO_LIMIT,
         isFull ? store.bytesForState() : DiskReport.NO_LIMIT,
         inItself.fitness() == Fitness.SLOW,
-        detector.fitness() == Fitness.FIT && fitness().canLead() ? sickNode.trial() : null,
-        reads.endedNanos());
+        diskFitness() == Fitness.FIT && fitness().canLead() ? sickNode.trial() : null,
+        reads.endedNanos(),
+        lateShare.perMille());
   }
 
   /** The whole node's: the worse of what its disk shows and what {@link SickNodeDetector} finds. */
@@ -91,7 +95,11 @@ public final class DiskHealth {
       return leaving ? Fitness.LEAVING : Fitness.FULL;
     }
     Fitness node = sickNode.fitness();
-    return detector.fitness() == Fitness.SLOW || node == Fitness.FIT ? detector.fitness() : node;
+    return detector.fitness() == Fitness.SLOW || node == Fitness.FIT ? diskFitness() : node;
+  }
+
+  private Fitness diskFitness() {
+    return awaitsCalm && detector.fitness() == Fitness.FIT ? Fitness.RECOVERING : detector.fitness();
   }
 
   public OwnHealth now() {
@@ -136,10 +144,14 @@ public final class DiskHealth {
     // A leader with no memory to write into holds up its streams, so the past is no excuse.
     long excusedNanos = outOfMemoryNanos > 0 ? 0 : sharedLatencyNanos;
     boolean behind = now().isFarBehindPeers(waitNanos);
-    detector.observe(
-        tickNanos * (behind ? speedUp : 1),
-        waitNanos,
-        Math.max(secondQuickestPeerNanos, excusedNanos));
+    long standardNanos = Math.max(secondQuickestPeerNanos, excusedNanos);
+    detector.observe(tickNanos * (behind ? speedUp : 1), waitNanos, standardNanos);
+    lateShare.onTick(SlowDiskDetector.isFarBehind(waitNanos, standardNanos));
+    boolean isCalm = lateShare.isCalmBeside(peers);
+    awaitsCalm =
+        detector.fitness() == Fitness.SLOW
+            || (awaitsCalm && !(isCalm && detector.fitness() == Fitness.FIT));
+    sickNode.setDiskCalm(isCalm);
     long quickestNanos = theirs.length == 0 ? SLOWEST_STANDARD_NANOS : theirs[0];
     inItself.observe(tickNanos, waitNanos, Math.min(quickestNanos, SLOWEST_STANDARD_NANOS));
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     up its partitions
  * @param trial null unless the node is recovering only because it has yet to pass a trial
  * @param slowReadNanos how long a read has lately held up the others, if that was for seconds
+ * @param latePerMille how much of the time the disk has lately been far behind its peers'
  */
 public record DiskReport(
     long typicalSyncNanos,
@@ -28,7 +29,8 @@ public record DiskReport(
     long bytesForState,
     boolean isSlow,
     @Nullable Trial trial,
-    long slowReadNanos) {
+    long slowReadNanos,
+    int latePerMille) {
   public static final long NO_LIMIT = Long.MAX_VALUE;
 
   /** The ordinal is sent. */
@@ -59,10 +61,11 @@ public record DiskReport(
     out.ignorable(2, bytesForLastMessages, NO_LIMIT, out::number);
     out.ignorable(3, bytesForState, NO_LIMIT, out::number);
     out.ignorable(4, isSlow, false, out::flag);
-    // These two outlast their faults by minutes, so they are always sent: a quiet cluster's
+    // These three outlast their faults by minutes, so they are always sent: a quiet cluster's
     // heartbeats all have one length.
     out.ignorable(5, Trial.pack(trial), null, out::bits);
-    out.ignorable(6, slowReadNanos, null, out::bits).end();
+    out.ignorable(6, slowReadNanos, null, out::bits);
+    out.ignorable(7, (long) latePerMille, null, out::bits).end();
   }
 
   public static DiskReport read(Decoder in) {
@@ -76,7 +79,8 @@ public record DiskReport(
             in.tagged(3, in::number, NO_LIMIT),
             in.tagged(4, in::flag, false),
             Trial.unpack(in.tagged(5, in::bits, Trial.NONE)),
-            in.tagged(6, in::bits, 0L)));
+            in.tagged(6, in::bits, 0L),
+            Math.clamp(in.tagged(7, in::bits, 0L), 0, 1000)));
   }
 
   /** What an operator is told. {@link #fitness} decides only whether partitions should move. */

@@ -69,6 +69,7 @@ public final class SickNodeDetector {
   private boolean isNoiseShared;
   private boolean relapsed;
   private boolean hasMargin;
+  private boolean isDiskCalm = true;
   private long lostNowPerMillion;
   private int mostPeers;
   private int replicas;
@@ -115,7 +116,7 @@ public final class SickNodeDetector {
       holdDown.onWell(periodNanos);
     }
     if (!holdDown.holds()) {
-      probation.onPeriod(nowNanos, periodNanos, hasMargin && wellForNanos > 0);
+      probation.onPeriod(nowNanos, periodNanos, hasMargin && isDiskCalm && wellForNanos > 0);
     }
   }
 
@@ -166,6 +167,11 @@ public final class SickNodeDetector {
 
   public void setReplicas(int count) {
     replicas = count;
+  }
+
+  /** A starved host shows in its fsyncs too, so a trial goes on only while they are calm. */
+  void setDiskCalm(boolean isCalm) {
+    isDiskCalm = isCalm;
   }
 
   public void onReplicaCreated() {
