@@ -42,6 +42,20 @@ If the coordinator refuses, the batch is an *orphan*. Its leader finds the stabl
 - The older protocol always asks first, to learn the serial. That takes a ReadIndex and no fsync. A deposed coordinator's answer would put the batch in a finished transaction, and so lose it.
 - A transaction's partitions join from several nodes, a moment apart. With one batch in flight in the coordinator's log, the second waited for the first one's fsync: a third round. So it has up to eight.
 
+## Storing once the coordinator has answered
+
+After that removal a committed transaction took four rounds of fsyncs: the join, the batch, the decision and the markers. The join's fsync is not what keeps a fenced producer's batch out. The coordinator's answer is, and a ReadIndex makes that current.
+
+So a KIP-890 batch asks for an *early* join, which is granted after a ReadIndex. The node stores the batch, and meanwhile asks again whether the partition has joined. That is answered once the join is saved. The batch is acknowledged when both are (`Admission`).
+
+| | |
+|---|---|
+| A new coordinator lacks the join. | The second question gets a no, and the producer an error that means "unknown". Its retry joins again, and is a duplicate. If it never retries, the batch is an orphan. |
+| The producer is fenced between the two questions. | The same error. Its retry is told that it is fenced. As before, a batch can be stored that was admitted just before the fence. |
+| The second question is a `Verify`, and not the join again. | A join that is made again could be dated after a recovery which had dropped the batch, and the commit would then miss that. |
+| Nothing is unsaved when the ReadIndex ends. | The grant says so, and there is no second question. |
+| The older protocol, offsets, and coordinators of 0.5.0 | are as before. |
+
 ## A late EndTxn of the older protocol
 
 It does not say which transaction it means (KAFKA-17754). It counts only on the connection that last added to the transaction, and in that connection's order.

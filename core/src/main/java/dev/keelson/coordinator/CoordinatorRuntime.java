@@ -133,7 +133,8 @@ public final class CoordinatorRuntime {
     log.whenSaved(log.unsentBytes() > 0 ? task : () -> afterReadIndex(task));
   }
 
-  private void afterReadIndex(Runnable task) {
+  /** Runs {@code task} once this node is known to have led since the call. Changes may be unsaved. */
+  public void afterReadIndex(Runnable task) {
     leadership.readIndex(
         leads -> {
           if (leads) {

@@ -70,6 +70,31 @@ public final class ProducerConnection {
     return doubt.current().equals(lookedUp) || hadHandshakeWithin(doubt.openMillis());
   }
 
+  /** As {@link #admit}, but the batch may be stored while its partitions' join is being saved. */
+  public void admitBatch(
+      Holder holder,
+      Participants participants,
+      boolean joins,
+      Challenge challenge,
+      Coordinator coordinator,
+      Consumer<Admission> done) {
+    Consumer<TransactionReply> onVerdict =
+        verdict -> {
+          var admission = new Admission(verdict);
+          if (verdict.isUnsaved()) {
+            coordinator.ask(
+                new TransactionRequest.Verify(holder, participants, id, false),
+                check -> admission.settle(check.error() == Errors.NONE));
+          }
+          done.accept(admission);
+        };
+    if (joins) {
+      coordinator.ask(new TransactionRequest.Join(holder, participants, Origin.NONE, true), onVerdict);
+    } else {
+      admit(holder, participants, false, challenge, coordinator, onVerdict);
+    }
+  }
+
   /**
    * Gets the coordinator's leave to store a batch or an offset. Without {@code joins}, as in the
    * older protocol, the producer must have added the participants itself. A write that may be from

@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.agrona.collections.MutableBoolean;
 import org.agrona.collections.MutableInteger;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -126,7 +127,25 @@ final class TransactionCoordinator implements HostedCoordinator {
     }
     Consumer<TransactionReply> answer = runtime.accept(asker, TransactionReply.NOT_HERE);
     TransactionReply reply = rules.apply(request);
-    runtime.whenConfirmed(() -> answerInDueTime(request, answer, reply));
+    if (request instanceof TransactionRequest.Join join
+        && join.isEarly()
+        && reply.error() == Errors.NONE
+        && !reply.current().sharesEpoch()) {
+      grantEarly(answer, reply);
+    } else {
+      runtime.whenConfirmed(() -> answerInDueTime(request, answer, reply));
+    }
+  }
+
+  /**
+   * The grant names the first transaction of the holder's epoch. The holder has that epoch from an
+   * answer that was saved, so no successor can give the name another meaning.
+   */
+  private void grantEarly(Consumer<TransactionReply> answer, TransactionReply reply) {
+    var isSaved = new MutableBoolean();
+    runtime.log.whenSaved(() -> isSaved.set(true));
+    runtime.afterReadIndex(
+        () -> answer.accept(isSaved.get() ? reply : TransactionReply.unsaved(reply.current())));
   }
 
   /**

@@ -17,6 +17,7 @@ import org.apache.kafka.common.protocol.Errors;
  * @param openMillis if an EndTxn is refused since it may be late, the least time for which the
  *     transaction has been open. If an Init must name the holder that it replaces, the least time
  *     for which that has had the ID. Otherwise -1.
+ * @param isUnsaved it grants an early join, which a change of coordinator could still undo
  */
 public record TransactionReply(
     Errors error,
@@ -24,7 +25,8 @@ public record TransactionReply(
     List<Description> descriptions,
     long abortedBelow,
     long abortedMillisAgo,
-    long openMillis) {
+    long openMillis,
+    boolean isUnsaved) {
   /** No leader has answered. The request may have been carried out all the same. */
   public static final TransactionReply NOT_HERE = of(Errors.NOT_COORDINATOR);
 
@@ -72,7 +74,7 @@ public record TransactionReply(
   }
 
   public TransactionReply(Errors error, Transaction current, List<Description> descriptions) {
-    this(error, current, descriptions, 0, 0, -1);
+    this(error, current, descriptions, 0, 0, -1, false);
   }
 
   public static TransactionReply of(Errors error) {
@@ -85,7 +87,7 @@ public record TransactionReply(
 
   /** See {@link TransactionRequest.Init}. */
   static TransactionReply heldSince(Transaction first, long heldMillis) {
-    return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, first, List.of(), 0, 0, heldMillis);
+    return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, first, List.of(), 0, 0, heldMillis, false);
   }
 
   /** The coordinator knows nothing of the transaction, but has been through a recovery. */
@@ -94,7 +96,11 @@ public record TransactionReply(
   }
 
   static TransactionReply doubting(Transaction open, long openMillis) {
-    return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, open, List.of(), 0, 0, openMillis);
+    return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, open, List.of(), 0, 0, openMillis, false);
+  }
+
+  static TransactionReply unsaved(Transaction joined) {
+    return new TransactionReply(Errors.NONE, joined, List.of(), 0, 0, -1, true);
   }
 
   /** The described ID's transaction, if that is open. */
@@ -116,7 +122,8 @@ public record TransactionReply(
         .list(descriptions, each -> each.write(out))
         .ignorable(1, abortedBelow, 0L, out::number)
         .ignorable(2, openMillis, -1L, out::number)
-        .ignorable(3, abortedMillisAgo, 0L, out::number);
+        .ignorable(3, abortedMillisAgo, 0L, out::number)
+.ignorable(4, isUnsaved, false, out::flag);
   }
 
   static TransactionReply read(Decoder in) {
@@ -128,6 +135,6 @@ public record TransactionReply(
     long openMillis = in.tagged(2, in::number, -1L);
     return in.end(
         new TransactionReply(
-            error, current, descriptions, abortedBelow, in.tagged(3, in::number, 0L), openMillis));
+            error, current, descriptions, abortedBelow, in.tagged(3, in::number, 0L), openMillis, in.tagged(4, in::flag, false)));
   }
 }

@@ -49,9 +49,18 @@ public sealed interface TransactionRequest {
     }
   }
 
-  /** Adds participants to the holder's transaction, and begins that if need be. */
-  record Join(Holder holder, Participants participants, Origin origin)
-      implements TransactionRequest {}
+  /**
+   * Adds participants to the holder's transaction, and begins that if need be.
+   *
+   * @param isEarly a grant may come before it is saved: see {@link Admission}. A coordinator of
+   *     0.5.0 saves it first all the same.
+   */
+  record Join(Holder holder, Participants participants, Origin origin, boolean isEarly)
+      implements TransactionRequest {
+    public Join(Holder holder, Participants participants, Origin origin) {
+      this(holder, participants, origin, false);
+    }
+  }
 
   /**
    * Asks whether they have joined it, before a write to them is stored. See {@link Writers}.
@@ -111,7 +120,7 @@ public sealed interface TransactionRequest {
               .number(init.timeoutMillis)
               .ignorable(1, init.replaces, null, known -> known.write(out));
       case Join join ->
-          join.origin.write(join.participants.write(join.holder.write(out.number(1))));
+          join.origin.write(join.participants.write(join.holder.write(out.number(1)))).ignorable(1, join.isEarly, false, out::flag);
       case Verify verify ->
           verify
               .participants
@@ -145,7 +154,7 @@ public sealed interface TransactionRequest {
                   in.text(),
                   in.integer(),
                   in.tagged(1, () -> Transaction.read(in)));
-          case 1 -> new Join(Holder.read(in), Participants.read(in), Origin.read(in));
+          case 1 -> new Join(Holder.read(in), Participants.read(in), Origin.read(in), in.tagged(1, in::flag, false));
           case 2 ->
               new Verify(
                   Holder.read(in),

@@ -114,6 +114,69 @@ class TransactionApisTest {
   }
 
   @Test
+  void aBatchIsSavedWhileItsJoinIsAndIsAcknowledgedOnlyOnceBothAre() {
+    List<SimNode> coordinators = placeTheCoordinatorApart();
+    coordinators.forEach(node -> node.disk().setSyncNanos(millis(300)));
+    cluster.replicasOf(ORDERS).forEach(node -> node.disk().setSyncNanos(millis(200)));
+    long sentNanos = cluster.nanos();
+
+    assertThat(produce(12, "one")).containsExactly(Errors.NONE);
+
+    assertThat(cluster.nanos() - sentNanos).isBetween(millis(300), millis(450));
+  }
+
+  @Test
+  void aBatchWhoseJoinWasLostIsNotAcknowledgedAndItsRetryCommitsOnce() {
+    storeABatchAndLoseItsJoin();
+
+    assertThat(produce(12, "one")).containsExactly(Errors.NONE);
+    assertThat(end(5, true)).containsExactly(Errors.NONE);
+
+    assertThat(committedValues()).containsOnlyOnce("one");
+  }
+
+  @Test
+  void aBatchWhoseJoinWasLostHoldsNoReaderBackOnceItIsAborted() {
+    storeABatchAndLoseItsJoin();
+
+    assertThat(end(5, false)).containsExactly(Errors.NONE);
+    assertThat(produce(12, "two")).containsExactly(Errors.NONE);
+    assertThat(end(5, true)).containsExactly(Errors.NONE);
+    cluster.runFor(seconds(2));
+
+    assertThat(committedValues()).contains("two").doesNotContain("one");
+  }
+
+  private void storeABatchAndLoseItsJoin() {
+    List<SimNode> coordinators = placeTheCoordinatorApart();
+    coordinators.forEach(node -> node.disk().freeze());
+    cluster.after(millis(100), () -> coordinators.forEach(SimNode::cutPower));
+
+    assertThat(produce(12, "one")).containsExactly(Errors.REQUEST_TIMED_OUT);
+
+    assertThat(listOffset(-1, IsolationLevel.READ_UNCOMMITTED)).isOne();
+    for (SimNode node : coordinators) {
+      node.disk().thaw();
+      node.start();
+    }
+    cluster.runFor(seconds(5));
+  }
+
+  /** Returns the coordinator's replicas, which share no node with the stream's. */
+  private List<SimNode> placeTheCoordinatorApart() {
+    use(Simulation.setup(8).withoutSpares().start());
+    long coordinator = nodes.on(cluster.node(1)).partitionOf("a");
+    cluster.submit(
+        new Command.Reassign(
+            List.of(
+                new Command.Reassignment(coordinator, List.of(6, 7, 8)),
+                new Command.Reassignment(cluster.partitionOf(ORDERS), List.of(1, 2, 3)))));
+    cluster.runFor(seconds(10));
+    client = new Client(cluster.leaderOf(ORDERS));
+    return cluster.nodes().subList(5, 8);
+  }
+
+  @Test
   void aCommittedFetchThatEndsInAnAbortedBatchEndsInAMarker() {
     produce(12, "aborted");
     var other =

@@ -131,15 +131,16 @@ public final class TransactionNodes {
         int sequence,
         String text,
         Consumer<TransactionReply> done) {
-      producer.admit(
+      producer.admitBatch(
           holder,
           Participants.ofPartitions(List.of(partitionId)),
           joins,
           ProducerConnection.Challenge.NONE,
           this::ask,
-          reply -> {
+          admission -> {
+            TransactionReply reply = admission.verdict();
             if (reply.error() == Errors.NONE) {
-              store(reply.current(), partitionId, sequence, text, done);
+              store(reply.current(), partitionId, sequence, text, stored -> admission.whenSettled(holds -> done.accept(holds ? stored : TransactionReply.NOT_HERE)));
             } else {
               done.accept(reply);
             }

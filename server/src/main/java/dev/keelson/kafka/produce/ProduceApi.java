@@ -22,6 +22,7 @@ import dev.keelson.partition.Transaction;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.Refusal;
 import dev.keelson.schema.Digests;
+import dev.keelson.transaction.Admission;
 import dev.keelson.transaction.Participants;
 import dev.keelson.transaction.ProducerConnection.Challenge;
 import dev.keelson.transaction.TransactionReply;
@@ -201,6 +202,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
       private final Set<Long> partitionIds = new TreeSet<>();
       private final List<Long> writes = new ArrayList<>(1);
       private @Nullable Transaction transaction;
+      private @Nullable Admission admission;
 
       InTransaction(String id) {
         this.id = id;
@@ -230,7 +232,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
           beginWait();
           call.client()
               .asProducer(call.loop())
-              .admit(holder, participants, joins(), challenge(), this::ask, this::onVerdict);
+              .admitBatch(holder, participants, joins(), challenge(), this::ask, this::onVerdict);
         }
       }
 
@@ -254,7 +256,8 @@ public final class ProduceApi implements Api<ProduceRequest> {
         return call.version() >= FIRST_VERSION_THAT_JOINS;
       }
 
-      private void onVerdict(TransactionReply verdict) {
+      private void onVerdict(Admission given) {
+        TransactionReply verdict = given.verdict();
         if (call.isAnswered()) {
           return;
         } else if (verdict.error() != Errors.NONE) {
@@ -262,6 +265,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
           return;
         }
         transaction = verdict.current();
+        admission = given;
         if (joins()) {
           start();
         } else {
@@ -321,7 +325,9 @@ public final class ProduceApi implements Api<ProduceRequest> {
 
     @Override
     protected void onAnswered() {
-      if (acks != 0) {
+      if (within != null && within.admission != null) {
+        within.admission.whenSettled(this::replyOnceJoined);
+      } else if (acks != 0) {
         reply();
       } else if (failed) {
         call.disconnect(
@@ -330,13 +336,23 @@ public final class ProduceApi implements Api<ProduceRequest> {
       }
     }
 
+    private void replyOnceJoined(boolean isJoinSaved) {
+      if (!isJoinSaved) {
+        parts.forEach(Part::withdrawSuccess);
+      }
+      reply();
+    }
+
     /** The connection is ending: see {@link Call#onInterrupt}. */
     @Override
     public void run() {
       failed = true;
       abandon();
-      if (within == null || within.transaction != null) {
+      if (within == null) {
         onAnswered();
+      } else if (within.admission != null) {
+        onAnswered();
+        within.admission.giveUp();
       } else {
         within.refuse(Errors.NOT_COORDINATOR);
       }
@@ -585,6 +601,13 @@ public final class ProduceApi implements Api<ProduceRequest> {
         } else if (outcome instanceof Outcome.Refused(Outcome.Reason reason)
             && reason == Outcome.Reason.TOO_MANY_PRODUCERS) {
           refusal = new Refusal(error, "Not stored: " + ProducerLimits.NO_ROOM);
+        }
+      }
+
+      void withdrawSuccess() {
+        if (error == Errors.NONE) {
+          setError(producer.maybeSaved());
+          offset = -1;
         }
       }
 
