@@ -133,7 +133,9 @@ public final class CoordinatorRuntime {
     log.whenSaved(log.unsentBytes() > 0 ? task : () -> afterReadIndex(task));
   }
 
-  /** Runs {@code task} once this node is known to have led since the call. Changes may be unsaved. */
+  /**
+   * Runs {@code task} once this node is known to have led since the call. Changes may be unsaved.
+   */
   public void afterReadIndex(Runnable task) {
     leadership.readIndex(
         leads -> {

@@ -89,7 +89,8 @@ public final class ProducerConnection {
           done.accept(admission);
         };
     if (joins) {
-      coordinator.ask(new TransactionRequest.Join(holder, participants, Origin.NONE, true), onVerdict);
+      coordinator.ask(
+          new TransactionRequest.Join(holder, participants, Origin.NONE, true), onVerdict);
     } else {
       admit(holder, participants, false, challenge, coordinator, onVerdict);
     }

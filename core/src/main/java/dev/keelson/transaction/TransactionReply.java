@@ -87,7 +87,8 @@ public record TransactionReply(
 
   /** See {@link TransactionRequest.Init}. */
   static TransactionReply heldSince(Transaction first, long heldMillis) {
-    return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, first, List.of(), 0, 0, heldMillis, false);
+    return new TransactionReply(
+        Errors.CONCURRENT_TRANSACTIONS, first, List.of(), 0, 0, heldMillis, false);
   }
 
   /** The coordinator knows nothing of the transaction, but has been through a recovery. */
@@ -96,7 +97,8 @@ public record TransactionReply(
   }
 
   static TransactionReply doubting(Transaction open, long openMillis) {
-    return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, open, List.of(), 0, 0, openMillis, false);
+    return new TransactionReply(
+        Errors.CONCURRENT_TRANSACTIONS, open, List.of(), 0, 0, openMillis, false);
   }
 
   static TransactionReply unsaved(Transaction joined) {
@@ -123,7 +125,7 @@ public record TransactionReply(
         .ignorable(1, abortedBelow, 0L, out::number)
         .ignorable(2, openMillis, -1L, out::number)
         .ignorable(3, abortedMillisAgo, 0L, out::number)
-.ignorable(4, isUnsaved, false, out::flag);
+        .ignorable(4, isUnsaved, false, out::flag);
   }
 
   static TransactionReply read(Decoder in) {
@@ -135,6 +137,12 @@ public record TransactionReply(
     long openMillis = in.tagged(2, in::number, -1L);
     return in.end(
         new TransactionReply(
-            error, current, descriptions, abortedBelow, in.tagged(3, in::number, 0L), openMillis, in.tagged(4, in::flag, false)));
+            error,
+            current,
+            descriptions,
+            abortedBelow,
+            in.tagged(3, in::number, 0L),
+            openMillis,
+            in.tagged(4, in::flag, false)));
   }
 }

@@ -120,7 +120,9 @@ public sealed interface TransactionRequest {
               .number(init.timeoutMillis)
               .ignorable(1, init.replaces, null, known -> known.write(out));
       case Join join ->
-          join.origin.write(join.participants.write(join.holder.write(out.number(1)))).ignorable(1, join.isEarly, false, out::flag);
+          join.origin
+              .write(join.participants.write(join.holder.write(out.number(1))))
+              .ignorable(1, join.isEarly, false, out::flag);
       case Verify verify ->
           verify
               .participants
@@ -154,7 +156,12 @@ public sealed interface TransactionRequest {
                   in.text(),
                   in.integer(),
                   in.tagged(1, () -> Transaction.read(in)));
-          case 1 -> new Join(Holder.read(in), Participants.read(in), Origin.read(in), in.tagged(1, in::flag, false));
+          case 1 ->
+              new Join(
+                  Holder.read(in),
+                  Participants.read(in),
+                  Origin.read(in),
+                  in.tagged(1, in::flag, false));
           case 2 ->
               new Verify(
                   Holder.read(in),

@@ -186,7 +186,8 @@ final class TransactionalId {
   /** For a write, whose node must judge whether it was sent after the last abort. */
   TransactionReply admitting(long nowMillis) {
     long agoMillis = abortedBelow == 0 ? 0 : nowMillis - abortedMillis;
-    return new TransactionReply(Errors.NONE, current, List.of(), abortedBelow, agoMillis, -1, false);
+    return new TransactionReply(
+        Errors.NONE, current, List.of(), abortedBelow, agoMillis, -1, false);
   }
 
   Description describe(boolean withParticipants) {

@@ -99,7 +99,9 @@ public final class DiskHealth {
   }
 
   private Fitness diskFitness() {
-    return awaitsCalm && detector.fitness() == Fitness.FIT ? Fitness.RECOVERING : detector.fitness();
+    return awaitsCalm && detector.fitness() == Fitness.FIT
+        ? Fitness.RECOVERING
+        : detector.fitness();
   }
 
   public OwnHealth now() {

@@ -86,6 +86,7 @@ class NoisyDiskTest {
     node.disk()
         .setSyncNanos(
             () ->
-                Math.max(millis(2), millis(70) - (load.cluster.nanos() + shiftNanos) % millis(710)));
+                Math.max(
+                    millis(2), millis(70) - (load.cluster.nanos() + shiftNanos) % millis(710)));
   }
 }

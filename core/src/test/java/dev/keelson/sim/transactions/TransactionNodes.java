@@ -140,7 +140,14 @@ public final class TransactionNodes {
           admission -> {
             TransactionReply reply = admission.verdict();
             if (reply.error() == Errors.NONE) {
-              store(reply.current(), partitionId, sequence, text, stored -> admission.whenSettled(holds -> done.accept(holds ? stored : TransactionReply.NOT_HERE)));
+              store(
+                  reply.current(),
+                  partitionId,
+                  sequence,
+                  text,
+                  stored ->
+                      admission.whenSettled(
+                          holds -> done.accept(holds ? stored : TransactionReply.NOT_HERE)));
             } else {
               done.accept(reply);
             }
