@@ -45,7 +45,7 @@ class ArchitectureTest {
       kafka kafka.audit kafka.admin kafka.configs kafka.replicas
       kafka.fetch kafka.groups kafka.transactions kafka.produce kafka.routing kafka.security
         kafka.network kafka.budget kafka.dialect
-      http http.accounts http.groups http.merges http.routes http.restore http.page http.etag http.network
+      http http.accounts http.groups http.keys http.merges http.routes http.restore http.page http.etag http.network
       fault
       metrics
       status status.history status.streams
@@ -59,6 +59,7 @@ class ArchitectureTest {
       """
       core
       mqtt mqtt.deliver mqtt.publish mqtt.state mqtt.will mqtt.position mqtt.feed mqtt.topic
+      keys
       transaction
       group group.pending group.assignor group.state group.packed
       coordinator
@@ -94,6 +95,7 @@ class ArchitectureTest {
       packages(
           "core",
           "mqtt",
+          "keys",
           "transaction",
           "coordinator",
           "door",

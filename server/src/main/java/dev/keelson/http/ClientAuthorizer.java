@@ -115,6 +115,10 @@ public final class ClientAuthorizer implements HttpAuthorizer {
           identity.allowSomeKey(operation, name);
       case Permission.OnStream(var operation, String name) ->
           identity.allow(operation, ResourceType.TOPIC, name);
+      case Permission.OnKey(var operation, String stream, var key) ->
+          key == null
+              ? identity.allowSomeKey(operation, stream)
+              : identity.allowKey(operation, stream, key);
       case Permission.OnGroup(var operation, String name) ->
           identity.allow(operation, ResourceType.GROUP, name);
       case Permission.Either(var first, var second) ->

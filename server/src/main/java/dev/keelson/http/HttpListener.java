@@ -2,6 +2,8 @@ package dev.keelson.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.keelson.keys.KeyReads;
+import dev.keelson.http.keys.KeyRoutes;
 import dev.keelson.access.Accounts;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.archive.Restores;
@@ -80,6 +82,7 @@ public final class HttpListener {
       Cluster cluster,
       Restores restores,
       Groups groups,
+      KeyReads keys,
       Coordinator transactions,
       FrontDoor door,
       @Nullable Accounts accounts,
@@ -145,6 +148,7 @@ public final class HttpListener {
     routes.addAll(new PublishRoutes().routes());
     reads = new ReadRoutes(loop, node.partitions(), topics, pages, tails, bufferBytes);
     routes.addAll(reads.routes());
+    routes.addAll(new KeyRoutes(cluster, node.keys(), pages).routes());
     routes.addAll(new StreamRoutes(cluster, topics, collector).routes());
     var scanner = new BatchValidator(loop, background, loop);
     routes.addAll(
@@ -185,6 +189,7 @@ public final class HttpListener {
             () -> keepsAlive);
 
     metrics.gauge("http_connections", "Open connections to the HTTP port.", () -> connections);
+    metrics.buffer("key_filters", node.keys()::indexBytes, node.keys().maxIndexBytes());
     metrics.buffer("http_requests", bodies::usedBytes, bufferBytes);
     metrics.buffer(
         "http_responses",

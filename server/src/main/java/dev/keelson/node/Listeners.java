@@ -2,6 +2,7 @@ package dev.keelson.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.keys.KeyReads;
 import dev.keelson.access.Accounts;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.archive.ArchiveHealth;
@@ -271,6 +272,14 @@ final class Listeners {
             core.cluster(),
             core.restores(),
             groups,
+            new KeyReads(
+                loop,
+                core.rpcOf(loop),
+                core.partitions(),
+                core.cluster(),
+                threads("keelson-search-", 2),
+                division.heap(),
+                memory.keyFilterBytes()),
             transactions::ask,
             door,
             accounts,

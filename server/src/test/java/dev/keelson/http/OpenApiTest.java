@@ -121,6 +121,7 @@ class OpenApiTest {
       case Permission.None() -> "nothing";
       case Permission.OnCluster(var operation) -> operation + " on the cluster";
       case Permission.OnStream(var operation, String _) -> operation + " on the stream";
+      case Permission.OnKey(var operation, var _, var _) -> operation + " on the stream or the key";
       case Permission.OnGroup(var operation, String _) -> operation + " on the group";
       case Permission.Either(var first, var second) -> text(first) + " or " + text(second);
     };

@@ -1,5 +1,6 @@
 package dev.keelson.http;
 
+import dev.keelson.keys.KeyReads;
 import dev.keelson.core.Core;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.fault.FaultLayer;
@@ -114,6 +115,14 @@ public final class SimHttp {
             core.cluster(),
             core.restores(),
             groups,
+            new KeyReads(
+                node.loop(),
+                core.rpcOf(node.loop()),
+                core.partitions(),
+                core.cluster(),
+                node.loop(),
+                heap,
+                4 << 20),
             (request, done) -> coordinator.ask(request, done),
             door,
             SimSignIn.accountsOn(node),

@@ -67,6 +67,7 @@ final class Relays {
           Service.READ,
           Service.FIND_BY_TIME,
           Service.TRIM,
+          Service.KEY_SEARCH,
           Service.CONTROLLER,
           Service.GROUPS,
           Service.MQTT,

@@ -1,5 +1,6 @@
 package dev.keelson.http.network;
 
+import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.acl.AclOperation;
 
 /**
@@ -16,6 +17,9 @@ public sealed interface Permission {
   record OnCluster(AclOperation operation) implements Permission {}
 
   record OnStream(AclOperation operation, String name) implements Permission {}
+
+  /** For the messages with one key, or if that is null, with any one of the stream's keys. */
+  record OnKey(AclOperation operation, String stream, @Nullable String key) implements Permission {}
 
   record OnGroup(AclOperation operation, String name) implements Permission {}
 

@@ -15,6 +15,7 @@ public final class Problem extends RuntimeException {
     FORBIDDEN(403, "Not allowed"),
     NOT_FOUND(404, "No such path"),
     NO_SUCH_STREAM(404, "No such stream"),
+    NO_SUCH_KEY(404, "The key has no value"),
     NO_SUCH_GROUP(404, "No such consumer group"),
     NO_SUCH_NODE(404, "No such node"),
     METHOD_NOT_ALLOWED(405, "Not a method of this path"),
@@ -124,12 +125,14 @@ public final class Problem extends RuntimeException {
       case Permission.None() -> "access";
       case Permission.OnCluster(var operation) -> operation + " on the cluster";
       case Permission.OnStream(var operation, String name) -> operation + " on stream " + name;
+      case Permission.OnKey(var operation, String stream, var key) ->
+          operation + (key == null ? " on stream " : " on that key of stream ") + stream;
       case Permission.OnGroup(var operation, String name) -> operation + " on group " + name;
       case Permission.Either(var first, var second) -> text(first) + " or " + text(second);
     };
   }
 
-  public Problem with(String member, long value) {
+  public Problem with(String member, Object value) {
     members.put(member, value);
     return this;
   }

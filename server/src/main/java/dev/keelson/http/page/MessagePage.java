@@ -31,11 +31,6 @@ public final class MessagePage {
   private static final int FRAMING_BYTES = 256;
 
   private static final byte[] ID = "id: ".getBytes(UTF_8);
-  private static final byte[] OFFSET = "{\"offset\":".getBytes(UTF_8);
-  private static final byte[] TIMESTAMP = ",\"timestamp\":".getBytes(UTF_8);
-  private static final JsonBytes KEY = new JsonBytes(',', "key");
-  private static final JsonBytes VALUE = new JsonBytes(',', "value");
-  private static final JsonBytes NAME = new JsonBytes('{', "name");
 
   /**
    * What a reader is told ahead of its messages.
@@ -225,21 +220,7 @@ public final class MessagePage {
     } else if (messages > 0) {
       out.write(',');
     }
-    out.write(OFFSET).writeNumber(offset).write(TIMESTAMP).writeNumber(timeMillis);
-    if (fields.key() != null) {
-      KEY.write(out, fields.key());
-    }
-    VALUE.write(out, fields.value());
-    if (!fields.headers().isEmpty()) {
-      String before = ",\"headers\":[";
-      for (RecordReader.Header header : fields.headers()) {
-        NAME.write(out.write(before), header.name());
-        VALUE.write(out, header.value());
-        before = "},";
-      }
-      out.write("}]");
-    }
-    out.write('}');
+    MessageJson.write(out.write('{'), offset, timeMillis, fields);
     if (events) {
       out.write('\n').write('\n');
     }

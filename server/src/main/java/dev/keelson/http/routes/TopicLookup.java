@@ -98,7 +98,7 @@ public final class TopicLookup {
     return new Problem(Problem.Kind.FORBIDDEN, "Keelson keeps " + topic.name() + " for itself.");
   }
 
-  static Problem noSuchStream(String name) {
+  public static Problem noSuchStream(String name) {
     return new Problem(Problem.Kind.NO_SUCH_STREAM, "There is no stream named '" + name + "'.");
   }
 }

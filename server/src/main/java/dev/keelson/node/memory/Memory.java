@@ -159,6 +159,11 @@ public record Memory(long totalBytes) {
     return totalBytes / 32;
   }
 
+  /** Heap, and given back when clients need it: the filters that make reads by key quick. */
+  public long keyFilterBytes() {
+    return totalBytes / 16;
+  }
+
   /** Heap: the fixed cost of the clients that are being served. */
   public long connectionBytes() {
     return totalBytes / 7;

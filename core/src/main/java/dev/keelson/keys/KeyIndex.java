@@ -1,0 +1,93 @@
+package dev.keelson.keys;
+
+import dev.keelson.loop.MemoryAccount;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Block}s that searches have left behind. It is a cache: where a block is missing, a
+ * search reads the log. When it is full, the partition that was searched longest ago loses its
+ * oldest blocks.
+ */
+final class KeyIndex {
+  /** Offsets mean the same messages only within one stream, and one history of its partition. */
+  record Log(UUID stream, long partitionId, long historyId) {}
+
+  private static final NavigableMap<Long, Block> EMPTY = new TreeMap<>();
+
+  private final MemoryAccount account;
+  private final MemoryAccount.Share share;
+
+  /** Each log's blocks, which never overlap, by their first offsets. */
+  private final LinkedHashMap<Log, NavigableMap<Long, Block>> logs =
+      new LinkedHashMap<>(16, 0.75f, true);
+
+  KeyIndex(MemoryAccount account, long capacityBytes) {
+    this.account = account;
+    share = account.share(capacityBytes);
+  }
+
+  long usedBytes() {
+    return share.usedBytes();
+  }
+
+  @Nullable Block covering(Log log, long offset) {
+    Block before = before(log, offset + 1);
+    return before != null && offset < before.toOffset ? before : null;
+  }
+
+  /** The last block that begins before the offset. */
+  @Nullable Block before(Log log, long offset) {
+    Map.Entry<Long, Block> entry = logs.getOrDefault(log, EMPTY).lowerEntry(offset);
+    return entry == null ? null : entry.getValue();
+  }
+
+  /** Where the first block after the offset begins. */
+  long nextStart(Log log, long offset) {
+    Long next = logs.getOrDefault(log, EMPTY).higherKey(offset);
+    return next == null ? Long.MAX_VALUE : next;
+  }
+
+  /** Does nothing if another search has covered some of its offsets meanwhile. */
+  void add(Log log, Block block) {
+    Block last = before(log, block.toOffset);
+    if (last == null || last.toOffset <= block.fromOffset) {
+      logs.computeIfAbsent(log, _ -> new TreeMap<>()).put(block.fromOffset, block);
+      share.charge(block.heapBytes());
+      shrink();
+    }
+  }
+
+  /** Drops the blocks of messages that have expired. */
+  void trim(Log log, long startOffset) {
+    NavigableMap<Long, Block> blocks = logs.getOrDefault(log, EMPTY);
+    while (!blocks.isEmpty() && blocks.firstEntry().getValue().toOffset <= startOffset) {
+      dropFirst(log, blocks);
+    }
+  }
+
+  /** Gives memory back while it holds too much, or clients' budgets are running short. */
+  void shrink() {
+    while (!logs.isEmpty() && isTooLarge()) {
+      Map.Entry<Log, NavigableMap<Long, Block>> eldest = logs.firstEntry();
+      dropFirst(eldest.getKey(), eldest.getValue());
+    }
+  }
+
+  private boolean isTooLarge() {
+    return share.usedBytes() > share.ceilingBytes()
+        || (share.usedBytes() > share.ceilingBytes() / MemoryAccount.CEILING_PER_FLOOR
+            && account.borrowedBytes() > account.lendableBytes() / 2);
+  }
+
+  private void dropFirst(Log log, NavigableMap<Long, Block> blocks) {
+    share.charge(-blocks.pollFirstEntry().getValue().heapBytes());
+    if (blocks.isEmpty()) {
+      logs.remove(log);
+    }
+  }
+}

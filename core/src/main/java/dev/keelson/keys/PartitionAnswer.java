@@ -1,0 +1,54 @@
+package dev.keelson.keys;
+
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * What one call has found in one partition.
+ *
+ * @param messages in the order of their offsets
+ * @param wasRewound a recovery has taken the search back, so messages may come again
+ * @param missedExpired messages expired before the search came to them
+ */
+record PartitionAnswer(
+    Ending ending,
+    Progress progress,
+    List<KeyMessage> messages,
+    boolean wasRewound,
+    boolean missedExpired) {
+
+  static PartitionAnswer unavailable(Progress progress) {
+    return new PartitionAnswer(Ending.UNAVAILABLE, progress, List.of(), false, false);
+  }
+
+  PartitionAnswer with(List<KeyMessage> others) {
+    return new PartitionAnswer(ending, progress, others, wasRewound, missedExpired);
+  }
+
+  /** Keeps only what gives the first message its place in the order. */
+  PartitionAnswer withoutContents() {
+    return messages.isEmpty() ? this : with(List.of(messages.getFirst().withoutContent()));
+  }
+
+  long heapBytes() {
+    return messages.stream().mapToLong(KeyMessage::heapBytes).sum();
+  }
+
+  ByteBuffer encode() {
+    Encoder out = progress.write(new Encoder().constant(ending));
+    return out.list(messages, each -> each.write(out)).flag(wasRewound).flag(missedExpired).end().written();
+  }
+
+  static PartitionAnswer decode(ByteBuffer bytes) {
+    var in = new Decoder(bytes);
+    return in.end(
+        new PartitionAnswer(
+            in.constant(Ending.values()),
+            Progress.read(in),
+            in.list(() -> KeyMessage.read(in)),
+            in.flag(),
+            in.flag()));
+  }
+}

@@ -1,0 +1,570 @@
+package dev.keelson.keys;
+
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.PartitionReader.Isolation;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadHistory;
+import dev.keelson.partition.ReadResult;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call's search of one partition. It goes through {@link Partitions#read}, so it is right on
+ * any node and through any change of leader, and quick on the leader. {@link Progress} has a
+ * picture of its offsets.
+ *
+ * <ol>
+ *   <li>It learns where the log ends. All that was acknowledged before the call lies before that.
+ *   <li>For the latest message, it goes back from the stable offset until it meets the key.
+ *   <li>It goes forward. For the latest message it goes on until a read reaches the end that the
+ *       same read reports: compaction may have removed the message behind the search's back, but
+ *       only in favour of a later one.
+ *   <li>If an open transaction has stopped it short of the log's end, it looks for the key in what
+ *       lies between.
+ * </ol>
+ */
+final class PartitionSearch {
+  /** What the searches of a node share. {@code found} counts the messages that they hold. */
+  record Means(
+      Loop loop,
+      Partitions partitions,
+      KeyIndex index,
+      Turns turns,
+      Executor scanners,
+      MemoryAccount.Share found) {}
+
+  static final int PAGE_BYTES = 256 << 10;
+
+  /** A call that waits for a frozen disk or a silent bucket ends so long after its budget. */
+  static final long OVERTIME_NANOS = Nanos.seconds(8);
+
+  private static final int BLOCK_BYTES = 128 << 10;
+
+  /** A partition's last messages are read again until there are enough of them for a block. */
+  private static final int MIN_LAST_BLOCK_BYTES = 32 << 10;
+
+  private static final long MIN_WINDOW_OFFSETS = 512;
+
+  /** Other tasks of the loop run after so many filters. */
+  private static final int FILTERS_PER_TASK = 1024;
+
+  /** A call makes progress even if it has no budget left when it begins. */
+  private static final int MIN_READS = 3;
+
+  private static final long RETRY_NANOS = Nanos.millis(20);
+
+  private final Means means;
+  private final Loop loop;
+  private final Topic topic;
+  private final long partitionId;
+  private final KeyQuestion question;
+  private final int hash;
+  private final long deadlineNanos;
+  private final Loop.Timer overtime;
+  private final Consumer<PartitionAnswer> done;
+  private final List<KeyMessage> found = new ArrayList<>();
+  private long foundBytes;
+  private int reads;
+  private int rounds;
+  private boolean isOver;
+  private boolean wasRewound;
+  private boolean missedExpired;
+
+  // The fields of a Progress.
+  private long historyId;
+  private int epoch;
+  private long from;
+  private long at;
+  private long low;
+  private long high;
+  private long hit;
+
+  // What this call has learned of the partition.
+  private int lastEpoch;
+  private long startOffset;
+  private long stableOffset;
+  private long logEndOffset;
+  private boolean hasReachedEnd;
+  private BlockScan.@Nullable Writer undecided;
+
+  PartitionSearch(
+      Means means, Topic topic, PartitionQuestion asked, Consumer<PartitionAnswer> done) {
+    this.means = means;
+    this.topic = topic;
+    this.done = done;
+    loop = means.loop;
+    partitionId = asked.partitionId();
+    question = asked.question();
+    hash = Block.hashOf(question.key());
+    deadlineNanos = loop.nanos() + asked.budgetNanos();
+    overtime = loop.schedule(asked.budgetNanos() + OVERTIME_NANOS, this::runOutOfTime);
+    resume(asked.progress());
+  }
+
+  private void resume(Progress progress) {
+    historyId = progress.historyId();
+    epoch = progress.epoch();
+    from = progress.from();
+    at = progress.at();
+    low = progress.low();
+    high = progress.high();
+    hit = progress.hit();
+  }
+
+  private Progress progress() {
+    return question.wantsLatest()
+        ? new Progress(historyId, epoch, from, at, low, high, hit)
+        : Progress.upTo(historyId, epoch, high);
+  }
+
+  void begin() {
+    findEnd(
+        Isolation.STORED,
+        end -> {
+          logEndOffset = end;
+          beginRound();
+        });
+  }
+
+  /** A read at an impossible offset is refused with the range that there is. */
+  private void findEnd(Isolation isolation, LongConsumer then) {
+    means.partitions.read(
+        partitionId,
+        Long.MAX_VALUE,
+        1,
+        0,
+        isolation,
+        result -> {
+          if (isOver) {
+            return;
+          }
+          if (!(result instanceof ReadResult.OutOfRange(long start, long end, var history))) {
+            retry(() -> findEnd(isolation, then));
+          } else if (isolation == Isolation.STORED) {
+            moveInto(history, start, end);
+            then.accept(end);
+          } else if (isStillIn(history, start)) {
+            then.accept(end);
+          }
+        });
+  }
+
+  /** Gives up whatever a recovery has taken out of the partition's history. */
+  private void moveInto(ReadHistory history, long start, long end) {
+    long shared = Math.min(end, history.sharedWith(historyId, epoch));
+    if (epoch > 0 && high > shared) {
+      wasRewound = !question.wantsLatest();
+      drop();
+      resume(question.wantsLatest() ? Progress.NONE : progress().backTo(shared));
+    }
+    historyId = history.id();
+    var _ = isStillIn(history, start);
+  }
+
+  /** If a recovery has come between two reads, ends the call. The next one finds its place. */
+  private boolean isStillIn(ReadHistory history, long start) {
+    if (history.id() != historyId) {
+      end(Ending.MORE);
+      return false;
+    }
+    startOffset = start;
+    lastEpoch = Math.max(1, history.epoch());
+    if (epoch > 0) {
+      epoch = lastEpoch;
+      missedExpired |= !question.wantsLatest() && history.afterJumps(high) < start;
+      high = Math.max(high, start);
+      low = Math.max(low, start);
+      at = Math.max(at, start);
+    }
+    means.index.trim(log(), start);
+    return true;
+  }
+
+  private KeyIndex.Log log() {
+    return new KeyIndex.Log(topic.id(), partitionId, historyId);
+  }
+
+  private void beginRound() {
+    hasReachedEnd = false;
+    findEnd(
+        Isolation.MESSAGES,
+        stable -> {
+          stableOffset = stable;
+          if (epoch > 0) {
+            step();
+          } else if (question.kind() != KeyQuestion.Kind.HISTORY) {
+            beginAt(stable);
+          } else if (question.fromMillis() == Long.MIN_VALUE) {
+            beginAt(startOffset);
+          } else {
+            beginAtTime();
+          }
+        });
+  }
+
+  private void beginAtTime() {
+    means.partitions.findByTime(
+        partitionId,
+        question.fromMillis(),
+        offset -> {
+          if (offset.isPresent()) {
+            beginAt(Math.min(offset.getAsLong(), stableOffset));
+          } else {
+            retry(this::beginAtTime);
+          }
+        });
+  }
+
+  private void beginAt(long offset) {
+    resume(Progress.upTo(historyId, lastEpoch, Math.max(offset, startOffset)));
+    step();
+  }
+
+  private void step() {
+    if (isOver) {
+      return;
+    }
+    if (question.wantsLatest()) {
+      stepToLatest();
+    } else if (high >= stableOffset) {
+      endRound();
+    } else if (isPageFull()) {
+      end(Ending.MORE);
+    } else {
+      search(high, stableOffset, next -> high = Math.max(high, next));
+    }
+  }
+
+  private boolean isPageFull() {
+    return found.size() >= question.limit()
+        || foundBytes >= PAGE_BYTES
+        || (!found.isEmpty() && means.found.isFull());
+  }
+
+  private void stepToLatest() {
+    if (at < low) {
+      search(at, low, next -> at = Math.max(at, next));
+    } else if (hit < 0 && from > startOffset) {
+      openWindow();
+    } else if (hit >= 0 && (found.isEmpty() || hit < startOffset)) {
+      findHitAgain();
+    } else if (!hasReachedEnd) {
+      search(high, Long.MAX_VALUE, next -> high = Math.max(high, next));
+    } else {
+      endRound();
+    }
+  }
+
+  /** The next window is the last block that may have the key, or else half as long as all before. */
+  private void openWindow() {
+    KeyIndex.Log log = log();
+    low = from;
+    Block block = means.index.before(log, low);
+    for (int i = 0; i < FILTERS_PER_TASK && lacksKeyUpTo(block, low); i++) {
+      low = Math.max(startOffset, block.fromOffset);
+      block = low == startOffset ? null : means.index.before(log, low);
+    }
+    if (lacksKeyUpTo(block, low)) {
+      from = low;
+    } else if (block != null && block.toOffset >= low) {
+      from = Math.max(startOffset, block.fromOffset);
+    } else {
+      long gapStart = block == null ? startOffset : Math.max(startOffset, block.toOffset);
+      long offsets = Math.max(MIN_WINDOW_OFFSETS, (high - low) / 2);
+      from = low - gapStart <= 2 * offsets ? gapStart : low - offsets;
+    }
+    at = from;
+    loop.execute(this::step);
+  }
+
+  private boolean lacksKeyUpTo(@Nullable Block block, long offset) {
+    return block != null && block.toOffset >= offset && !block.mayHave(question, hash);
+  }
+
+  /** An earlier call saw the message. If it has gone since, the search begins afresh. */
+  private void findHitAgain() {
+    LongConsumer check =
+        _ -> {
+          if (found.isEmpty()) {
+            resume(progress().backTo(high));
+            hasReachedEnd = false;
+          }
+        };
+    if (hit >= startOffset) {
+      search(hit, hit + 1, check);
+    } else {
+      drop();
+      check.accept(hit);
+      step();
+    }
+  }
+
+  /** Searches the first of these offsets, says how far it has got, and takes the next step. */
+  private void search(long fromOffset, long toOffset, LongConsumer searched) {
+    KeyIndex.Log log = log();
+    long offset = fromOffset;
+    Block block = means.index.covering(log, offset);
+    for (int i = 0; i < FILTERS_PER_TASK && offset < toOffset && lacksKeyUpTo(block, offset); i++) {
+      offset = block.toOffset;
+      block = means.index.covering(log, offset);
+    }
+    if (offset > fromOffset) {
+      searched.accept(Math.min(offset, toOffset));
+      loop.execute(this::step);
+      return;
+    }
+    long blockTo = block == null ? means.index.nextStart(log, offset) : block.toOffset;
+    var range = new BlockScan.Range(offset, Math.min(toOffset, blockTo), blockTo);
+    read(
+        range,
+        block,
+        Isolation.MESSAGES,
+        this::step,
+        (scan, endOffset) -> {
+          Block made = scan.block;
+          if (made != null
+              && (made.toOffset < endOffset || made.storedBytes >= MIN_LAST_BLOCK_BYTES)) {
+            means.index.add(log, made);
+          }
+          scan.found.forEach(this::keep);
+          hit = question.wantsLatest() && !found.isEmpty() ? found.getLast().offset() : hit;
+          hasReachedEnd |= toOffset == Long.MAX_VALUE && scan.searchedTo >= endOffset;
+          if (scan.searchedTo > range.from()) {
+            searched.accept(scan.searchedTo);
+          }
+          step();
+        });
+  }
+
+  private interface Scanned {
+    void accept(BlockScan scan, long endOffset);
+  }
+
+  /** {@code again} runs if the read was of no use. {@code known} is the range's block, if any. */
+  private void read(
+      BlockScan.Range range,
+      @Nullable Block known,
+      Isolation isolation,
+      Runnable again,
+      Scanned then) {
+    if (reads >= MIN_READS && loop.nanos() >= deadlineNanos) {
+      end(isolation == Isolation.STORED ? Ending.HELD_BACK : Ending.MORE);
+      return;
+    }
+    int bytes = known == null ? BLOCK_BYTES : Math.max(1, known.storedBytes);
+    means.turns.await(
+        question.user(),
+        turn -> {
+          if (isOver || (found.isEmpty() && means.found.isFull())) {
+            turn.end();
+            retry(again);
+            return;
+          }
+          var read = new Read(range, known == null, isolation, turn, again, then);
+          means.partitions.read(partitionId, range.from(), bytes, 0, isolation, read::received);
+        });
+  }
+
+  /** One read, and its scan. */
+  private final class Read {
+    private final BlockScan.Range range;
+    private final boolean isNew;
+    private final Isolation isolation;
+    private final Turns.Turn turn;
+    private final Runnable again;
+    private final Scanned then;
+
+    Read(
+        BlockScan.Range range,
+        boolean isNew,
+        Isolation isolation,
+        Turns.Turn turn,
+        Runnable again,
+        Scanned then) {
+      this.range = range;
+      this.isNew = isNew;
+      this.isolation = isolation;
+      this.turn = turn;
+      this.again = again;
+      this.then = then;
+    }
+
+    void received(ReadResult result) {
+      turn.onRead();
+      if (!isOver
+          && result instanceof ReadResult.Batches read
+          && isStillIn(read.history(), read.startOffset())
+          && range.from() >= startOffset
+          && (!read.batches().isEmpty() || isAtEnd(read))) {
+        scan(read);
+        return;
+      }
+      turn.end();
+      if (!isOver
+          && result instanceof ReadResult.OutOfRange(long start, _, var history)
+          && !isStillIn(history, start)) {
+        return;
+      }
+      retry(again);
+    }
+
+    /** Only a search with no last offset may find nothing to read. */
+    private boolean isAtEnd(ReadResult.Batches read) {
+      return range.wantedTo() == Long.MAX_VALUE && range.from() >= read.endOffset();
+    }
+
+    private void scan(ReadResult.Batches read) {
+      boolean isStored = isolation == Isolation.STORED;
+      long endOffset = read.endOffset();
+      List<ByteBuffer> batches =
+          read.mayKeep() ? read.batches() : read.batches().stream().map(PartitionSearch::copyOf).toList();
+      if (isStored && range.from() == stableOffset) {
+        undecided = openAtStableOffset(BlockScan.headerOf(batches.getFirst()));
+      }
+      var scan =
+          question.wantsLatest() || isStored
+              ? new BlockScan(question, range, 1, 1, isStored ? undecided : null)
+              : new BlockScan(
+                  question, range, question.limit() - found.size(), PAGE_BYTES - foundBytes, null);
+      Runnable onScanned =
+          () -> {
+            turn.end();
+            reads++;
+            if (isOver) {
+              return;
+            } else if (scan.isUnreadable && scan.searchedTo == range.from()) {
+              end(Ending.UNREADABLE);
+            } else {
+              then.accept(scan, endOffset);
+            }
+          };
+      if (batches.isEmpty()) {
+        loop.execute(onScanned);
+        return;
+      }
+      means.scanners.execute(
+          () -> {
+            try {
+              scan.run(batches, isNew && !isStored);
+            } finally {
+              loop.execute(onScanned);
+            }
+          });
+    }
+  }
+
+  private static ByteBuffer copyOf(ByteBuffer bytes) {
+    return ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
+  }
+
+  /** The stable offset is where the oldest open transaction begins, unless a trim has passed that. */
+  private BlockScan.@Nullable Writer openAtStableOffset(RecordBatch first) {
+    return first.baseOffset() == stableOffset && (stableOffset > startOffset || startOffset == 0)
+        ? BlockScan.Writer.of(first)
+        : null;
+  }
+
+  private void endRound() {
+    if (high >= logEndOffset) {
+      end(Ending.COMPLETE);
+    } else if (high == stableOffset) {
+      searchUnstable(high, null);
+    } else if (++rounds < MIN_READS) {
+      beginRound(); // The stable offset has moved meanwhile.
+    } else {
+      awaitTransaction();
+    }
+  }
+
+  /**
+   * The leader gave the stable offset only because the oldest open transaction was undecided, so
+   * its messages do not count. Any other message of the key may have been acknowledged. If the last
+   * of them is in no transaction it is the latest, however the others end.
+   *
+   * @param last the last such message so far. It has no content if it is in a transaction.
+   */
+  private void searchUnstable(long offset, @Nullable KeyMessage last) {
+    if (last != null && (!question.wantsLatest() || (offset >= logEndOffset && !last.hasContent()))) {
+      awaitTransaction();
+    } else if (offset >= logEndOffset) {
+      if (last != null) {
+        keep(last);
+      }
+      end(Ending.COMPLETE);
+    } else {
+      read(
+          new BlockScan.Range(offset, logEndOffset, logEndOffset),
+          null,
+          Isolation.STORED,
+          this::beginRound,
+          (scan, _) -> {
+            KeyMessage seen = scan.found.isEmpty() ? null : scan.found.getLast();
+            searchUnstable(
+                scan.searchedTo,
+                seen == null ? last : scan.isLastTransactional ? seen.withoutContent() : seen);
+          });
+    }
+  }
+
+  private void awaitTransaction() {
+    if (loop.nanos() >= deadlineNanos || (!question.wantsLatest() && !found.isEmpty())) {
+      end(Ending.HELD_BACK);
+    } else {
+      loop.schedule(RETRY_NANOS, this::beginRound);
+    }
+  }
+
+  private void keep(KeyMessage message) {
+    if (question.wantsLatest()) {
+      if (message.offset() < hit) {
+        return;
+      }
+      drop();
+    }
+    found.add(message.in(topic.numberOf(partitionId), 0));
+    foundBytes += message.heapBytes();
+    means.found.charge(message.heapBytes());
+  }
+
+  private void drop() {
+    found.clear();
+    means.found.charge(-foundBytes);
+    foundBytes = 0;
+  }
+
+  private void retry(Runnable step) {
+    if (isOver) {
+      return;
+    }
+    if (loop.nanos() >= deadlineNanos) {
+      runOutOfTime();
+    } else {
+      loop.schedule(loop.random().nextLong(RETRY_NANOS), step);
+    }
+  }
+
+  private void runOutOfTime() {
+    end(reads > 0 && !hasReachedEnd ? Ending.MORE : Ending.UNAVAILABLE);
+  }
+
+  private void end(Ending ending) {
+    if (isOver) {
+      return;
+    }
+    isOver = true;
+    overtime.cancel();
+    boolean tells = ending == Ending.COMPLETE || !question.wantsLatest();
+    List<KeyMessage> messages = tells ? List.copyOf(found) : List.of();
+    drop();
+    done.accept(new PartitionAnswer(ending, progress(), messages, wasRewound, missedExpired));
+  }
+}

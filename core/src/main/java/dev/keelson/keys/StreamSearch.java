@@ -1,0 +1,191 @@
+package dev.keelson.keys;
+
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One call's search of a stream: it asks the partitions, and puts their messages in one order. */
+final class StreamSearch {
+  private static final int AT_ONCE = 32;
+
+  private static final Comparator<PartitionAnswer> BY_FIRST =
+      Comparator.comparing(answer -> answer.messages().getFirst(), KeyMessage.AGE);
+
+  private final Loop loop;
+  private final BiConsumer<PartitionQuestion, Consumer<PartitionAnswer>> leaders;
+  private final MemoryAccount.Share share;
+  private final Topic topic;
+  private final KeyQuestion question;
+  private final @Nullable KeyCursor cursor;
+  private final Consumer<KeyAnswer> done;
+  private final long deadlineNanos;
+  private final Queue<Integer> unasked = new ArrayDeque<>();
+  private final SortedMap<Integer, PartitionAnswer> answers = new TreeMap<>();
+  private int awaited;
+  private long heldBytes;
+
+  StreamSearch(
+      Loop loop,
+      BiConsumer<PartitionQuestion, Consumer<PartitionAnswer>> leaders,
+      MemoryAccount.Share share,
+      Topic topic,
+      KeyQuestion question,
+      @Nullable KeyCursor cursor,
+      Consumer<KeyAnswer> done) {
+    this.loop = loop;
+    this.leaders = leaders;
+    this.share = share;
+    this.topic = topic;
+    this.question = cursor == null ? question : question.resumed();
+    this.cursor = cursor;
+    this.done = done;
+    deadlineNanos = loop.nanos() + KeyReads.BUDGET_NANOS;
+  }
+
+  void begin(List<Integer> partitions) {
+    unasked.addAll(partitions);
+    askMore();
+  }
+
+  private Progress progressBefore(int partition) {
+    return cursor == null ? Progress.NONE : cursor.in(partition);
+  }
+
+  private void askMore() {
+    while (awaited < AT_ONCE && !unasked.isEmpty()) {
+      int partition = unasked.remove();
+      Progress progress = progressBefore(partition);
+      long leftNanos = deadlineNanos - loop.nanos();
+      if (leftNanos < -PartitionSearch.OVERTIME_NANOS) {
+        answers.put(partition, PartitionAnswer.unavailable(progress));
+        continue;
+      }
+      awaited++;
+      leaders.accept(
+          new PartitionQuestion(
+              topic.partitionId(partition), question, progress, Math.max(0, leftNanos), !topic.earlierCounts().isEmpty()),
+          answer -> loop.execute(() -> received(partition, answer)));
+    }
+    if (awaited == 0) {
+      share.charge(-heldBytes);
+      done.accept(question.wantsLatest() ? latest() : page());
+    }
+  }
+
+  private void received(int partition, PartitionAnswer answer) {
+    awaited--;
+    boolean hasRoom = answer.messages().isEmpty() || heldBytes > 0 || !share.isFull();
+    answers.put(
+        partition, hasRoom ? answer : PartitionAnswer.unavailable(progressBefore(partition)));
+    if (!answer.messages().isEmpty()) {
+      dropWhatCannotBeSent();
+    }
+    askMore();
+  }
+
+  /** Keeps the messages that are sent first, up to a few pages. The next call finds the rest. */
+  private void dropWhatCannotBeSent() {
+    long roomBytes = question.wantsLatest() ? 0 : 2L * PartitionSearch.PAGE_BYTES;
+    long keptBytes = 0;
+    for (PartitionAnswer each : withMessages()) {
+      if (keptBytes <= roomBytes) {
+        keptBytes += each.heapBytes();
+      } else {
+        answers.put(each.messages().getFirst().partition(), each.withoutContents());
+      }
+    }
+    share.charge(keptBytes - heldBytes);
+    heldBytes = keptBytes;
+  }
+
+  /** The one whose message is sent first comes first. */
+  private List<PartitionAnswer> withMessages() {
+    return answers.values().stream()
+        .filter(each -> !each.messages().isEmpty())
+        .sorted(question.wantsLatest() ? BY_FIRST.reversed() : BY_FIRST)
+        .toList();
+  }
+
+  private KeyAnswer latest() {
+    List<KeyMessage> lasts = withMessages().stream().map(each -> each.messages().getFirst()).toList();
+    if (lasts.isEmpty() || answers.get(gravest()).ending() != Ending.COMPLETE) {
+      return answer(List.of(), List.of(), Ending.COMPLETE, progresses());
+    }
+    List<Integer> others = lasts.stream().skip(1).map(KeyMessage::partition).sorted().toList();
+    return answer(lasts.subList(0, 1), others, Ending.COMPLETE, progresses());
+  }
+
+  /**
+   * Merges the partitions' messages. It stops where one has run out of messages but may have more,
+   * since those could be the next.
+   */
+  private KeyAnswer page() {
+    var rests = new PriorityQueue<>(BY_FIRST);
+    rests.addAll(withMessages());
+    boolean isOrderKnown =
+        answers.values().stream()
+            .allMatch(each -> each.ending() == Ending.COMPLETE || !each.messages().isEmpty());
+    var messages = new ArrayList<KeyMessage>();
+    while (isOrderKnown
+        && messages.size() < question.limit()
+        && !rests.isEmpty()
+        && rests.element().messages().getFirst().hasContent()) {
+      PartitionAnswer next = rests.remove();
+      List<KeyMessage> its = next.messages();
+      messages.add(its.getFirst());
+      if (its.size() > 1) {
+        rests.add(next.with(its.subList(1, its.size())));
+      } else {
+        isOrderKnown = next.ending() == Ending.COMPLETE;
+      }
+    }
+    SortedMap<Integer, Progress> progresses = progresses();
+    for (PartitionAnswer rest : rests) {
+      KeyMessage unsent = rest.messages().getFirst();
+      progresses.put(unsent.partition(), rest.progress().backTo(unsent.offset()));
+    }
+    return answer(messages, List.of(), rests.isEmpty() ? Ending.COMPLETE : Ending.MORE, progresses);
+  }
+
+  private SortedMap<Integer, Progress> progresses() {
+    var all = new TreeMap<Integer, Progress>();
+    answers.forEach((partition, answer) -> all.put(partition, answer.progress()));
+    return all;
+  }
+
+  private int gravest() {
+    return answers.keySet().stream()
+        .max(Comparator.comparing(partition -> answers.get(partition).ending()))
+        .orElseThrow();
+  }
+
+  private KeyAnswer answer(
+      List<KeyMessage> messages,
+      List<Integer> alsoIn,
+      Ending ofMerge,
+      SortedMap<Integer, Progress> progresses) {
+    int troubled = gravest();
+    boolean lacksEnd =
+        question.kind() == KeyQuestion.Kind.NEWS
+            && !progresses.values().stream().allMatch(Progress::hasBegun);
+    return new KeyAnswer(
+        lacksEnd ? Ending.UNAVAILABLE : ofMerge.or(answers.get(troubled).ending()),
+        troubled,
+        messages,
+        alsoIn,
+        lacksEnd ? null : new KeyCursor(topic, question, progresses),
+        answers.values().stream().anyMatch(PartitionAnswer::wasRewound),
+        answers.values().stream().anyMatch(PartitionAnswer::missedExpired));
+  }
+}
