@@ -87,6 +87,11 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--spares", description = "Let one node after another be bad for many seconds.")
   boolean spares;
 
+  // This compares reads by key with a model. It is off since it takes the place of the ordinary
+  // runs. Turn it on after changing those reads, or compaction. See journal/reads-by-key.md.
+  @Option(names = "--keys", description = "Have the clients read by key instead.")
+  boolean keys;
+
   private final LongSummaryStatistics simulatedNanos = new LongSummaryStatistics();
   private Liveness.Tally probes = Liveness.Tally.NONE;
   private long faults;
@@ -102,7 +107,7 @@ public final class Simulate implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (spares && (restores || crowds || longFaults)) {
+    if (spares && (restores || crowds || longFaults || keys)) {
       System.err.println("--spares goes only with --archive, --transactions and --recoveries");
       return 2;
     }
@@ -124,6 +129,9 @@ public final class Simulate implements Callable<Integer> {
           0,
           Liveness.Tally.NONE,
           false);
+    }
+    if (keys) {
+      return KeyRun.run(seed, trace, archive);
     }
     if (crowds) {
       Simulation simulation = new CrowdedRun(seed, trace, archive).run().simulation;

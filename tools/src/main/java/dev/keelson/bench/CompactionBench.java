@@ -55,9 +55,6 @@ public final class CompactionBench {
   private final Consumer<String> say;
   private final AtomicLong failures = new AtomicLong();
 
-  /** The waits of the steady load, by the second in which each publish was due. */
-  private final TreeMap<Long, LatencyHistogram> seconds = new TreeMap<>();
-
   public CompactionBench(String bootstrapServers, Plan plan, Consumer<String> say) {
     this.bootstrapServers = bootstrapServers;
     this.plan = plan;
@@ -74,13 +71,16 @@ public final class CompactionBench {
 
       say.accept("Timing publishes, with compaction off for the first 20 s...");
       long startNanos = System.nanoTime();
-      Thread load = Thread.ofPlatform().daemon().start(() -> publishSteadily(startNanos));
+      var load =
+          new SteadyLoad(
+              producer(Map.of("linger.ms", 0)),
+              plan.rate,
+              random -> record(-1L - random.nextInt(LIVE_KEYS), 0, random));
       Thread.sleep(Duration.ofSeconds(WARMUP_SECONDS + BASELINE_SECONDS));
       turnCompactionOn(admin);
       awaitCompaction(admin, filledBytes, startNanos);
       long endSecond = secondsSince(startNanos);
-      load.interrupt();
-      load.join();
+      failures.addAndGet(load.stop());
 
       long staleValues = check();
       if (failures.get() > 0) {
@@ -94,8 +94,8 @@ public final class CompactionBench {
               largestReplicaBytes(admin) >> 20,
               staleValues,
               endSecond - from,
-              figures("before", WARMUP_SECONDS, from),
-              figures("during", from, endSecond));
+              load.figures("before", WARMUP_SECONDS, from),
+              load.figures("during", from, endSecond));
     } catch (ExecutionException e) {
       throw new IOException("the cluster refused a request: " + e.getCause(), e);
     }
@@ -120,31 +120,6 @@ public final class CompactionBench {
     random.nextBytes(value);
     value[0] = (byte) version;
     return new ProducerRecord<>(TOPIC, ByteBuffer.allocate(Long.BYTES).putLong(key).array(), value);
-  }
-
-  /** Never waits for an answer, and counts each wait from when the publish was due. */
-  private void publishSteadily(long startNanos) {
-    var random = new SplittableRandom(2);
-    try (var producer = producer(Map.of("linger.ms", 0))) {
-      for (long dueNanos = startNanos; !Thread.interrupted(); ) {
-        long earlyNanos = dueNanos - System.nanoTime();
-        if (earlyNanos > 0) {
-          LockSupport.parkNanos(earlyNanos);
-          continue;
-        }
-        long due = dueNanos;
-        producer.send(
-            record(-1L - random.nextInt(LIVE_KEYS), 0, random),
-            (_, error) -> {
-              failures.addAndGet(error == null ? 0 : 1);
-              seconds
-                  .computeIfAbsent(
-                      Duration.ofNanos(due - startNanos).toSeconds(), _ -> new LatencyHistogram())
-                  .record(System.nanoTime() - due);
-            });
-        dueNanos += (long) (random.nextExponential() * 1e9 / plan.rate);
-      }
-    }
   }
 
   private static void turnCompactionOn(Admin admin)
@@ -213,21 +188,6 @@ public final class CompactionBench {
       throw new IOException("key " + latest.nextClearBit(0) + " lacks its latest value");
     }
     return staleValues;
-  }
-
-  private String figures(String name, long fromSecond, long toSecond) {
-    var all = new LatencyHistogram();
-    double worstMillis = 0;
-    for (LatencyHistogram second : seconds.subMap(fromSecond, toSecond).values()) {
-      all.add(second);
-      worstMillis = Math.max(worstMillis, second.quantileMillis(0.99));
-    }
-    return "%1$s_p50_ms=%2$s %1$s_p99_ms=%3$s %1$s_worst_second_p99_ms=%4$s"
-        .formatted(
-            name,
-            Numbers.plain(all.quantileMillis(0.5)),
-            Numbers.plain(all.quantileMillis(0.99)),
-            Numbers.plain(worstMillis));
   }
 
   private KafkaProducer<byte[], byte[]> producer(Map<String, Object> more) {

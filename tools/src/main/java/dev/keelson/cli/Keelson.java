@@ -36,6 +36,7 @@ import picocli.CommandLine.Command;
       StreamCommand.class,
       PublishCommand.class,
       TailCommand.class,
+      GetCommand.class,
       GroupCommand.class,
       NodeCommand.class,
       FeatureCommand.class,

@@ -227,13 +227,7 @@ final class TailCommand implements Callable<Integer> {
   /** Empties the queue. False if the output was closed, as in 'keelson tail | head'. */
   private synchronized boolean print(ArrayDeque<JsonNode> messages) throws IOException {
     for (JsonNode message; (message = messages.poll()) != null; out.write('\n')) {
-      if (api.json) {
-        out.write(message.toString().getBytes(UTF_8));
-      } else if (message.has("valueBase64")) {
-        out.write(message.path("valueBase64").binaryValue());
-      } else {
-        out.write(message.path("value").asText("").getBytes(UTF_8));
-      }
+      out.write(api.bytesOf(message));
     }
     out.flush();
     return !System.out.checkError();

@@ -48,6 +48,14 @@ final class TransactionChecker {
     return attempts.values().stream().filter(each -> each.isCommitted).count();
   }
 
+  long lastStep(String id, boolean wasAcknowledged) {
+    return attempts.values().stream()
+        .filter(each -> each.id.equals(id) && (wasAcknowledged ? each.isCommitted : each.asksToCommit))
+        .mapToLong(each -> each.step)
+        .max()
+        .orElse(0);
+  }
+
   /** A restore may lack the last commits. Each must still be whole, and each step taken once. */
   void forgetAcknowledgments() {
     attempts.values().forEach(each -> each.isCommitted = false);

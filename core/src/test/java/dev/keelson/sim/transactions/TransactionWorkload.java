@@ -42,8 +42,8 @@ public final class TransactionWorkload {
 
   static final String LEDGER = "ledger";
 
-  private static final String TABLE = "table";
-  private static final List<String> IDS = List.of("a", "b", "c", "d");
+  public static final String TABLE = "table";
+  public static final List<String> IDS = List.of("a", "b", "c", "d");
 
   final Simulation simulation;
   final TransactionNodes nodes;
@@ -96,6 +96,11 @@ public final class TransactionWorkload {
 
   public long commits() {
     return checker.commits();
+  }
+
+  /** The ID's highest step that was acknowledged, or else for which a commit was asked. */
+  public long lastStep(String id, boolean wasAcknowledged) {
+    return checker.lastStep(id, wasAcknowledged);
   }
 
   /** Once the cluster is healed: waits for the producers, and checks all that can be read. */

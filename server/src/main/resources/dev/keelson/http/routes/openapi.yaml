@@ -92,6 +92,89 @@ paths:
           content: *problem
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/streams/{name}/latest:
+    get:
+      operationId: latest
+      summary: Find the latest message of a key
+      x-needs: READ on the stream or the key
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - &searchedKey {name: key, in: query, required: true, description: Matched byte for byte., schema: {type: string}}
+        - &searchedPartition
+          name: partition
+          in: query
+          description: Search only this one, or with `home` those that Keelson has ever chosen for the key. By default all, if there are at most 256.
+          schema: {type: string}
+        - &cursor {name: cursor, in: query, description: Go on where the last answer ended. Repeat the other parameters., schema: {type: string}}
+        - &cursorHeader {name: Keelson-Cursor, in: header, description: "The same, for one that is too long for an address.", schema: {type: string}}
+      responses:
+        "200":
+          description: No older than any message that was acknowledged before the first call.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [message, complete]
+                properties:
+                  message: &foundMessage
+                    allOf: [{$ref: "#/components/schemas/Message"}, {required: [partition], properties: {partition: {type: integer}}}]
+                  alsoIn: {type: array, items: {type: integer}, description: Other partitions that have the key.}
+                  complete: {const: true}
+        "202":
+          description: The call has used its second. Ask again with the `cursor`.
+          content:
+            application/json:
+              schema: &searchProgress
+                type: object
+                required: [complete, cursor]
+                properties:
+                  complete: {type: boolean, description: Whether all that was saved before the call has been searched and given.}
+                  cursor: {type: string}
+                  heldBack: {const: true, description: A message of the key waits for a transaction to end.}
+                  rewound: {const: true, description: "A recovery has taken the cursor back, so messages may repeat."}
+                  expired: {const: true, description: Messages expired before the cursor came to them.}
+        "404":
+          description: "`no-such-key`: everything was searched. If the key was deleted, `partition`, `offset` and `timestamp` are its tombstone's."
+          content: *problem
+        "503": &searchUnavailable
+          description: A partition cannot be read now. A `cursor` keeps what has been searched.
+          content: *problem
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/streams/{name}/history:
+    get:
+      operationId: history
+      summary: Find a key's messages between two times, or follow them
+      description: |
+        With `Accept: text/event-stream` the answer has no end. Each event's `data` is a message, and the last of a page has a cursor as its `id`.
+        Events named `rewound` and `expired` say what those fields do.
+      x-needs: READ on the stream or the key
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - *searchedKey
+        - *searchedPartition
+        - *cursor
+        - *cursorHeader
+        - {name: from, in: query, description: "`start`, `end`, or the earliest timestamp, such as `2027-01-05T09:30:00Z`.", schema: {type: string, default: start}}
+        - {name: to, in: query, description: Only messages with an earlier timestamp., schema: {type: string, format: date-time}}
+        - {name: limit, in: query, description: Not for events., schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
+        - {name: wait, in: query, description: Seconds to go on looking if there is no message yet. Not for events., schema: {type: integer, minimum: 0, maximum: 60, default: 0}}
+        - {name: Last-Event-ID, in: header, description: Events resume at this cursor., schema: {type: string}}
+      responses:
+        "200":
+          description: The oldest first, tombstones included. A page may be empty though it is not `complete`.
+          content:
+            application/json:
+              schema:
+                allOf: [*searchProgress, {required: [messages], properties: {messages: {type: array, items: *foundMessage}}}]
+            text/event-stream:
+              schema: {type: string}
+        "410":
+          description: The cursor is of an earlier stream with this name.
+          content: *problem
+        "503": *searchUnavailable
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/streams/{name}/batches:
     parameters:
       - $ref: "#/components/parameters/name"
@@ -1341,6 +1424,7 @@ components:
             - urn:keelson:forbidden
             - urn:keelson:not-found
             - urn:keelson:no-such-stream
+            - urn:keelson:no-such-key
             - urn:keelson:no-such-group
             - urn:keelson:no-such-node
             - urn:keelson:method-not-allowed

@@ -50,6 +50,7 @@ import picocli.CommandLine.Parameters;
       BenchGroupsCommand.class,
       BenchDoorsCommand.class,
       BenchCompactionCommand.class,
+      BenchKeysCommand.class,
       BenchScaleCommand.class,
       BenchZonesCommand.class,
       BenchStarvedCommand.class,

@@ -1,5 +1,7 @@
 package dev.keelson.cli.common;
 
+import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import picocli.CommandLine.Model.CommandSpec;
@@ -21,6 +23,14 @@ public abstract class Output {
   /** Prints {@code result} under --json, and otherwise {@code text}. */
   public void print(JsonNode result, String text) {
     command.commandLine().getOut().println(json ? result.toString() : text);
+  }
+
+  /** A message's value just as it is stored, or under --json the whole message. */
+  public byte[] bytesOf(JsonNode message) throws IOException {
+    if (!json && message.has("valueBase64")) {
+      return message.path("valueBase64").binaryValue();
+    }
+    return (json ? message.toString() : message.path("value").asText("")).getBytes(UTF_8);
   }
 
   /** Whether something that was printed is lost, as to a full disk or a closed pipe. */

@@ -2,7 +2,8 @@
 
 import { idOf } from './api.js';
 import { changing, h, redraw } from './dom.js';
-import { count, number, size, timeField, timestamp } from './format.js';
+import { count, number, timeField } from './format.js';
+import { MessageList, bytesOf, contentOf } from './message-list.js';
 import { Reader } from './reader.js';
 import { empty, field, link, notice, panel, quiet, select } from './widgets.js';
 
@@ -15,8 +16,6 @@ const SEARCH_PAGE_MESSAGES = 10_000;
 /** Each partition takes a request, so a larger stream is browsed a partition at a time. */
 const MAX_PARTITIONS_AT_ONCE = 500;
 
-const PREVIEW_CHARS = 300;
-const FIRST_SHOWN_CHARS = 200_000;
 const UTF8 = new TextDecoder();
 const STARTS = [['newest', 'Newest'], ['oldest', 'Oldest'], ['offset', 'An offset'], ['time', 'A time']];
 
@@ -38,11 +37,11 @@ export class MessageBrowser {
   #streamId;
   #wasMadeAgain = false;
 
-  /** Each message that is open, with its unfolded value. */
-  #opened = new Map();
+  #list;
 
   constructor(stream, query) {
     this.#stream = stream;
+    this.#list = new MessageList(stream);
     const start = ['offset', 'time'].find(name => query.has(name)) ?? (query.get('from') === 'oldest' ? 'oldest' : 'newest');
     this.#asked = { partition: '', offset: '', time: '', text: '', ...Object.fromEntries(query), start };
     this.#form = { ...this.#asked };
@@ -53,10 +52,10 @@ export class MessageBrowser {
     const before = this.#search;
     if (!before || idOf(stream) !== this.#streamId) {
       await this.#begin(stream, Boolean(before));
-    } else if ((this.#live && !this.#opened.size) || (before.isAtEnd && !before.searched && endsOf(stream) !== before.ends)) {
+    } else if ((this.#live && !this.#list.hasOpen) || (before.isAtEnd && !before.searched && endsOf(stream) !== before.ends)) {
       const fresh = this.#newSearch(stream);
       await fresh.step();
-      if (this.#search === before && !this.#opened.size && !(fresh.interruption && before.searched)) {
+      if (this.#search === before && !this.#list.hasOpen && !(fresh.interruption && before.searched)) {
         if (this.#live) this.#missed += fresh.missedSince(before);
         this.#search = fresh;
       }
@@ -68,7 +67,7 @@ export class MessageBrowser {
     this.#streamId = idOf(stream);
     this.#wasMadeAgain = wasMadeAgain;
     this.#missed = 0;
-    this.#opened.clear();
+    this.#list.closeAll();
     this.#search?.stop();
     this.#search = this.#newSearch(stream);
     return this.#search.step();
@@ -101,10 +100,7 @@ export class MessageBrowser {
       this.#live && this.#missed > 0 && notice('info',
         `Live shows only the newest ${MESSAGES_PER_STEP} at each look. It has left out about ${count(this.#missed, 'message')}.`),
       search.problems().map(problem => notice('warn', problem)),
-      h('div', { id: 'messages', class: several ? 'several' : '' },
-        search.found.length > 0 && h('div', { class: 'message-head' },
-          several && h('span', {}, 'Partition'), h('span', {}, 'Offset'), h('span', {}, 'Time'), h('span', {}, 'Key'), h('span', {}, 'Value')),
-        search.found.map(message => this.#message(message, several))),
+      this.#list.view(search.found, several),
       this.#footer(search, stream),
     ]);
   }
@@ -112,7 +108,7 @@ export class MessageBrowser {
   #controls(stream) {
     const { partitions } = stream;
     const form = this.#form;
-    const isPaused = this.#live && this.#opened.size > 0;
+    const isPaused = this.#live && this.#list.hasOpen;
     const allowsAll = form.start !== 'offset' && partitions.length <= MAX_PARTITIONS_AT_ONCE;
     const choices = [...(allowsAll ? [['', 'All']] : []), ...partitions.map(({ partition }) => [partition, partition])];
     const oninput = changing(({ target }) => (form[target.name] = target.value));
@@ -162,49 +158,6 @@ export class MessageBrowser {
       quiet(`${tally}, the ${newestFirst ? 'newest' : 'oldest'} first${search.isAtEnd ? '. There are no more.' : ''}`),
       !search.isAtEnd && h('button', { onclick: more }, text ? 'Search further' : `Show ${newestFirst ? 'older' : 'newer'}`));
   }
-
-  #message(message, several) {
-    const opened = this.#opened.get(message);
-    const toggle = changing(() => (opened ? this.#opened.delete(message) : this.#opened.set(message, unfold(message))));
-    return h('div', { class: 'message' },
-      h('button', { 'aria-expanded': `${Boolean(opened)}`, onclick: toggle },
-        several && h('span', { class: 'partition' }, message.partition),
-        h('span', { class: 'offset' }, number(message.offset)),
-        h('time', {}, timestamp(message.timestamp)),
-        h('code', { class: 'key' }, preview(message, 'key')),
-        h('code', { class: 'value' }, preview(message, 'value') ?? quiet('no value'))),
-      opened && this.#detail(message, opened));
-  }
-
-  #detail(message, opened) {
-    const { value, bytes, kind, stored, indented } = opened;
-    const text = opened.asStored ? stored : (indented ?? stored);
-    const pair = (name, content) => [h('dt', {}, name), h('dd', {}, content ? h('code', {}, content.text ?? hex(content.bytes)) : quiet('none'))];
-    const { partition, offset, headers = [] } = message;
-    return h('div', { class: 'detail' },
-      h('dl', {}, pair('Key', contentOf(message, 'key')), pair('Time', { text: `${new Date(message.timestamp).toJSON() ?? ''} (${message.timestamp})` })),
-      headers.length > 0 && [h('h3', {}, 'Headers'), h('dl', {}, headers.map(header => pair(header.name ?? header.nameBase64, contentOf(header, 'value'))))],
-      h('div', { class: 'title' },
-        h('h3', {}, 'Value'),
-        quiet(value ? `${size(bytes.length)}, ${kind}` : 'none'),
-        h('div', { class: 'tools' },
-          indented && h('button', { onclick: changing(() => (opened.asStored = !opened.asStored)) }, opened.asStored ? 'Indent' : 'As stored'),
-          value && h('button', { onclick: () => download(`${this.#stream}-${partition}-${offset}`, bytes) }, 'Download'),
-          h('a', { href: link(['streams', this.#stream, 'messages'], { partition, offset }) }, 'Read on from here'))),
-      value && h('pre', { tabindex: 0 }, opened.whole ? text : text.slice(0, FIRST_SHOWN_CHARS)),
-      !opened.whole && text?.length > FIRST_SHOWN_CHARS && h('p', { class: 'more' },
-        quiet('This is only its start. The rest may take a few seconds to lay out.'),
-        h('button', { onclick: changing(() => (opened.whole = true)) }, 'Show the whole value')));
-  }
-}
-
-/** The forms in which a message's value can be shown. They are worked out once, because it may be megabytes long. */
-function unfold(message) {
-  const value = contentOf(message, 'value');
-  if (!value) return {};
-  const indented = value.text ? indentJson(value.text) : null;
-  const kind = indented ? 'JSON' : value.bytes ? 'binary' : 'text';
-  return { value, bytes: bytesOf(value), kind, stored: value.text ?? hexDump(value.bytes), indented };
 }
 
 /** The messages found so far for one setting of the form. With no `text`, every message is a find. */
@@ -270,50 +223,8 @@ class Search {
   }
 }
 
-/** A key or a value, as `text` or as `bytes` in a string of one character each. Undefined if there is none. */
-function contentOf(holder, name) {
-  if (holder[`${name}Base64`] !== undefined) return { bytes: atob(holder[`${name}Base64`]) };
-  return typeof holder[name] === 'string' ? { text: holder[name] } : undefined;
-}
-
 function contains(message, text) {
   const headers = (message.headers ?? []).flatMap(header => [contentOf(header, 'name'), contentOf(header, 'value')]);
   return [contentOf(message, 'key'), contentOf(message, 'value'), ...headers]
     .some(content => content && (content.text ?? UTF8.decode(bytesOf(content))).toLowerCase().includes(text));
-}
-
-const bytesOf = ({ text, bytes }) => (bytes === undefined ? new TextEncoder().encode(text) : Uint8Array.from(bytes, byte => byte.charCodeAt(0)));
-
-const hex = bytes => Array.from(bytes, byte => byte.charCodeAt(0).toString(16).padStart(2, '0')).join(' ');
-
-function preview(message, name) {
-  const base64 = message[`${name}Base64`];
-  return base64 === undefined ? message[name]?.slice(0, PREVIEW_CHARS) : hex(atob(base64.slice(0, PREVIEW_CHARS)));
-}
-
-const hexDump = bytes =>
-  bytes.match(/[^]{1,16}/g)
-    .map((row, i) => `${(16 * i).toString(16).padStart(6, '0')}  ${hex(row).padEnd(47)}  ${row.replace(/[^ -~]/g, '.')}`)
-    .join('\n');
-
-/** Null unless the text is a JSON object or array. Only spaces are changed, since parsing would round long numbers. */
-function indentJson(text) {
-  try {
-    if (typeof JSON.parse(text) !== 'object') return null;
-  } catch {
-    return null;
-  }
-  let depth = 0;
-  const newline = () => `\n${'  '.repeat(Math.min(depth, 40))}`;
-  return text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|\{\s*\}|\[\s*\]|[{}[\],:]|\s+/g, token => {
-    if (token === '{' || token === '[') return (depth++, token + newline());
-    if (token === '}' || token === ']') return (depth--, newline() + token);
-    return token === ',' ? `,${newline()}` : token === ':' ? ': ' : token.trim();
-  });
-}
-
-function download(name, bytes) {
-  const href = URL.createObjectURL(new Blob([bytes], { type: 'application/octet-stream' }));
-  Object.assign(document.createElement('a'), { href, download: name }).click();
-  URL.revokeObjectURL(href);
 }

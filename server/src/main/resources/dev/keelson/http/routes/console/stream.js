@@ -1,15 +1,16 @@
-// One stream: its figures, above a tab each for its partitions, its messages and its settings.
+// One stream: its figures, above a tab each for its partitions, its messages, its keys and its settings.
 
 import { Resource, streamPath } from './api.js';
 import { h } from './dom.js';
 import { number } from './format.js';
+import { KeyFinder } from './keys.js';
 import { MessageBrowser } from './messages.js';
 import { StreamPartitions, streamBadge } from './partitions.js';
 import { StreamSettings } from './settings.js';
 import { offsetsIn, sizeOf } from './streams.js';
 import { figures, link, loaded, pageTitle, tabLinks } from './widgets.js';
 
-const TABS = { partitions: 'Partitions', messages: 'Messages', settings: 'Settings' };
+const TABS = { partitions: 'Partitions', messages: 'Messages', keys: 'Find a key', settings: 'Settings' };
 
 /** Kept from one tab to the next, so that the top of the page does not blink. */
 let latest;
@@ -22,6 +23,7 @@ export function streamPage(name, wantedTab, query) {
   const tab = {
     partitions: () => new StreamPartitions(),
     messages: () => new MessageBrowser(name, query),
+    keys: () => new KeyFinder(name, query),
     settings: () => new StreamSettings(name, load),
   }[current]();
   return {

@@ -1,0 +1,8 @@
+/**
+ * Clients that publish with keys and read by key, and the model against which they check what they are
+ * told.
+ */
+@NullMarked
+package dev.keelson.sim.keys;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,340 @@
+package dev.keelson.http.keys;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.partition.Outcome;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import dev.keelson.access.StoredAccounts;
+import dev.keelson.access.Credential;
+import dev.keelson.security.SimSignIn;
+import java.util.Base64;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.http.ReceivedResponse;
+import dev.keelson.http.SimHttp;
+import dev.keelson.http.SimHttpClient;
+import dev.keelson.partition.Transaction;
+import dev.keelson.partition.state.TransactionalBatches;
+import dev.keelson.record.Home;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimBatches;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** Reads by key, through a node that does not lead the first partition. */
+class KeyRoutesTest {
+  private static final String STREAM = "/v1/streams/scans";
+  private static final String LATEST = STREAM + "/latest?key=";
+  private static final String HISTORY = STREAM + "/history?key=";
+
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final SimHttp http = new SimHttp(cluster);
+  private final SimNode follower = cluster.followersOf("scans").getFirst();
+  private final SimHttpClient client = http.connect(follower);
+
+  @Test
+  void theLatestMessageIsThatOfExactlyThatKey() {
+    save("truck-7", "a");
+    save("truck-7&header=gate:4", "b");
+    save("truck-77", "c");
+    save("%FF%00", "d");
+    save("", "e");
+    client.call("POST " + STREAM + "/messages", "no key");
+
+    ReceivedResponse answer = client.get(LATEST + "truck-7");
+
+    assertThat(answer.text("/message/value")).isEqualTo("b");
+    assertThat(answer.text("/message/offset")).isEqualTo("1");
+    assertThat(answer.text("/message/headers/0/name")).isEqualTo("gate");
+    assertThat(latest("%FF%00")).isEqualTo("d");
+    assertThat(latest("")).isEqualTo("e");
+    assertThat(client.get(LATEST + "truck").text("/type")).isEqualTo("urn:keelson:no-such-key");
+  }
+
+  @Test
+  void keysWithTheSameHashAreToldApart() {
+    // Adding CRC-32C's polynomial to a text leaves its checksum as it was.
+    save("%00%00%00%00%00", "one");
+    save("%F1%76%EC%05%01", "other");
+
+    assertThat(latest("%00%00%00%00%00")).isEqualTo("one");
+  }
+
+  @Test
+  void aDeletedKeyHasNoValueButKeepsItsHistory() {
+    save("p7", "a");
+    client.call("POST " + STREAM + "/batches", "{\"messages\":[{\"key\":\"p7\",\"value\":null}]}");
+
+    ReceivedResponse answer = client.get(LATEST + "p7");
+
+    assertThat(answer.status()).isEqualTo(404);
+    assertThat(answer.text("/offset")).isEqualTo("1");
+    assertThat(client.get(HISTORY + "p7").values()).containsExactly("a", "null");
+  }
+
+  @Test
+  void aHistoryHasTheMessagesBetweenTwoTimesInWhateverOrderTheyCame() {
+    for (int time : new int[] {1000, 5000, 2000, 9000, 3000, 500}) {
+      save("p7&timestamp=" + time, "" + time);
+      save("p8&timestamp=" + time, "other");
+    }
+
+    String times = "p7&from=1970-01-01T00:00:02Z&to=1970-01-01T00:00:09Z";
+    assertThat(wholeHistory(times + "&limit=2")).containsExactly("5000", "2000", "3000");
+  }
+
+  @Test
+  void aKeyIsFoundWhereAnotherPartitionerHasPutIt() {
+    grow(5);
+    int home = Home.of("p7".getBytes(UTF_8), 5).partition();
+    save("p7&timestamp=1", "first");
+    save("p7&timestamp=2&partition=" + (home + 1) % 5, "second");
+    save("p7&timestamp=3", "third");
+    save("p7&timestamp=4&partition=" + (home + 1) % 5, "fourth");
+
+    assertThat(latest("p7")).isEqualTo("fourth");
+    assertThat(client.get(LATEST + "p7").text("/alsoIn/0")).isEqualTo("" + home);
+    assertThat(latest("p7&partition=home")).isEqualTo("third");
+    assertThat(wholeHistory("p7&limit=3")).containsExactly("first", "second", "third", "fourth");
+  }
+
+  @Test
+  void afterPartitionsAreAddedTheLaterMessageWinsWhateverItsTimestamp() {
+    grow(2);
+    IntStream.range(0, 10).forEach(key -> save(key + "&timestamp=9000", "old"));
+    grow(7);
+    IntStream.range(0, 10).forEach(key -> save(key + "&timestamp=1000", "new"));
+
+    for (int key = 0; key < 10; key++) {
+      assertThat(latest("" + key)).isEqualTo("new");
+      assertThat(wholeHistory(key + "&partition=home")).containsExactly("old", "new");
+    }
+  }
+
+  @Test
+  void aNodeThatMayNotKnowOfNewPartitionsDoesNotAnswer() {
+    save("p7", "a");
+    cluster.cutOff(List.of(follower));
+
+    assertThat(client.get(LATEST + "p7").status()).isEqualTo(503);
+  }
+
+  @Test
+  void anOpenTransactionHidesItsOwnMessagesAndNoOthers() {
+    save("p7", "a");
+    save("p8", "a");
+    store(SimBatches.transactional(16, (short) 0, 0, 1000, "key:p7=open"));
+    save("p8", "b");
+
+    assertThat(latest("p7")).isEqualTo("a");
+    assertThat(latest("p8")).isEqualTo("b");
+    assertThat(client.get(HISTORY + "p8").text("/heldBack")).isEqualTo("true");
+    store(TransactionalBatches.marker(new Transaction(16, 0), false, 5000));
+    assertThat(latest("p7")).isEqualTo("a");
+    assertThat(wholeHistory("p8")).containsExactly("a", "b");
+  }
+
+  @Test
+  void aCommitBehindAnOpenTransactionIsWaitedFor() {
+    save("p7", "a");
+    store(SimBatches.transactional(16, (short) 0, 0, 1000, "key:p8=open"));
+    store(SimBatches.transactional(32, (short) 0, 0, 1000, "key:p7=b"));
+    store(TransactionalBatches.marker(new Transaction(32, 0), true, 5000));
+
+    ReceivedResponse held = client.get(LATEST + "p7");
+
+    assertThat(held.status()).isIn(202, 503);
+    store(TransactionalBatches.marker(new Transaction(16, 0), true, 5000));
+    assertThat(latest("p7&cursor=" + held.text("/cursor"))).isEqualTo("key:p7=b");
+  }
+
+  @Test
+  void aCompressedBatchIsSearchedAndPagedFromWithin() {
+    SimpleRecord[] records =
+        IntStream.range(0, 3000)
+            .mapToObj(i -> new SimpleRecord(("k" + i % 1000).getBytes(UTF_8), ("" + i).getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    store(MemoryRecords.withRecords(Compression.gzip().build(), records).buffer());
+
+    assertThat(latest("k7")).isEqualTo("2007");
+    assertThat(wholeHistory("k7&limit=1")).containsExactly("7", "1007", "2007");
+  }
+
+  @Test
+  void largeMessagesInManyPartitionsComeInOrderAndInPagesOfBoundedSize() {
+    grow(6);
+    for (int i = 0; i < 12; i++) {
+      save("p7&timestamp=%d&partition=%d".formatted(i, 5 - i % 6), i + " ".repeat(200_000));
+    }
+
+    assertThat(client.get(HISTORY + "p7").body().length()).isLessThan(1 << 20);
+    assertThat(wholeHistory("p7").stream().map(String::strip).collect(Collectors.joining()))
+        .isEqualTo("01234567891011");
+  }
+
+  @Test
+  void aSecondSearchReadsOnlyWhatMayHaveTheKey() {
+    save("p7", "a");
+    IntStream.range(0, 100).forEach(i -> save("filler" + i, "x".repeat(50_000)));
+    assertThat(latest("p7")).isEqualTo("a");
+    var traffic = requireNonNull(cluster.leaderOf("scans").leadership(partitionId())).traffic();
+    long before = traffic.total().fetchedBytes();
+
+    assertThat(latest("p7")).isEqualTo("a");
+
+    assertThat(traffic.total().fetchedBytes() - before).isLessThan(300_000);
+  }
+
+  @Test
+  void aReaderCanWaitForItsKey() {
+    save("p7", "old");
+    client.send(SimHttpClient.request("GET " + HISTORY + "p7&from=end&wait=30", ""));
+    cluster.runFor(seconds(1));
+    save("p8", "other");
+    cluster.runFor(seconds(1));
+    assertThat(client.received()).isEmpty();
+
+    save("p7", "new");
+
+    assertThat(client.answer().values()).containsExactly("new");
+  }
+
+  @Test
+  void eventsFollowAKeyIntoNewPartitionsAndResumeFromTheirId() {
+    String events = "Accept: text/event-stream";
+    client.send(SimHttpClient.request("GET " + HISTORY + "p7&from=end", "", events));
+    client.awaitText("id: ");
+    grow(3);
+    save("p7&partition=2", "first");
+    client.awaitText("first");
+    String id = client.received().substring(client.received().lastIndexOf("id: ") + 4).strip();
+    save("p7&partition=1", "second");
+
+    SimHttpClient again = http.connect(cluster.leaderOf("scans"));
+    again.send(
+        SimHttpClient.request("GET " + HISTORY + "p7&from=end", "", events, "Last-Event-ID: " + id));
+
+    again.awaitText("second");
+    assertThat(again.received()).doesNotContain("first");
+  }
+
+  @Test
+  void aCursorSaysWhenMessagesHaveExpiredBeforeIt() {
+    List.of("a", "b", "c").forEach(value -> save("p7", value));
+    String cursor = client.get(HISTORY + "p7&limit=1").text("/cursor");
+    cluster.trimBefore(partitionId(), 2);
+    cluster.runFor(millis(100));
+
+    ReceivedResponse page = client.get(HISTORY + "p7", "Keelson-Cursor: " + cursor);
+
+    assertThat(page.values()).containsExactly("c");
+    assertThat(page.text("/expired")).isEqualTo("true");
+  }
+
+  @Test
+  void aCursorHoldsOnlyForItsOwnQuestion() {
+    save("p7", "a");
+    String cursor = "&cursor=" + client.get(HISTORY + "p7").text("/cursor");
+
+    assertThat(client.get(HISTORY + "p8" + cursor).status()).isEqualTo(400);
+    assertThat(client.get(LATEST + "p7" + cursor).status()).isEqualTo(400);
+    assertThat(client.get(HISTORY + "p7&cursor=AAAA").status()).isEqualTo(400);
+    client.call("DELETE " + STREAM, "");
+    client.call("PUT " + STREAM, "");
+    assertThat(client.get(HISTORY + "p7" + cursor).status()).isEqualTo(410);
+  }
+
+  @Test
+  void whatCannotBeSearchedIsRefused() {
+    cluster.withTopics(List.of(new Command.NewTopic("wide", 257, 1, TopicSettings.DEFAULT)));
+
+    assertThat(client.get(STREAM + "/latest").text("/detail")).contains("which key");
+    assertThat(client.get(LATEST + "p7&partition=1").status()).isEqualTo(400);
+    assertThat(client.get("/v1/streams/none/latest?key=7").text("/type")).endsWith("no-such-stream");
+    assertThat(client.get("/v1/streams/wide/latest?key=7").text("/detail")).contains("home");
+    assertThat(client.get("/v1/streams/wide/latest?key=7&partition=home").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aRuleThatNamesKeysAllowsOnlyThoseAndEndsALiveReadWhenItGoes() {
+    save("truck-7/gps", "a");
+    var rule =
+        new AclBinding(
+            new ResourcePattern(ResourceType.TOPIC, "scans/truck-7/", PatternType.PREFIXED),
+            new AccessControlEntry("User:ann", "*", AclOperation.READ, AclPermissionType.ALLOW));
+    cluster.submit(StoredAccounts.put("ann", Credential.ofPassword(ScramMechanism.SCRAM_SHA_256, "secret")));
+    cluster.submit(StoredAccounts.put(rule));
+    cluster.runFor(seconds(1));
+    SimHttpClient ann = http.connect(follower, SimSignIn.overHttpOn(follower));
+    String basic = "Authorization: Basic " + Base64.getEncoder().encodeToString("ann:secret".getBytes(UTF_8));
+
+    assertThat(ann.get(LATEST + "truck-7/gps", basic).status()).isEqualTo(200);
+    assertThat(ann.get(LATEST + "truck-8/gps", basic).status()).isEqualTo(403);
+    assertThat(ann.get(HISTORY + "truck-7", basic).status()).isEqualTo(403);
+    assertThat(ann.get("/v1/streams/other/latest?key=truck-7/gps", basic).status()).isEqualTo(403);
+    ann.send(SimHttpClient.request("GET " + HISTORY + "truck-7/gps&from=end&wait=30", "", basic));
+    cluster.runFor(seconds(1));
+    cluster.submit(StoredAccounts.delete(rule));
+    save("truck-7/gps", "b");
+    assertThat(ann.answer().status()).isEqualTo(403);
+  }
+
+  private long partitionId() {
+    return cluster.partitionOf("scans");
+  }
+
+  private void grow(int partitions) {
+    Topic topic = requireNonNull(cluster.metadata().topic("scans"));
+    cluster.submit(new Command.AddPartitions(topic.id(), partitions));
+    cluster.runFor(seconds(2));
+  }
+
+  private void save(String keyAndMore, String value) {
+    var saved = http.connect(follower).call("POST " + STREAM + "/messages?key=" + keyAndMore, value);
+    assertThat(saved.status()).as(saved.body()).isEqualTo(200);
+  }
+
+  private void store(ByteBuffer batch) {
+    var outcomes = new ArrayList<Outcome>();
+    follower.loop().execute(() -> follower.core().partitions().publish(partitionId(), 0, batch, outcomes::add));
+    cluster.await("the batch to be saved", () -> !outcomes.isEmpty());
+    assertThat(outcomes.getFirst()).isInstanceOf(Outcome.Saved.class);
+  }
+
+  private String latest(String keyAndMore) {
+    ReceivedResponse answer = client.get(LATEST + keyAndMore);
+    assertThat(answer.status()).as(answer.body()).isEqualTo(200);
+    return answer.text("/message/value");
+  }
+
+  private List<String> wholeHistory(String keyAndMore) {
+    ReceivedResponse page = client.get(HISTORY + keyAndMore);
+    var values = new ArrayList<>(page.values());
+    while (page.text("/complete").equals("false")) {
+      page = client.get(HISTORY + keyAndMore + "&cursor=" + page.text("/cursor"));
+      values.addAll(page.values());
+    }
+    assertThat(page.status()).as(page.body()).isEqualTo(200);
+    return values;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.keelson.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.Quantities;
+import dev.keelson.http.client.ApiClient;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "get",
+    description = {
+      "Print the latest value of a key, or its messages between two times.",
+      "The exit code is 1 if the key has no value, or has been deleted."
+    })
+final class GetCommand implements Callable<Integer> {
+  private static final int WAIT_SECONDS = 20;
+
+  /** A transaction that stays open may hold a key back for minutes. Each call takes a second. */
+  private static final int MAX_CALLS_HELD_BACK = 60;
+
+  @Mixin ApiOptions api = new ApiOptions();
+
+  @Parameters(index = "0", paramLabel = "STREAM", description = "Its name.")
+  String stream = "";
+
+  @Parameters(index = "1", paramLabel = "KEY", description = "It is matched exactly.")
+  String key = "";
+
+  @Option(
+      names = "--from",
+      paramLabel = "WHERE",
+      description =
+          "Print all its messages from 'start', or from a time such as 2027-01-05T09:30:00Z.")
+  @Nullable String from;
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      converter = Quantities.Millis.class,
+      description = "The same, from this long ago, such as 24h.")
+  @Nullable Long sinceMillis;
+
+  @Option(names = "--to", paramLabel = "TIME", description = "Print only those before this time.")
+  @Nullable String to;
+
+  // This shows messages as they come. It is off since the command then never ends. Turn it on to
+  // watch a key. The gain was not measured. See journal/reads-by-key.md.
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Go on printing its messages as they are saved.")
+  boolean follow;
+
+  @Option(
+      names = "--partition",
+      paramLabel = "N",
+      description = "Search only this one, or 'home' for those that Keelson chooses for the key.")
+  @Nullable String partition;
+
+  private final OutputStream out = new BufferedOutputStream(System.out);
+  private int callsHeldBack;
+
+  @Override
+  public Integer call() throws Exception {
+    if (from != null && sinceMillis != null) {
+      throw api.misuse("Give --from or --since, but not both");
+    }
+    if (sinceMillis != null) {
+      from = sinceMillis < 0 ? "start" : Instant.now().minusMillis(sinceMillis).toString();
+    } else if (follow && from == null) {
+      from = "end";
+    }
+    String path =
+        ApiClient.streamPath(stream)
+            + (from == null && to == null ? "/latest" : "/history")
+            + ("?key=" + ApiClient.escape(key))
+            + parameter("partition", partition)
+            + parameter("from", from)
+            + parameter("to", to);
+    ApiClient client = api.client();
+    JsonNode answer = ask(client, path, Map.of());
+    while (print(answer) && (follow || !answer.path("complete").asBoolean())) {
+      String wait = follow ? "&wait=" + WAIT_SECONDS : "";
+      answer = ask(client, path + wait, Map.of("Keelson-Cursor", answer.path("cursor").asText()));
+    }
+    return 0;
+  }
+
+  private static String parameter(String name, @Nullable String value) {
+    return value == null ? "" : "&" + name + "=" + ApiClient.escape(value);
+  }
+
+  private JsonNode ask(ApiClient client, String path, Map<String, String> cursor) throws Exception {
+    JsonNode answer = api.persist(() -> client.send("GET", path, cursor, null));
+    callsHeldBack = answer.has("heldBack") ? callsHeldBack + 1 : 0;
+    if (callsHeldBack == 2) {
+      api.err().println("keelson: waiting for a transaction to end.");
+    } else if (callsHeldBack > MAX_CALLS_HELD_BACK && !follow) {
+      throw new IOException("an open transaction still holds back a message of this key.");
+    }
+    if (answer.has("rewound")) {
+      api.err().println("keelson: the stream has been recovered, so some messages may repeat.");
+    }
+    if (answer.has("expired")) {
+      api.err().println("keelson: some messages expired before the search came to them.");
+    }
+    if (answer.has("alsoIn")) {
+      api.err().println("keelson: the key is also in partitions " + answer.get("alsoIn") + ".");
+    }
+    return answer;
+  }
+
+  /** False if the output has been closed. */
+  private boolean print(JsonNode answer) throws IOException {
+    for (JsonNode message :
+        answer.has("message") ? List.of(answer.get("message")) : answer.path("messages")) {
+      out.write(api.bytesOf(message));
+      out.write('\n');
+    }
+    out.flush();
+    return !System.out.checkError();
+  }
+}
