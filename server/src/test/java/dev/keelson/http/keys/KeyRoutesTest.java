@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Outcome;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -315,8 +316,9 @@ class KeyRoutesTest {
   }
 
   private void store(ByteBuffer batch) {
+    long producer = MemoryRecords.readableRecords(batch.slice()).firstBatch().isTransactional() ? 0 : Partitions.NO_PRODUCER;
     var outcomes = new ArrayList<Outcome>();
-    follower.loop().execute(() -> follower.core().partitions().publish(partitionId(), 0, batch, outcomes::add));
+    follower.loop().execute(() -> follower.core().partitions().publish(partitionId(), producer, batch, outcomes::add));
     cluster.await("the batch to be saved", () -> !outcomes.isEmpty());
     assertThat(outcomes.getFirst()).isInstanceOf(Outcome.Saved.class);
   }
