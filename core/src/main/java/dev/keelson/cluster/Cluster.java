@@ -74,6 +74,12 @@ public interface Cluster {
   BooleanSupplier confirmMetadata();
 
   /**
+   * Sends the round that is awaited sooner. Rounds are spaced out since any stranger can cause a
+   * refusal. This is for a user's request that needs one to succeed. Only for the control loop.
+   */
+  void hastenConfirmation();
+
+  /**
    * The partition's newest known leader, which may have died since. If none has been announced, the
    * preferred leader at epoch 0. Null if there is no such partition.
    */

@@ -22,6 +22,9 @@ final class BlockScan {
   /** A scan takes no further batch once it has unpacked so much. */
   private static final int UNPACKED_BYTES = 512 << 10;
 
+  /** A log counts at most so much more than a batch towards the size of a read. */
+  private static final int ENTRY_BYTES = 64;
+
   /** A batch with more, which only compression allows, is scanned each time. */
   private static final int MAX_FILTERED_MESSAGES = 200_000;
 
@@ -50,7 +53,6 @@ final class BlockScan {
   private int messagesLeft;
   private long bytesLeft;
   private long unpackedBytes;
-  private int storedBytes;
   private long scannedTo;
 
   /** If the latest is wanted, only that. */
@@ -97,7 +99,7 @@ final class BlockScan {
       isUnreadable = searchedTo < range.wantedTo && !isFull();
     }
     if (builder != null && scannedTo > range.from) {
-      block = builder.build(range.from, Math.min(scannedTo, range.blockTo), storedBytes);
+      block = builder.build(range.from);
     }
   }
 
@@ -110,8 +112,10 @@ final class BlockScan {
         stoppedAt = collect(bytes, batch, candidates);
       }
     }
-    storedBytes += bytes.remaining();
     scannedTo = Math.max(scannedTo, batch.nextOffset());
+    if (builder != null) {
+      builder.endBatch(Math.min(scannedTo, range.blockTo), bytes.remaining() + ENTRY_BYTES);
+    }
     if (isWanted) {
       searchedTo = Math.max(searchedTo, Math.min(stoppedAt, range.wantedTo));
     }

@@ -35,13 +35,19 @@ final class KeyIndex {
     return share.usedBytes();
   }
 
-  @Nullable Block covering(Log log, long offset) {
-    Block before = before(log, offset + 1);
-    return before != null && offset < before.toOffset ? before : null;
+  /** What is known of the key at an offset, or null if no block has that. */
+  Block.@Nullable Span spanAt(Log log, long offset, KeyQuestion question, int hash) {
+    Block block = before(log, offset + 1);
+    return block != null && offset < block.toOffset() ? block.spanAt(offset, question, hash) : null;
   }
 
-  /** The last block that begins before the offset. */
-  @Nullable Block before(Log log, long offset) {
+  /** Where the last block that begins before the offset ends. */
+  long previousEnd(Log log, long offset) {
+    Block block = before(log, offset);
+    return block == null ? 0 : block.toOffset();
+  }
+
+  private @Nullable Block before(Log log, long offset) {
     Map.Entry<Long, Block> entry = logs.getOrDefault(log, EMPTY).lowerEntry(offset);
     return entry == null ? null : entry.getValue();
   }
@@ -54,8 +60,8 @@ final class KeyIndex {
 
   /** Does nothing if another search has covered some of its offsets meanwhile. */
   void add(Log log, Block block) {
-    Block last = before(log, block.toOffset);
-    if (last == null || last.toOffset <= block.fromOffset) {
+    Block last = before(log, block.toOffset());
+    if (last == null || last.toOffset() <= block.fromOffset) {
       logs.computeIfAbsent(log, _ -> new TreeMap<>()).put(block.fromOffset, block);
       share.charge(block.heapBytes());
       shrink();
@@ -65,7 +71,7 @@ final class KeyIndex {
   /** Drops the blocks of messages that have expired. */
   void trim(Log log, long startOffset) {
     NavigableMap<Long, Block> blocks = logs.getOrDefault(log, EMPTY);
-    while (!blocks.isEmpty() && blocks.firstEntry().getValue().toOffset <= startOffset) {
+    while (!blocks.isEmpty() && blocks.firstEntry().getValue().toOffset() <= startOffset) {
       dropFirst(log, blocks);
     }
   }

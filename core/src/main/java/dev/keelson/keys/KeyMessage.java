@@ -39,7 +39,9 @@ public record KeyMessage(
   public Fields fields() {
     var in = new Decoder(content.duplicate());
     return new Fields(
-        readOptional(in), readOptional(in), in.list(() -> new Header(in.bytes(), readOptional(in))));
+        readOptional(in),
+        readOptional(in),
+        in.list(() -> new Header(in.bytes(), readOptional(in))));
   }
 
   public boolean isTombstone() {
@@ -70,8 +72,7 @@ public record KeyMessage(
   }
 
   static KeyMessage read(Decoder in) {
-    var message =
-        new KeyMessage(in.integer(), in.number(), in.number(), in.integer(), in.bytes());
+    var message = new KeyMessage(in.integer(), in.number(), in.number(), in.integer(), in.bytes());
     var _ = message.fields(); // Throws if they are malformed.
     return in.end(message);
   }

@@ -43,7 +43,13 @@ public record KeyQuestion(
   }
 
   Encoder write(Encoder out) {
-    return out.text(user).bytes(key).constant(kind).number(fromMillis).number(toMillis).number(limit).end();
+    return out.text(user)
+        .bytes(key)
+        .constant(kind)
+        .number(fromMillis)
+        .number(toMillis)
+        .number(limit)
+        .end();
   }
 
   static KeyQuestion read(Decoder in) {

@@ -88,8 +88,10 @@ public final class KeyReads {
       @Nullable KeyCursor cursor,
       Consumer<KeyAnswer> done) {
     Consumer<KeyAnswer> reply = loop.loops().replyHere(done);
-    loop.execute(() -> new StreamSearch(loop, this::askLeader, gathered, topic, question, cursor, reply)
-        .begin(partitions));
+    loop.execute(
+        () ->
+            new StreamSearch(loop, this::askLeader, gathered, topic, question, cursor, reply)
+                .begin(partitions));
   }
 
   public long indexBytes() {
@@ -142,15 +144,20 @@ public final class KeyReads {
       done.accept(answer);
       return;
     }
-    means.partitions().findMilestones(
-        asked.partitionId(),
-        known ->
-            done.accept(
-                known == null
-                    ? PartitionAnswer.unavailable(asked.progress())
-                    : answer.with(
-                        answer.messages().stream()
-                            .map(each -> each.in(each.partition(), known.partitionsAt(each.offset())))
-                            .toList())));
+    means
+        .partitions()
+        .findMilestones(
+            asked.partitionId(),
+            known ->
+                done.accept(
+                    known == null
+                        ? PartitionAnswer.unavailable(asked.progress())
+                        : answer.with(
+                            answer.messages().stream()
+                                .map(
+                                    each ->
+                                        each.in(
+                                            each.partition(), known.partitionsAt(each.offset())))
+                                .toList())));
   }
 }

@@ -38,7 +38,11 @@ record PartitionAnswer(
 
   ByteBuffer encode() {
     Encoder out = progress.write(new Encoder().constant(ending));
-    return out.list(messages, each -> each.write(out)).flag(wasRewound).flag(missedExpired).end().written();
+    return out.list(messages, each -> each.write(out))
+        .flag(wasRewound)
+        .flag(missedExpired)
+        .end()
+        .written();
   }
 
   static PartitionAnswer decode(ByteBuffer bytes) {

@@ -6,7 +6,11 @@ import java.nio.ByteBuffer;
 
 /** One call's part in one partition. {@code wantsSpreads} if its stream's keys have ever moved. */
 record PartitionQuestion(
-    long partitionId, KeyQuestion question, Progress progress, long budgetNanos, boolean wantsSpreads) {
+    long partitionId,
+    KeyQuestion question,
+    Progress progress,
+    long budgetNanos,
+    boolean wantsSpreads) {
 
   ByteBuffer encode() {
     Encoder out = question.write(new Encoder().number(partitionId));
@@ -20,6 +24,7 @@ record PartitionQuestion(
             in.number(),
             KeyQuestion.read(in),
             Progress.read(in),
-            Math.clamp(in.number(), 0, KeyReads.BUDGET_NANOS), in.flag()));
+            Math.clamp(in.number(), 0, KeyReads.BUDGET_NANOS),
+            in.flag()));
   }
 }

@@ -1,9 +1,12 @@
 package dev.keelson.keys;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadHistory;
@@ -18,9 +21,9 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call's search of one partition. It goes through {@link Partitions#read}, so it is right on
- * any node and through any change of leader, and quick on the leader. {@link Progress} has a
- * picture of its offsets.
+ * One call's search of one partition. It reads as a consumer does, so it is right on any node and
+ * through any change of leader, and quick on the leader. {@link Progress} has a picture of its
+ * offsets.
  *
  * <ol>
  *   <li>It learns where the log ends. All that was acknowledged before the call lies before that.
@@ -264,21 +267,20 @@ final class PartitionSearch {
     }
   }
 
-  /** The next window is the last block that may have the key, or else half as long as all before. */
+  /** The next window is the last span that may have the key, or else half as long as all before. */
   private void openWindow() {
-    KeyIndex.Log log = log();
     low = from;
-    Block block = means.index.before(log, low);
-    for (int i = 0; i < FILTERS_PER_TASK && lacksKeyUpTo(block, low); i++) {
-      low = Math.max(startOffset, block.fromOffset);
-      block = low == startOffset ? null : means.index.before(log, low);
+    Block.Span span = spanAt(low - 1);
+    for (int i = 0; i < FILTERS_PER_TASK && low > startOffset && lacksKey(span); i++) {
+      low = Math.max(startOffset, requireNonNull(span).fromOffset());
+      span = spanAt(low - 1);
     }
-    if (lacksKeyUpTo(block, low)) {
+    if (low == startOffset || lacksKey(span)) {
       from = low;
-    } else if (block != null && block.toOffset >= low) {
-      from = Math.max(startOffset, block.fromOffset);
+    } else if (span != null) {
+      from = Math.max(startOffset, span.fromOffset());
     } else {
-      long gapStart = block == null ? startOffset : Math.max(startOffset, block.toOffset);
+      long gapStart = Math.max(startOffset, means.index.previousEnd(log(), low));
       long offsets = Math.max(MIN_WINDOW_OFFSETS, (high - low) / 2);
       from = low - gapStart <= 2 * offsets ? gapStart : low - offsets;
     }
@@ -286,8 +288,12 @@ final class PartitionSearch {
     loop.execute(this::step);
   }
 
-  private boolean lacksKeyUpTo(@Nullable Block block, long offset) {
-    return block != null && block.toOffset >= offset && !block.mayHave(question, hash);
+  private Block.@Nullable Span spanAt(long offset) {
+    return means.index.spanAt(log(), offset, question, hash);
+  }
+
+  private static boolean lacksKey(Block.@Nullable Span span) {
+    return span != null && !span.mayHaveKey();
   }
 
   /** An earlier call saw the message. If it has gone since, the search begins afresh. */
@@ -312,27 +318,27 @@ final class PartitionSearch {
   private void search(long fromOffset, long toOffset, LongConsumer searched) {
     KeyIndex.Log log = log();
     long offset = fromOffset;
-    Block block = means.index.covering(log, offset);
-    for (int i = 0; i < FILTERS_PER_TASK && offset < toOffset && lacksKeyUpTo(block, offset); i++) {
-      offset = block.toOffset;
-      block = means.index.covering(log, offset);
+    Block.Span span = spanAt(offset);
+    for (int i = 0; i < FILTERS_PER_TASK && offset < toOffset && lacksKey(span); i++) {
+      offset = requireNonNull(span).toOffset();
+      span = spanAt(offset);
     }
     if (offset > fromOffset) {
       searched.accept(Math.min(offset, toOffset));
       loop.execute(this::step);
       return;
     }
-    long blockTo = block == null ? means.index.nextStart(log, offset) : block.toOffset;
+    long blockTo = span == null ? means.index.nextStart(log, offset) : span.toOffset();
     var range = new BlockScan.Range(offset, Math.min(toOffset, blockTo), blockTo);
     read(
         range,
-        block,
+        span,
         Isolation.MESSAGES,
         this::step,
         (scan, endOffset) -> {
           Block made = scan.block;
           if (made != null
-              && (made.toOffset < endOffset || made.storedBytes >= MIN_LAST_BLOCK_BYTES)) {
+              && (made.toOffset() < endOffset || made.storedBytes() >= MIN_LAST_BLOCK_BYTES)) {
             means.index.add(log, made);
           }
           scan.found.forEach(this::keep);
@@ -349,10 +355,10 @@ final class PartitionSearch {
     void accept(BlockScan scan, long endOffset);
   }
 
-  /** {@code again} runs if the read was of no use. {@code known} is the range's block, if any. */
+  /** {@code again} runs if the read was of no use. {@code known} is the range's span, if any. */
   private void read(
       BlockScan.Range range,
-      @Nullable Block known,
+      Block.@Nullable Span known,
       Isolation isolation,
       Runnable again,
       Scanned then) {
@@ -360,7 +366,7 @@ final class PartitionSearch {
       end(isolation == Isolation.STORED ? Ending.HELD_BACK : Ending.MORE);
       return;
     }
-    int bytes = known == null ? BLOCK_BYTES : Math.max(1, known.storedBytes);
+    int bytes = known == null ? BLOCK_BYTES : Math.max(1, known.storedBytes());
     means.turns.await(
         question.user(),
         turn -> {
@@ -370,7 +376,13 @@ final class PartitionSearch {
             return;
           }
           var read = new Read(range, known == null, isolation, turn, again, then);
-          means.partitions.read(partitionId, range.from(), bytes, 0, isolation, read::received);
+          // What lies below an end that has been confirmed needs no ReadIndex of its own.
+          LeaderHandle here = means.partitions.leadership(partitionId);
+          if (here != null && range.wantedTo() <= stableOffset) {
+            here.reader().read(range.from(), bytes, isolation, read::received);
+          } else {
+            means.partitions.read(partitionId, range.from(), bytes, 0, isolation, read::received);
+          }
         });
   }
 
@@ -426,7 +438,9 @@ final class PartitionSearch {
       boolean isStored = isolation == Isolation.STORED;
       long endOffset = read.endOffset();
       List<ByteBuffer> batches =
-          read.mayKeep() ? read.batches() : read.batches().stream().map(PartitionSearch::copyOf).toList();
+          read.mayKeep()
+              ? read.batches()
+              : read.batches().stream().map(PartitionSearch::copyOf).toList();
       if (isStored && range.from() == stableOffset) {
         undecided = openAtStableOffset(BlockScan.headerOf(batches.getFirst()));
       }
@@ -466,7 +480,9 @@ final class PartitionSearch {
     return ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
   }
 
-  /** The stable offset is where the oldest open transaction begins, unless a trim has passed that. */
+  /**
+   * The stable offset is where the oldest open transaction begins, unless a trim has passed that.
+   */
   private BlockScan.@Nullable Writer openAtStableOffset(RecordBatch first) {
     return first.baseOffset() == stableOffset && (stableOffset > startOffset || startOffset == 0)
         ? BlockScan.Writer.of(first)
@@ -493,7 +509,8 @@ final class PartitionSearch {
    * @param last the last such message so far. It has no content if it is in a transaction.
    */
   private void searchUnstable(long offset, @Nullable KeyMessage last) {
-    if (last != null && (!question.wantsLatest() || (offset >= logEndOffset && !last.hasContent()))) {
+    if (last != null
+        && (!question.wantsLatest() || (offset >= logEndOffset && !last.hasContent()))) {
       awaitTransaction();
     } else if (offset >= logEndOffset) {
       if (last != null) {

@@ -4,7 +4,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Bounds the searches in progress. A user may take only half of the places that others leave. Any loop may call, and each may exceed the bound by one. */
+/**
+ * Bounds the searches in progress. A user may take only half of the places that others leave. Any
+ * loop may call, and each may exceed the bound by one.
+ */
 public final class Places {
   private final int capacity;
   private final Map<String, Integer> byUser = new ConcurrentHashMap<>();

@@ -74,7 +74,11 @@ final class StreamSearch {
       awaited++;
       leaders.accept(
           new PartitionQuestion(
-              topic.partitionId(partition), question, progress, Math.max(0, leftNanos), !topic.earlierCounts().isEmpty()),
+              topic.partitionId(partition),
+              question,
+              progress,
+              Math.max(0, leftNanos),
+              !topic.earlierCounts().isEmpty()),
           answer -> loop.execute(() -> received(partition, answer)));
     }
     if (awaited == 0) {
@@ -118,7 +122,8 @@ final class StreamSearch {
   }
 
   private KeyAnswer latest() {
-    List<KeyMessage> lasts = withMessages().stream().map(each -> each.messages().getFirst()).toList();
+    List<KeyMessage> lasts =
+        withMessages().stream().map(each -> each.messages().getFirst()).toList();
     if (lasts.isEmpty() || answers.get(gravest()).ending() != Ending.COMPLETE) {
       return answer(List.of(), List.of(), Ending.COMPLETE, progresses());
     }

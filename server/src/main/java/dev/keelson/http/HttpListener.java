@@ -2,8 +2,6 @@ package dev.keelson.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.keelson.keys.KeyReads;
-import dev.keelson.http.keys.KeyRoutes;
 import dev.keelson.access.Accounts;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.archive.Restores;
@@ -13,6 +11,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.http.accounts.FleetRoutes;
 import dev.keelson.http.accounts.UserRoutes;
 import dev.keelson.http.groups.GroupRoutes;
+import dev.keelson.http.keys.KeyRoutes;
 import dev.keelson.http.merges.MergeRoutes;
 import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
@@ -38,6 +37,7 @@ import dev.keelson.http.routes.StatusRoutes;
 import dev.keelson.http.routes.StreamRoutes;
 import dev.keelson.http.routes.TopicLookup;
 import dev.keelson.http.routes.TransactionRoutes;
+import dev.keelson.keys.KeyReads;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;

@@ -2,7 +2,6 @@ package dev.keelson.node;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.keys.KeyReads;
 import dev.keelson.access.Accounts;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.archive.ArchiveHealth;
@@ -24,6 +23,7 @@ import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.kafka.security.AccountWorker;
 import dev.keelson.kafka.security.DescribeNoUsersApi;
 import dev.keelson.kafka.security.SaslAuthorizer;
+import dev.keelson.keys.KeyReads;
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;

@@ -1,6 +1,5 @@
 package dev.keelson.http;
 
-import dev.keelson.keys.KeyReads;
 import dev.keelson.core.Core;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.fault.FaultLayer;
@@ -8,6 +7,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.group.SimGroups;
 import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
+import dev.keelson.keys.KeyReads;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;

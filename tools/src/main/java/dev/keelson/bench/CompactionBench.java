@@ -2,7 +2,6 @@ package dev.keelson.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.bench.result.LatencyHistogram;
 import dev.keelson.bench.result.Numbers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,10 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;

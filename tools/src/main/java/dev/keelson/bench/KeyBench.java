@@ -62,7 +62,9 @@ public final class KeyBench {
     }
   }
 
-  /** Returns the figures as {@code name=value}. Throws if a publish failed or an answer is wrong. */
+  /**
+   * Returns the figures as {@code name=value}. Throws if a publish failed or an answer is wrong.
+   */
   public String run() throws IOException, InterruptedException {
     create("parcels", "compact");
     create("live", "delete");
@@ -77,9 +79,21 @@ public final class KeyBench {
             producer(0), plan.rate, random -> new ProducerRecord<>("live", text("", 1000, random)));
     Thread.sleep(Duration.ofSeconds(2 * BASELINE_SECONDS));
     lines.add(() -> load.figures("publish_alone", BASELINE_SECONDS, 2 * BASELINE_SECONDS));
-    time("latest", load, _ -> checkLatest(-1), random -> checkLatest(random.nextInt(-plan.keys / 10, plan.keys)));
-    time("day", load, _ -> checkDay("day", day, 7), random -> checkDay("day", day, random.nextInt(TRUCKS)));
-    time("busy_day", load, _ -> checkDay("busy-day", busyDay, 7), random -> checkDay("busy-day", busyDay, random.nextInt(TRUCKS)));
+    time(
+        "latest",
+        load,
+        _ -> checkLatest(-1),
+        random -> checkLatest(random.nextInt(-plan.keys / 10, plan.keys)));
+    time(
+        "day",
+        load,
+        _ -> checkDay("day", day, 7),
+        random -> checkDay("day", day, random.nextInt(TRUCKS)));
+    time(
+        "busy_day",
+        load,
+        _ -> checkDay("busy-day", busyDay, 7),
+        random -> checkDay("busy-day", busyDay, random.nextInt(TRUCKS)));
     if (load.stop() > 0) {
       throw new IOException("some publishes failed");
     }
@@ -159,7 +173,12 @@ public final class KeyBench {
 
   private void create(String stream, String policy) throws IOException {
     var settings = Map.of("cleanup.policy", policy);
-    nodes.getFirst().send("PUT", ApiClient.streamPath(stream), Map.of("partitions", plan.partitions, "settings", settings));
+    nodes
+        .getFirst()
+        .send(
+            "PUT",
+            ApiClient.streamPath(stream),
+            Map.of("partitions", plan.partitions, "settings", settings));
   }
 
   private ProducerRecord<byte[], byte[]> parcel(int key, int version) {
@@ -178,12 +197,14 @@ public final class KeyBench {
           int truck = (int) (TRUCKS * Math.pow(random.nextDouble(), 2));
           long timeMillis = dayBegan.toEpochMilli() + DAY.toMillis() * event / events;
           byte[] value = text(truck + "/" + counts[truck]++ + " ", EVENT_BYTES, random);
-          return new ProducerRecord<>(stream, null, timeMillis, ("truck-" + truck).getBytes(UTF_8), value);
+          return new ProducerRecord<>(
+              stream, null, timeMillis, ("truck-" + truck).getBytes(UTF_8), value);
         });
     return counts;
   }
 
-  private void fill(int count, IntFunction<ProducerRecord<byte[], byte[]>> records) throws IOException {
+  private void fill(int count, IntFunction<ProducerRecord<byte[], byte[]>> records)
+      throws IOException {
     say.accept("Writing %s messages...".formatted(Numbers.count(count)));
     var failures = new AtomicLong();
     try (var producer = producer(5)) {
@@ -205,6 +226,8 @@ public final class KeyBench {
   private KafkaProducer<byte[], byte[]> producer(int lingerMillis) {
     var bytes = new ByteArraySerializer();
     return new KafkaProducer<>(
-        Map.of("bootstrap.servers", cluster.bootstrapServers(), "linger.ms", lingerMillis), bytes, bytes);
+        Map.of("bootstrap.servers", cluster.bootstrapServers(), "linger.ms", lingerMillis),
+        bytes,
+        bytes);
   }
 }

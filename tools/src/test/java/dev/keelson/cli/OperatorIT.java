@@ -47,7 +47,8 @@ class OperatorIT {
     assertThat(piped("get stock k1", "").output()).isEqualTo("v999\n");
     assertThat(piped("get stock once1 --since 1h --json", "").output()).contains("\"offset\":1,");
     assertThat(piped("get stock k1 --to 2001-01-01T00:00:00Z", "").output()).isEmpty();
-    assertThat(piped("get stock k", "")).matches(ran -> ran.exitCode() == 1 && ran.err().contains("No message has that key"));
+    assertThat(piped("get stock k", ""))
+        .matches(ran -> ran.exitCode() == 1 && ran.err().contains("No message has that key"));
     assertThat(keelson("stream list").output()).contains("OFFSETS").doesNotContain("MESSAGES");
   }
 

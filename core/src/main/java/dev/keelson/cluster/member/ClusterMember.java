@@ -268,6 +268,11 @@ public final class ClusterMember implements Cluster {
   }
 
   @Override
+  public void hastenConfirmation() {
+    barrier.hasten();
+  }
+
+  @Override
   public @Nullable LeaderAndEpoch leaderOf(long partitionId) {
     Placement placement = metadata().placement(partitionId);
     if (placement == null) {

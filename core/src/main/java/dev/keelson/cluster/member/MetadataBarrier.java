@@ -21,22 +21,26 @@ import java.util.function.BooleanSupplier;
 final class MetadataBarrier {
   private static final long GAP_NANOS = Nanos.millis(250);
   private static final long GAP_FOR_CLIENTS_NANOS = Nanos.millis(20);
+  private static final long HASTY_GAP_NANOS = Nanos.millis(4);
 
   private final Loop loop;
   private final ControllerClient client;
   private final CoalescedTask sender;
   private final CoalescedTask promptSender;
+  private final CoalescedTask hastySender;
   private final List<Runnable> waiting = new ArrayList<>();
   private final AtomicBoolean clientWaits = new AtomicBoolean();
   private volatile long roundsBegun;
   private volatile long confirmedRound;
   private boolean inFlight;
+  private boolean isHastened;
 
   MetadataBarrier(Loop loop, ControllerClient client) {
     this.loop = loop;
     this.client = client;
     sender = new CoalescedTask(loop, GAP_NANOS, this::send);
     promptSender = new CoalescedTask(loop, GAP_FOR_CLIENTS_NANOS, this::send);
+    hastySender = new CoalescedTask(loop, HASTY_GAP_NANOS, this::send);
   }
 
   /**
@@ -51,6 +55,11 @@ final class MetadataBarrier {
     return () -> confirmedRound >= round;
   }
 
+  void hasten() {
+    isHastened = true;
+    hastySender.ask();
+  }
+
   void await(Runnable done) {
     waiting.add(done);
     sender.ask();
@@ -61,6 +70,7 @@ final class MetadataBarrier {
       return;
     }
     inFlight = true;
+    isHastened = false;
     long round = roundsBegun + 1;
     roundsBegun = round;
     List<Runnable> served = List.copyOf(waiting);
@@ -77,7 +87,7 @@ final class MetadataBarrier {
             clientWaits.set(true);
           }
           if (clientWaits.get()) {
-            promptSender.ask();
+            (isHastened ? hastySender : promptSender).ask();
           } else if (!waiting.isEmpty()) {
             sender.ask();
           }

@@ -2,7 +2,6 @@ package dev.keelson.sim.keys;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.BooleanSupplier;
 import dev.keelson.keys.KeyMessage;
 import dev.keelson.sim.clients.Publish;
 import java.nio.ByteBuffer;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** All that was published under one key of one stream, and what a read of that key may say. */
@@ -22,7 +22,11 @@ final class KeyModel {
    * @param isDuringGrowth whether partitions were being added between its sending and its answer
    */
   record Write(
-      int partition, Publish publish, int place, @Nullable String text, BooleanSupplier isDuringGrowth) {
+      int partition,
+      Publish publish,
+      int place,
+      @Nullable String text,
+      BooleanSupplier isDuringGrowth) {
     long offset() {
       return publish.storedAt < 0 ? -1 : publish.storedAt + place;
     }
@@ -39,11 +43,16 @@ final class KeyModel {
           && (text == null ? value == null : UTF_8.encode(text).equals(value));
     }
 
-    /** Two partitions have no order, unless one message was answered before the other was sent. While partitions are being added, the guide promises none. */
+    /**
+     * Two partitions have no order, unless one message was answered before the other was sent.
+     * While partitions are being added, the guide promises none.
+     */
     boolean isOlderThan(Write other) {
       return partition == other.partition
           ? offset() < other.offset()
-          : wasSavedBefore(other.publish.sentNanos()) && !isDuringGrowth.getAsBoolean() && !other.isDuringGrowth.getAsBoolean();
+          : wasSavedBefore(other.publish.sentNanos())
+              && !isDuringGrowth.getAsBoolean()
+              && !other.isDuringGrowth.getAsBoolean();
     }
 
     @Override
@@ -91,7 +100,11 @@ final class KeyModel {
 
   /** {@code pages} is what all the calls of one complete search have given. */
   void checkHistory(
-      long askedNanos, long fromMillis, long toMillis, boolean isCompacted, List<KeyMessage> pages) {
+      long askedNanos,
+      long fromMillis,
+      long toMillis,
+      boolean isCompacted,
+      List<KeyMessage> pages) {
     Map<Integer, Long> lastOffsets = new HashMap<>();
     var given = new ArrayList<Write>();
     for (KeyMessage message : pages) {
@@ -109,7 +122,8 @@ final class KeyModel {
           isCompacted
               && (write.text == null
                   || writes.stream()
-                      .anyMatch(each -> each.partition == write.partition && write.isOlderThan(each)));
+                      .anyMatch(
+                          each -> each.partition == write.partition && write.isOlderThan(each)));
       if (time >= fromMillis && time < toMillis && !mayBeGone && !given.contains(write)) {
         throw wrong("the history lacks " + write);
       }

@@ -5,7 +5,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import org.agrona.collections.MutableBoolean;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
@@ -36,6 +35,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.agrona.collections.MutableBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,8 +153,13 @@ public final class KeyWorkload {
     int count = dice.between(1, 3);
     var publish = new Publish(simulation, topic.partitionId(partition), null, count);
     publish.timeMillis = strays ? risingMillis += 100 : dice.below((int) MAX_TIME_MILLIS);
-    var isDuringGrowth = new MutableBoolean(!simulation.nodes().stream().allMatch(node -> node.isRunning() && knows(node, topic)));
-    publish.whenAnswered(_ -> isDuringGrowth.set(isDuringGrowth.get() || topic(model.stream).partitions() != topic.partitions()));
+    var isDuringGrowth =
+        new MutableBoolean(
+            !simulation.nodes().stream().allMatch(node -> node.isRunning() && knows(node, topic)));
+    publish.whenAnswered(
+        _ ->
+            isDuringGrowth.set(
+                isDuringGrowth.get() || topic(model.stream).partitions() != topic.partitions()));
     var values = new ArrayList<byte[]>();
     for (int place = 0; place < count; place++) {
       boolean deletes = model.stream.equals(PARCELS) && dice.chance(0.15);
@@ -163,7 +168,8 @@ public final class KeyWorkload {
               + (deletes ? "" : model.writes.size() + "x".repeat((int) dice.scaled(1, 2_000)));
       values.add(text.getBytes(UTF_8));
       model.writes.add(
-          new KeyModel.Write(partition, publish, place, deletes ? null : text, isDuringGrowth::get));
+          new KeyModel.Write(
+              partition, publish, place, deletes ? null : text, isDuringGrowth::get));
     }
     publish.send(dice.pick(simulation.nodes()), values);
   }
@@ -220,7 +226,8 @@ public final class KeyWorkload {
     ByteBuffer key = ByteBuffer.wrap(model.key.getBytes(UTF_8));
     begin(
         model.stream,
-        new KeyQuestion("bob", key, KeyQuestion.Kind.HISTORY, from, to, (int) dice.scaled(5, 5_000)),
+        new KeyQuestion(
+            "bob", key, KeyQuestion.Kind.HISTORY, from, to, (int) dice.scaled(5, 5_000)),
         found -> model.checkHistory(askedNanos, from, to, model.stream.equals(PARCELS), found));
   }
 
@@ -254,7 +261,8 @@ public final class KeyWorkload {
             String next = answer.map(KeyAnswer::cursor).map(KeyCursor::text).orElse(cursor);
             resumed++;
             simulation.after(
-                dice.scaled(millis(1), millis(500)), () -> call(stream, question, next, found, check));
+                dice.scaled(millis(1), millis(500)),
+                () -> call(stream, question, next, found, check));
             return;
           }
           searches--;
@@ -276,7 +284,8 @@ public final class KeyWorkload {
       }
     }
     awaitSearches();
-    simulation.trace.add("", () -> checked + " reads were checked, and " + resumed + " calls resumed");
+    simulation.trace.add(
+        "", () -> checked + " reads were checked, and " + resumed + " calls resumed");
   }
 
   private void awaitSearches() {

@@ -1,6 +1,6 @@
 /**
- * Clients that publish with keys and read by key, and the model against which they check what they are
- * told.
+ * Clients that publish with keys and read by key, and the model against which they check what they
+ * are told.
  */
 @NullMarked
 package dev.keelson.sim.keys;

@@ -50,7 +50,8 @@ final class TransactionChecker {
 
   long lastStep(String id, boolean wasAcknowledged) {
     return attempts.values().stream()
-        .filter(each -> each.id.equals(id) && (wasAcknowledged ? each.isCommitted : each.asksToCommit))
+        .filter(
+            each -> each.id.equals(id) && (wasAcknowledged ? each.isCommitted : each.asksToCommit))
         .mapToLong(each -> each.step)
         .max()
         .orElse(0);

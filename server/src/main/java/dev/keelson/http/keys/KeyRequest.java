@@ -30,7 +30,9 @@ record KeyRequest(KeyQuestion question, long partition, @Nullable KeyCursor curs
     String to = request.parameter("to");
     boolean isNews = "end".equals(from);
     long fromMillis =
-        from == null || isNews || from.equals("start") ? Long.MIN_VALUE : Request.time("from", from);
+        from == null || isNews || from.equals("start")
+            ? Long.MIN_VALUE
+            : Request.time("from", from);
     long toMillis = to == null ? Long.MAX_VALUE : Request.time("to", to);
     if (toMillis < fromMillis) {
       throw Problem.badRequest("to is before from.");

@@ -30,7 +30,9 @@ import java.util.Objects;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** A key's latest message, and its history. A reader that waits for more searches again and again. */
+/**
+ * A key's latest message, and its history. A reader that waits for more searches again and again.
+ */
 public final class KeyRoutes {
   private static final int MAX_SEARCHES = 512;
   private static final long MAX_WAIT_SECONDS = 60;
@@ -56,9 +58,11 @@ public final class KeyRoutes {
   public List<Route> routes() {
     return List.of(
         Route.of("GET /v1/streams/*/latest", KeyRoutes::onSomeKey, this::latest)
-            .taking("key", "partition", "cursor").onShards(),
+            .taking("key", "partition", "cursor")
+            .onShards(),
         Route.of("GET /v1/streams/*/history", KeyRoutes::onSomeKey, this::history)
-            .taking("key", "partition", "cursor", "from", "to", "limit", "wait").onShards());
+            .taking("key", "partition", "cursor", "from", "to", "limit", "wait")
+            .onShards());
   }
 
   private static Permission onSomeKey(String stream) {
@@ -115,6 +119,7 @@ public final class KeyRoutes {
       exchange.whenAnswered(this::end);
       // Stale metadata could lack the partition that has the latest message.
       exchange.requireConfirmation(this::search);
+      loop.loops().control().execute(cluster::hastenConfirmation);
     }
 
     private void search() {

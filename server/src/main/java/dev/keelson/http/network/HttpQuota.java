@@ -52,7 +52,9 @@ final class HttpQuota {
       return null;
     }
     boolean reads =
-        needed instanceof Permission.OnKey || (needed instanceof Permission.OnStream(var operation, _) && operation == AclOperation.READ);
+        needed instanceof Permission.OnKey
+            || (needed instanceof Permission.OnStream(var operation, _)
+                && operation == AclOperation.READ);
     bytes = publishes ? Quota.PRODUCER_BYTE_RATE : reads ? Quota.CONSUMER_BYTE_RATE : null;
     Quota worst =
         bytes != null && meter.debtNanos(bytes) > meter.debtNanos(Quota.REQUEST_PERCENTAGE)

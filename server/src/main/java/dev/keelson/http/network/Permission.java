@@ -1,7 +1,7 @@
 package dev.keelson.http.network;
 
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.acl.AclOperation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The permission that a request needs, in the terms of Kafka's ACLs, so that one set of rules

@@ -6,40 +6,40 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.partition.Partitions;
-import dev.keelson.partition.Outcome;
-import org.apache.kafka.common.acl.AclBinding;
-import org.apache.kafka.common.acl.AccessControlEntry;
-import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.acl.AclPermissionType;
-import org.apache.kafka.common.resource.ResourcePattern;
-import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.common.resource.PatternType;
-import org.apache.kafka.common.security.scram.internals.ScramMechanism;
-import dev.keelson.access.StoredAccounts;
 import dev.keelson.access.Credential;
-import dev.keelson.security.SimSignIn;
-import java.util.Base64;
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.record.Home;
+import dev.keelson.security.SimSignIn;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.junit.jupiter.api.Test;
 
 /** Reads by key, through a node that does not lead the first partition. */
@@ -173,7 +173,8 @@ class KeyRoutesTest {
   void aCompressedBatchIsSearchedAndPagedFromWithin() {
     SimpleRecord[] records =
         IntStream.range(0, 3000)
-            .mapToObj(i -> new SimpleRecord(("k" + i % 1000).getBytes(UTF_8), ("" + i).getBytes(UTF_8)))
+            .mapToObj(
+                i -> new SimpleRecord(("k" + i % 1000).getBytes(UTF_8), ("" + i).getBytes(UTF_8)))
             .toArray(SimpleRecord[]::new);
     store(MemoryRecords.withRecords(Compression.gzip().build(), records).buffer());
 
@@ -233,7 +234,8 @@ class KeyRoutesTest {
 
     SimHttpClient again = http.connect(cluster.leaderOf("scans"));
     again.send(
-        SimHttpClient.request("GET " + HISTORY + "p7&from=end", "", events, "Last-Event-ID: " + id));
+        SimHttpClient.request(
+            "GET " + HISTORY + "p7&from=end", "", events, "Last-Event-ID: " + id));
 
     again.awaitText("second");
     assertThat(again.received()).doesNotContain("first");
@@ -271,7 +273,8 @@ class KeyRoutesTest {
 
     assertThat(client.get(STREAM + "/latest").text("/detail")).contains("which key");
     assertThat(client.get(LATEST + "p7&partition=1").status()).isEqualTo(400);
-    assertThat(client.get("/v1/streams/none/latest?key=7").text("/type")).endsWith("no-such-stream");
+    assertThat(client.get("/v1/streams/none/latest?key=7").text("/type"))
+        .endsWith("no-such-stream");
     assertThat(client.get("/v1/streams/wide/latest?key=7").text("/detail")).contains("home");
     assertThat(client.get("/v1/streams/wide/latest?key=7&partition=home").status()).isEqualTo(404);
   }
@@ -283,11 +286,13 @@ class KeyRoutesTest {
         new AclBinding(
             new ResourcePattern(ResourceType.TOPIC, "scans/truck-7/", PatternType.PREFIXED),
             new AccessControlEntry("User:ann", "*", AclOperation.READ, AclPermissionType.ALLOW));
-    cluster.submit(StoredAccounts.put("ann", Credential.ofPassword(ScramMechanism.SCRAM_SHA_256, "secret")));
+    cluster.submit(
+        StoredAccounts.put("ann", Credential.ofPassword(ScramMechanism.SCRAM_SHA_256, "secret")));
     cluster.submit(StoredAccounts.put(rule));
     cluster.runFor(seconds(1));
     SimHttpClient ann = http.connect(follower, SimSignIn.overHttpOn(follower));
-    String basic = "Authorization: Basic " + Base64.getEncoder().encodeToString("ann:secret".getBytes(UTF_8));
+    String basic =
+        "Authorization: Basic " + Base64.getEncoder().encodeToString("ann:secret".getBytes(UTF_8));
 
     assertThat(ann.get(LATEST + "truck-7/gps", basic).status()).isEqualTo(200);
     assertThat(ann.get(LATEST + "truck-8/gps", basic).status()).isEqualTo(403);
@@ -311,14 +316,25 @@ class KeyRoutesTest {
   }
 
   private void save(String keyAndMore, String value) {
-    var saved = http.connect(follower).call("POST " + STREAM + "/messages?key=" + keyAndMore, value);
+    var saved =
+        http.connect(follower).call("POST " + STREAM + "/messages?key=" + keyAndMore, value);
     assertThat(saved.status()).as(saved.body()).isEqualTo(200);
   }
 
   private void store(ByteBuffer batch) {
-    long producer = MemoryRecords.readableRecords(batch.slice()).firstBatch().isTransactional() ? 0 : Partitions.NO_PRODUCER;
+    long producer =
+        MemoryRecords.readableRecords(batch.slice()).firstBatch().isTransactional()
+            ? 0
+            : Partitions.NO_PRODUCER;
     var outcomes = new ArrayList<Outcome>();
-    follower.loop().execute(() -> follower.core().partitions().publish(partitionId(), producer, batch, outcomes::add));
+    follower
+        .loop()
+        .execute(
+            () ->
+                follower
+                    .core()
+                    .partitions()
+                    .publish(partitionId(), producer, batch, outcomes::add));
     cluster.await("the batch to be saved", () -> !outcomes.isEmpty());
     assertThat(outcomes.getFirst()).isInstanceOf(Outcome.Saved.class);
   }

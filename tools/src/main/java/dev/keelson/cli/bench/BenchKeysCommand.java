@@ -45,9 +45,7 @@ final class BenchKeysCommand implements Callable<Integer> {
     }
     try (LocalCluster cluster = nodes.start()) {
       var plan = new KeyBench.Plan(keys, valueBytes, events, partitions, rate);
-      var bench =
-          new KeyBench(
-              cluster, plan, spec.commandLine().getErr()::println);
+      var bench = new KeyBench(cluster, plan, spec.commandLine().getErr()::println);
       spec.commandLine().getOut().println(bench.run());
       return 0;
     }
