@@ -134,6 +134,9 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
+  public void hastenConfirmation() {}
+
+  @Override
   public BooleanSupplier confirmMetadata() {
     return () -> checked && reachesController;
   }
