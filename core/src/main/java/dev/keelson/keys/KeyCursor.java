@@ -18,13 +18,13 @@ public final class KeyCursor {
 
   private final int streamTag;
   private final int questionTag;
-  private final SortedMap<Integer, Progress> partitions;
+  private final SortedMap<Integer, SearchProgress> partitions;
 
-  KeyCursor(Topic topic, KeyQuestion question, SortedMap<Integer, Progress> partitions) {
+  KeyCursor(Topic topic, KeyQuestion question, SortedMap<Integer, SearchProgress> partitions) {
     this(tagOf(topic), tagOf(question), partitions);
   }
 
-  private KeyCursor(int streamTag, int questionTag, SortedMap<Integer, Progress> partitions) {
+  private KeyCursor(int streamTag, int questionTag, SortedMap<Integer, SearchProgress> partitions) {
     this.streamTag = streamTag;
     this.questionTag = questionTag;
     this.partitions = partitions;
@@ -46,8 +46,8 @@ public final class KeyCursor {
     return questionTag == tagOf(question);
   }
 
-  Progress in(int partition) {
-    return partitions.getOrDefault(partition, Progress.NONE);
+  SearchProgress in(int partition) {
+    return partitions.getOrDefault(partition, SearchProgress.NONE);
   }
 
   public String text() {
@@ -61,7 +61,7 @@ public final class KeyCursor {
     var in = new Decoder(ByteBuffer.wrap(Base64.getUrlDecoder().decode(text)));
     Decoder.require(in.number() == FORMAT, "the cursor has another format");
     var cursor = new KeyCursor(in.integer(), in.integer(), new TreeMap<>());
-    in.list(() -> Map.entry(in.integer(), Progress.read(in)))
+    in.list(() -> Map.entry(in.integer(), SearchProgress.read(in)))
         .forEach(each -> cursor.partitions.put(each.getKey(), each.getValue()));
     return in.end(cursor);
   }

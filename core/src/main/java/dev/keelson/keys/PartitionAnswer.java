@@ -14,12 +14,12 @@ import java.util.List;
  */
 record PartitionAnswer(
     Ending ending,
-    Progress progress,
+    SearchProgress progress,
     List<KeyMessage> messages,
     boolean wasRewound,
     boolean missedExpired) {
 
-  static PartitionAnswer unavailable(Progress progress) {
+  static PartitionAnswer unavailable(SearchProgress progress) {
     return new PartitionAnswer(Ending.UNAVAILABLE, progress, List.of(), false, false);
   }
 
@@ -50,7 +50,7 @@ record PartitionAnswer(
     return in.end(
         new PartitionAnswer(
             in.constant(Ending.values()),
-            Progress.read(in),
+            SearchProgress.read(in),
             in.list(() -> KeyMessage.read(in)),
             in.flag(),
             in.flag()));

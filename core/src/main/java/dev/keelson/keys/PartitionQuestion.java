@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 record PartitionQuestion(
     long partitionId,
     KeyQuestion question,
-    Progress progress,
+    SearchProgress progress,
     long budgetNanos,
     boolean wantsSpreads) {
 
@@ -23,7 +23,7 @@ record PartitionQuestion(
         new PartitionQuestion(
             in.number(),
             KeyQuestion.read(in),
-            Progress.read(in),
+            SearchProgress.read(in),
             Math.clamp(in.number(), 0, KeyReads.BUDGET_NANOS),
             in.flag()));
   }

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One call's search of one partition. It reads as a consumer does, so it is right on any node and
- * through any change of leader, and quick on the leader. {@link Progress} has a picture of its
- * offsets.
+ * through any change of leader, and quick on the leader. {@link SearchProgress} has a picture of
+ * its offsets.
  *
  * <ol>
  *   <li>It learns where the log ends. All that was acknowledged before the call lies before that.
@@ -82,7 +82,7 @@ final class PartitionSearch {
   private boolean wasRewound;
   private boolean missedExpired;
 
-  // The fields of a Progress.
+  // The fields of a SearchProgress.
   private long historyId;
   private int epoch;
   private long from;
@@ -113,7 +113,7 @@ final class PartitionSearch {
     resume(asked.progress());
   }
 
-  private void resume(Progress progress) {
+  private void resume(SearchProgress progress) {
     historyId = progress.historyId();
     epoch = progress.epoch();
     from = progress.from();
@@ -123,40 +123,38 @@ final class PartitionSearch {
     hit = progress.hit();
   }
 
-  private Progress progress() {
+  private SearchProgress progress() {
     return question.wantsLatest()
-        ? new Progress(historyId, epoch, from, at, low, high, hit)
-        : Progress.upTo(historyId, epoch, high);
+        ? new SearchProgress(historyId, epoch, from, at, low, high, hit)
+        : SearchProgress.upTo(historyId, epoch, high);
   }
 
   void begin() {
-    findEnd(
-        Isolation.STORED,
-        end -> {
-          logEndOffset = end;
+    findRange(
+        -1,
+        this::begin,
+        range -> {
+          logEndOffset = range.endOffset();
+          moveInto(range.history(), range.startOffset(), logEndOffset);
           beginRound();
         });
   }
 
-  /** A read at an impossible offset is refused with the range that there is. */
-  private void findEnd(Isolation isolation, LongConsumer then) {
+  /**
+   * A read at an impossible offset is refused with the range that there is: below it with the log's
+   * end, and at the highest offset with the stable one.
+   */
+  private void findRange(long offset, Runnable again, Consumer<ReadResult.OutOfRange> then) {
     means.partitions.read(
         partitionId,
-        Long.MAX_VALUE,
+        offset,
         1,
         0,
-        isolation,
         result -> {
-          if (isOver) {
-            return;
-          }
-          if (!(result instanceof ReadResult.OutOfRange(long start, long end, var history))) {
-            retry(() -> findEnd(isolation, then));
-          } else if (isolation == Isolation.STORED) {
-            moveInto(history, start, end);
-            then.accept(end);
-          } else if (isStillIn(history, start)) {
-            then.accept(end);
+          if (!isOver && result instanceof ReadResult.OutOfRange range) {
+            then.accept(range);
+          } else {
+            retry(again);
           }
         });
   }
@@ -167,7 +165,7 @@ final class PartitionSearch {
     if (epoch > 0 && high > shared) {
       wasRewound = !question.wantsLatest();
       drop();
-      resume(question.wantsLatest() ? Progress.NONE : progress().backTo(shared));
+      resume(question.wantsLatest() ? SearchProgress.NONE : progress().backTo(shared));
     }
     historyId = history.id();
     var _ = isStillIn(history, start);
@@ -198,20 +196,32 @@ final class PartitionSearch {
 
   private void beginRound() {
     hasReachedEnd = false;
-    findEnd(
-        Isolation.MESSAGES,
-        stable -> {
-          stableOffset = stable;
-          if (epoch > 0) {
-            step();
-          } else if (question.kind() != KeyQuestion.Kind.HISTORY) {
-            beginAt(stable);
-          } else if (question.fromMillis() == Long.MIN_VALUE) {
-            beginAt(startOffset);
-          } else {
-            beginAtTime();
+    LeaderHandle here = means.partitions.leadership(partitionId);
+    if (here != null && here.epoch() == lastEpoch && here.reader().stableOffset() >= logEndOffset) {
+      beginRoundUpTo(logEndOffset); // No transaction is in the way, as is usual.
+      return;
+    }
+    findRange(
+        Long.MAX_VALUE,
+        this::beginRound,
+        range -> {
+          if (isStillIn(range.history(), range.startOffset())) {
+            beginRoundUpTo(range.endOffset());
           }
         });
+  }
+
+  private void beginRoundUpTo(long stable) {
+    stableOffset = stable;
+    if (epoch > 0) {
+      step();
+    } else if (question.kind() != KeyQuestion.Kind.HISTORY) {
+      beginAt(stable);
+    } else if (question.fromMillis() == Long.MIN_VALUE) {
+      beginAt(startOffset);
+    } else {
+      beginAtTime();
+    }
   }
 
   private void beginAtTime() {
@@ -228,7 +238,7 @@ final class PartitionSearch {
   }
 
   private void beginAt(long offset) {
-    resume(Progress.upTo(historyId, lastEpoch, Math.max(offset, startOffset)));
+    resume(SearchProgress.upTo(historyId, lastEpoch, Math.max(offset, startOffset)));
     step();
   }
 

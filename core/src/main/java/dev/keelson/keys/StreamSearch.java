@@ -58,14 +58,14 @@ final class StreamSearch {
     askMore();
   }
 
-  private Progress progressBefore(int partition) {
-    return cursor == null ? Progress.NONE : cursor.in(partition);
+  private SearchProgress progressBefore(int partition) {
+    return cursor == null ? SearchProgress.NONE : cursor.in(partition);
   }
 
   private void askMore() {
     while (awaited < AT_ONCE && !unasked.isEmpty()) {
       int partition = unasked.remove();
-      Progress progress = progressBefore(partition);
+      SearchProgress progress = progressBefore(partition);
       long leftNanos = deadlineNanos - loop.nanos();
       if (leftNanos < -PartitionSearch.OVERTIME_NANOS) {
         answers.put(partition, PartitionAnswer.unavailable(progress));
@@ -155,7 +155,7 @@ final class StreamSearch {
         isOrderKnown = next.ending() == Ending.COMPLETE;
       }
     }
-    SortedMap<Integer, Progress> progresses = progresses();
+    SortedMap<Integer, SearchProgress> progresses = progresses();
     for (PartitionAnswer rest : rests) {
       KeyMessage unsent = rest.messages().getFirst();
       progresses.put(unsent.partition(), rest.progress().backTo(unsent.offset()));
@@ -163,8 +163,8 @@ final class StreamSearch {
     return answer(messages, List.of(), rests.isEmpty() ? Ending.COMPLETE : Ending.MORE, progresses);
   }
 
-  private SortedMap<Integer, Progress> progresses() {
-    var all = new TreeMap<Integer, Progress>();
+  private SortedMap<Integer, SearchProgress> progresses() {
+    var all = new TreeMap<Integer, SearchProgress>();
     answers.forEach((partition, answer) -> all.put(partition, answer.progress()));
     return all;
   }
@@ -179,11 +179,11 @@ final class StreamSearch {
       List<KeyMessage> messages,
       List<Integer> alsoIn,
       Ending ofMerge,
-      SortedMap<Integer, Progress> progresses) {
+      SortedMap<Integer, SearchProgress> progresses) {
     int troubled = gravest();
     boolean lacksEnd =
         question.kind() == KeyQuestion.Kind.NEWS
-            && !progresses.values().stream().allMatch(Progress::hasBegun);
+            && !progresses.values().stream().allMatch(SearchProgress::hasBegun);
     return new KeyAnswer(
         lacksEnd ? Ending.UNAVAILABLE : ofMerge.or(answers.get(troubled).ending()),
         troubled,

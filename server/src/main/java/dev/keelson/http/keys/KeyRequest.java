@@ -80,6 +80,13 @@ record KeyRequest(KeyQuestion question, long partition, @Nullable KeyCursor curs
     return cursor;
   }
 
+  /** If not, {@link #partitionsIn} refuses the request. */
+  boolean fits(Topic topic) {
+    return partition == ALL
+        ? topic.partitions() <= KeyReads.MAX_PARTITIONS
+        : partition < topic.partitions();
+  }
+
   List<Integer> partitionsIn(Topic topic) {
     if (partition == HOMES) {
       return KeyReads.homesOf(topic, question.key().array());
@@ -89,7 +96,7 @@ record KeyRequest(KeyQuestion question, long partition, @Nullable KeyCursor curs
               .formatted(topic.name(), partition, topic.partitions() - 1));
     } else if (partition != ALL) {
       return List.of((int) partition);
-    } else if (topic.partitions() > KeyReads.MAX_PARTITIONS) {
+    } else if (!fits(topic)) {
       throw Problem.badRequest(
           "%s has %d partitions, and one search covers at most %d. Name one, or give partition=home"
                   .formatted(topic.name(), topic.partitions(), KeyReads.MAX_PARTITIONS)

@@ -25,8 +25,11 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import org.agrona.collections.MutableInteger;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -117,9 +120,40 @@ public final class KeyRoutes {
         throw Problem.unavailable("This node has too many reads by key. Try another.");
       }
       exchange.whenAnswered(this::end);
-      // Stale metadata could lack the partition that has the latest message.
-      exchange.requireConfirmation(this::search);
+      Topic known = cluster.metadata().topic(stream);
+      if (known != null && cursor == null && asked.fits(known)) {
+        searchWhileConfirming(known);
+      } else {
+        exchange.requireConfirmation(this::search);
+      }
       loop.loops().control().execute(cluster::hastenConfirmation);
+    }
+
+    /** Stale metadata could lack the partition that has the latest message. */
+    private void searchWhileConfirming(Topic known) {
+      var answers = new ArrayList<KeyAnswer>(1);
+      var awaited = new MutableInteger(2);
+      Runnable join =
+          () -> {
+            if (awaited.decrementAndGet() > 0) {
+              return;
+            }
+            Topic topic = cluster.metadata().topic(stream);
+            if (topic != null
+                && topic.id().equals(known.id())
+                && topic.spreads().equals(known.spreads())) {
+              received(answers.getFirst());
+            } else {
+              search();
+            }
+          };
+      exchange.requireConfirmation(join);
+      searchIn(
+          known,
+          answer -> {
+            answers.add(answer);
+            join.run();
+          });
     }
 
     private void search() {
@@ -133,12 +167,16 @@ public final class KeyRoutes {
             Problem.Kind.OTHER_STREAM,
             "That cursor is of another stream, or of an earlier one with this name. Begin again.");
       }
+      searchIn(topic, this::received);
+    }
+
+    private void searchIn(Topic topic, Consumer<KeyAnswer> then) {
       keys.search(
           topic,
           asked.partitionsIn(topic),
           asked.question(),
           cursor,
-          answer -> exchange.resume(() -> received(answer)));
+          answer -> exchange.resume(() -> then.accept(answer)));
     }
 
     private void received(KeyAnswer answer) {

@@ -17,20 +17,21 @@ import dev.keelson.schema.Encoder;
  *     offsets. It is 0 if the search has not begun.
  * @param hit the highest offset at which the key was seen, or -1
  */
-record Progress(long historyId, int epoch, long from, long at, long low, long high, long hit) {
-  static final Progress NONE = upTo(0, 0, 0);
+record SearchProgress(
+    long historyId, int epoch, long from, long at, long low, long high, long hit) {
+  static final SearchProgress NONE = upTo(0, 0, 0);
 
   private static final long MAX_OFFSET = Long.MAX_VALUE / 4;
 
-  static Progress upTo(long historyId, int epoch, long offset) {
-    return new Progress(historyId, epoch, offset, offset, offset, offset, -1);
+  static SearchProgress upTo(long historyId, int epoch, long offset) {
+    return new SearchProgress(historyId, epoch, offset, offset, offset, offset, -1);
   }
 
   boolean hasBegun() {
     return epoch > 0;
   }
 
-  Progress backTo(long offset) {
+  SearchProgress backTo(long offset) {
     return upTo(historyId, epoch, offset);
   }
 
@@ -41,7 +42,7 @@ record Progress(long historyId, int epoch, long from, long at, long low, long hi
     return hasWindow ? out.number(from).number(at - from).number(low - at).number(hit) : out;
   }
 
-  static Progress read(Decoder in) {
+  static SearchProgress read(Decoder in) {
     long historyId = in.number();
     int epoch = in.integer();
     long high = offset(in);
@@ -53,7 +54,7 @@ record Progress(long historyId, int epoch, long from, long at, long low, long hi
     long low = at + offset(in);
     long hit = in.number();
     Decoder.require(low <= high && hit >= -1 && hit < high, "a search's offsets are out of order");
-    return new Progress(historyId, epoch, from, at, low, high, hit);
+    return new SearchProgress(historyId, epoch, from, at, low, high, hit);
   }
 
   private static long offset(Decoder in) {
