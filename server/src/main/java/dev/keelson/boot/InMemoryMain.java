@@ -28,7 +28,7 @@ public final class InMemoryMain {
     Thread.ofPlatform()
         .name("keelson-preload")
         .daemon()
-        .start(() -> classPath.initialize(RUN_ON_THE_LOOP.asPredicate(), new CallSites()::warmUp));
+        .start(() -> classPath.initialize(RUN_ON_THE_LOOP.asPredicate(), CallSites::warmUp));
     Class.forName("dev.keelson.command.ServerMain")
         .getMethod("main", String[].class)
         .invoke(null, (Object) args);
