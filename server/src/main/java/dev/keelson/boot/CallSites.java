@@ -8,6 +8,7 @@ import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Warms up the linking of a class's lambdas, pattern switches and record methods. The JVM links
@@ -16,8 +17,19 @@ import java.util.List;
  * identical one leaves the JVM's method handle forms cached and its linker compiled, which is most
  * of the cost.
  */
-final class CallSites {
+public final class CallSites {
+  private static final CompletableFuture<Boolean> SPARE_TIME = new CompletableFuture<>();
+
   private CallSites() {}
+
+  /** Lets the warming begin. It takes more CPU than the rest of a start, so that goes first. */
+  public static void onSpareTime() {
+    SPARE_TIME.complete(true);
+  }
+
+  static void awaitSpareTime() {
+    SPARE_TIME.join();
+  }
 
   static void warmUp(Class<?> type, byte[] code) {
     try {

@@ -28,9 +28,15 @@ public final class InMemoryMain {
     Thread.ofPlatform()
         .name("keelson-preload")
         .daemon()
-        .start(() -> classPath.initialize(RUN_ON_THE_LOOP.asPredicate(), CallSites::warmUp));
+        .start(() -> preload(classPath));
     Class.forName("dev.keelson.command.ServerMain")
         .getMethod("main", String[].class)
         .invoke(null, (Object) args);
+  }
+
+  private static void preload(InMemoryClassPath classPath) {
+    classPath.initialize(RUN_ON_THE_LOOP.asPredicate(), (_, _) -> {});
+    CallSites.awaitSpareTime();
+    classPath.initialize(RUN_ON_THE_LOOP.asPredicate(), CallSites::warmUp);
   }
 }

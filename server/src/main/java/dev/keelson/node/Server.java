@@ -1,5 +1,6 @@
 package dev.keelson.node;
 
+import dev.keelson.boot.CallSites;
 import dev.keelson.access.Accounts;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.bucket.Buckets;
@@ -37,6 +38,7 @@ public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
   private static final int MAX_SHARDS = 8;
+  private static final long FIRST_ELECTIONS_NANOS = Nanos.seconds(3);
   private static final long READY_POLL_NANOS = Nanos.millis(10);
   private static final long USUAL_JOIN_NANOS = Nanos.seconds(2);
   private static final long USUAL_START_NANOS = Nanos.seconds(15);
@@ -189,8 +191,12 @@ public final class Server {
   }
 
   private void announceWhenReady() {
+    if (core.cluster().isEmptyNode()) {
+      CallSites.onSpareTime(); // No client waits for a node that has nothing.
+    }
     if (core.cluster().isReady() && !Migration.isGathering(core.cluster().metadata())) {
       LOG.info("Node {} is ready", settings.id());
+      loop.schedule(FIRST_ELECTIONS_NANOS, CallSites::onSpareTime);
     } else {
       loop.schedule(READY_POLL_NANOS, this::announceWhenReady);
     }
