@@ -1,5 +1,7 @@
 package dev.keelson.boot;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -18,6 +20,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.List;
 import java.util.zip.ZipFile;
 
 /**
@@ -78,17 +82,27 @@ final class InMemoryClassPath extends URLStreamHandler {
 
   /** Initializes the classes whose files match, and shows each, with its code, to {@code then}. */
   void initialize(Predicate<String> files, BiConsumer<Class<?>, byte[]> then) {
-    for (var entry : entries.entrySet()) {
-      String file = entry.getKey();
-      if (file.endsWith(CLASS_SUFFIX) && files.test(file)) {
-        String name = file.substring(0, file.length() - CLASS_SUFFIX.length()).replace('/', '.');
-        try {
-          then.accept(Class.forName(name), entry.getValue().read());
-        } catch (ClassNotFoundException e) {
-          throw new IllegalStateException(e);
-        }
+    for (String path : outerClassesFirst(entries.keySet().stream().filter(files))) {
+      try {
+        then.accept(
+            Class.forName(path.replace('/', '.')),
+            requireNonNull(entries.get(path + CLASS_SUFFIX)).read());
+      } catch (ClassNotFoundException e) {
+        throw new IllegalStateException(e);
       }
     }
+  }
+
+  /**
+   * A constant may be of an anonymous subclass. If one thread began with that subclass while
+   * another began with the outer class, each would wait for the other for ever (JLS 12.4.2).
+   */
+  static List<String> outerClassesFirst(Stream<String> files) {
+    return files
+        .filter(file -> file.endsWith(CLASS_SUFFIX))
+        .map(file -> file.substring(0, file.length() - CLASS_SUFFIX.length()))
+        .sorted()
+        .toList();
   }
 
   @Override
