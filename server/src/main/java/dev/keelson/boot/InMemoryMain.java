@@ -25,10 +25,7 @@ public final class InMemoryMain {
     }
     // A logger that one thread asks for while another sets the logging up can stay silent for good.
     var _ = Class.forName("org.slf4j.LoggerFactory").getMethod("getILoggerFactory").invoke(null);
-    Thread.ofPlatform()
-        .name("keelson-preload")
-        .daemon()
-        .start(() -> preload(classPath));
+    Thread.ofPlatform().name("keelson-preload").daemon().start(() -> preload(classPath));
     Class.forName("dev.keelson.command.ServerMain")
         .getMethod("main", String[].class)
         .invoke(null, (Object) args);

@@ -1,8 +1,8 @@
 package dev.keelson.node;
 
-import dev.keelson.boot.CallSites;
 import dev.keelson.access.Accounts;
 import dev.keelson.archive.ArchiveSettings;
+import dev.keelson.boot.CallSites;
 import dev.keelson.bucket.Buckets;
 import dev.keelson.cluster.Migration;
 import dev.keelson.core.Core;

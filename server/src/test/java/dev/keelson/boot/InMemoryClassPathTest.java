@@ -11,6 +11,7 @@ class InMemoryClassPathTest {
   void outerClassIsInitializedBeforeItsAnonymousSubclass() {
     var files = Stream.of("a/Graces$1.class", "a/console.js", "a/Graces.class");
 
-    assertThat(InMemoryClassPath.outerClassesFirst(files)).containsExactly("a/Graces", "a/Graces$1");
+    assertThat(InMemoryClassPath.outerClassesFirst(files))
+        .containsExactly("a/Graces", "a/Graces$1");
   }
 }
