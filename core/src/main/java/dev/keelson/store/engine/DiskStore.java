@@ -30,6 +30,7 @@ import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.Scrubber;
 import dev.keelson.store.log.SetAsideFolder;
 import dev.keelson.store.log.StoreContents;
+import dev.keelson.store.segment.Packing;
 import dev.keelson.store.segment.SegmentFiles;
 import dev.keelson.store.wal.HighWaterMark;
 import dev.keelson.store.wal.Wal;
@@ -132,6 +133,9 @@ public final class DiskStore implements Store {
   private void start(List<LogState> recovered) {
     recovered.forEach(state -> shardOf(state.id()).add(state));
     clockNotedAtPosition = wal.end();
+    if (node.packing() != null) {
+      wal.allowPacking();
+    }
     flusher.setOffHeapBytes(recovered.stream().mapToLong(log -> log.tail().offHeapBytes()).sum());
     flusher.start(!recovered.isEmpty());
     shards.forEach(shard -> shard.scrubber.checkLengths());
@@ -311,6 +315,10 @@ public final class DiskStore implements Store {
   public void putNote(String key, byte[] value, Runnable whenDurable) {
     wal.appenderOf(loop).write(new WalRecord.Note(key, ByteBuffer.wrap(value)));
     node.putNote(key, value.clone());
+    if (key.equals(Packing.NOTE)) {
+      // The folder's level is in an earlier note, which an earlier release must be able to read.
+      wal.whenDurable(wal::allowPacking);
+    }
     wal.whenDurable(whenDurable);
   }
 

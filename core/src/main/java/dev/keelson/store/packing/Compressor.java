@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Compressor implements AutoCloseable {
   private static final int LEVEL = 1;
+  private static final int QUICK_LEVEL = -1;
 
   /** A smaller gain than one part in so many is not worth unpacking at every read. */
   private static final int LEAST_GAIN = 8;
@@ -24,7 +25,7 @@ public final class Compressor implements AutoCloseable {
   /** The library's tables take as long to make as a small block takes to pack. */
   private static final ThreadLocal<Compressor> OF_THREAD = ThreadLocal.withInitial(Compressor::new);
 
-  private final ZstdCompressCtx packer = new ZstdCompressCtx().setLevel(LEVEL);
+  private final ZstdCompressCtx packer = new ZstdCompressCtx();
   private final ZstdDecompressCtx unpacker = new ZstdDecompressCtx();
   private byte[] packed = new byte[0];
   private byte[] unpacked = new byte[0];
@@ -42,6 +43,16 @@ public final class Compressor implements AutoCloseable {
    * result has been unpacked and compared, since the original will be given up for it.
    */
   public @Nullable ByteBuffer pack(byte[] bytes, int from, int length) {
+    return pack(LEVEL, bytes, from, length);
+  }
+
+  /** As {@link #pack(byte[], int, int)}, in less time and to a larger size. */
+  public @Nullable ByteBuffer packQuickly(byte[] bytes, int length) {
+    return pack(QUICK_LEVEL, bytes, 0, length);
+  }
+
+  private @Nullable ByteBuffer pack(int level, byte[] bytes, int from, int length) {
+    packer.setLevel(level);
     if (unpacked.length < length) {
       unpacked = new byte[length];
       packed = new byte[(int) Zstd.compressBound(length)];

@@ -137,6 +137,7 @@ public final class Wal {
   private final List<DiskWorkers.Worker> workers;
   private final WalMemory memory;
   private final WalFiles files;
+  private final FramePacker packer;
   private final WalWriter writer;
   private final long salt;
   private final PerLoop<Appender> appenders;
@@ -194,12 +195,18 @@ public final class Wal {
     takenPosition = start.position();
     memory = new WalMemory(disk, settings, onTheirOwn.memory, start.position());
     files = new WalFiles(control, disk, settings, workers.maintenance, window, start.file());
-    writer = new WalWriter(disk, settings, memory, files, salt, start, mark);
+    packer = new FramePacker(settings.chunkBytes(), control::nanos);
+    writer = new WalWriter(disk, settings, memory, files, packer, salt, start, mark);
     appenders = control.loops().each(Appender::new);
   }
 
   public Appender appenderOf(Loop loop) {
     return appenders.of(loop);
+  }
+
+  /** Only once the folder is durably at a feature level that has packed frames. */
+  public void allowPacking() {
+    packer.allow();
   }
 
   public WalMemory memory() {

@@ -102,14 +102,15 @@ public final class WalReader {
       if (frame == null) {
         return malformed();
       }
-      ByteBuffer records = readRecords(file, frame.length());
-      if (records == null) {
+      ByteBuffer stored = readStored(file, frame.length());
+      if (stored == null) {
         return false;
       }
-      if (!visitor.visit(place.position(), records)) {
+      ByteBuffer records = frame.isPacked() ? FramePacker.unpack(stored) : stored;
+      if (records == null || !visitor.visit(place.position(), records)) {
         return malformed();
       }
-      place = frame.placeOfNext(place, sectors.size(frame.length()));
+      place = frame.placeOfNext(place, records.limit(), sectors.size(frame.length()));
       if (frame.nextFile() != WalFrame.SAME_FILE) {
         return true;
       }
@@ -117,7 +118,7 @@ public final class WalReader {
   }
 
   /** Null unless every sector of the frame is sound. */
-  private @Nullable ByteBuffer readRecords(Disk.File file, int length) throws IOException {
+  private @Nullable ByteBuffer readStored(Disk.File file, int length) throws IOException {
     // One sector beyond the end of the file is enough to fail on, whatever length is claimed.
     long left = file.size() - place.offset() + sectors.sectorBytes;
     int count = (int) (Math.min(sectors.size(length), left) / sectors.sectorBytes);

@@ -22,6 +22,11 @@ final class WalSectors {
     DAMAGED
   }
 
+  /** What a frame stores after its header. */
+  interface Stored {
+    void copy(int from, int length, ByteBuffer into);
+  }
+
   /** A file system caches and writes blocks of 4 KB. */
   private static final int SECTORS_PER_PAGE = 8;
 
@@ -50,15 +55,15 @@ final class WalSectors {
     this.zeros = new byte[pageBytes];
   }
 
-  /** The space that a frame with {@code length} bytes of records takes in its file. */
+  /** The space that a frame that stores {@code length} bytes takes in its file. */
   int size(int length) {
     return Math.ceilDiv(WalFrame.HEADER_BYTES + length, contentBytes) * sectorBytes;
   }
 
   /** Lays out as many of a frame's sectors as fit in {@code into}, from number {@code first} on. */
-  void encode(WalFrame frame, long position, int first, WalMemory.View records, ByteBuffer into) {
-    long next = position + Math.max(0, (long) first * contentBytes - WalFrame.HEADER_BYTES);
-    long end = position + frame.length();
+  void encode(WalFrame frame, long position, int first, Stored stored, ByteBuffer into) {
+    int next = Math.max(0, first * contentBytes - WalFrame.HEADER_BYTES);
+    int end = frame.length();
     for (int index = first; next < end && into.hasRemaining(); index++) {
       int start = into.position();
       int contentsEnd = start + MARK_BYTES + contentBytes;
@@ -67,8 +72,8 @@ final class WalSectors {
       if (index == 0) {
         frame.put(into);
       }
-      int piece = (int) Math.min(end - next, contentsEnd - into.position());
-      records.copy(next, piece, into);
+      int piece = Math.min(end - next, contentsEnd - into.position());
+      stored.copy(next, piece, into);
       next += piece;
       into.put(zeros, 0, contentsEnd - into.position());
       into.putInt(checksum(into, start)).putLong(mark);

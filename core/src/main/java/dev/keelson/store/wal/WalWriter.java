@@ -28,6 +28,7 @@ final class WalWriter {
   private final Disk disk;
   private final WalMemory memory;
   private final WalFiles files;
+  private final FramePacker packer;
   private final WalSectors sectors;
   private final HighWaterMark mark;
   private final long salt;
@@ -45,12 +46,14 @@ final class WalWriter {
       StoreSettings settings,
       WalMemory memory,
       WalFiles files,
+      FramePacker packer,
       long salt,
       Place start,
       HighWaterMark mark) {
     this.disk = disk;
     this.memory = memory;
     this.files = files;
+    this.packer = packer;
     this.sectors = new WalSectors(disk);
     this.mark = mark;
     this.salt = salt;
@@ -94,8 +97,9 @@ final class WalWriter {
     while (place.position() < end) {
       Disk.File file = handle.forWriting(place.file());
       handle.unsynced = true;
-      WalFrame frame = writeFrame(file, view, end);
-      place = frame.placeOfNext(place, sectors.size(frame.length()));
+      int length = (int) (view.endOfRecords(place.position(), end, frameBytes) - place.position());
+      WalFrame frame = writeFrame(file, view, length, end);
+      place = frame.placeOfNext(place, length, sectors.size(frame.length()));
       if (frame.nextFile() != WalFrame.SAME_FILE) {
         entered.add(place.file());
       }
@@ -104,19 +108,25 @@ final class WalWriter {
   }
 
   /** The frame that fills a file names the next, so moving on costs no write or sync of its own. */
-  private WalFrame writeFrame(Disk.File into, WalMemory.View view, long end) throws IOException {
-    int length = (int) (view.endOfRecords(place.position(), end, frameBytes) - place.position());
-    int size = sectors.size(length);
+  private WalFrame writeFrame(Disk.File into, WalMemory.View view, int length, long end) throws IOException {
+    long position = place.position();
+    ByteBuffer packed = packer.pack(view, position, length);
+    WalSectors.Stored stored =
+        packed == null
+            ? (from, bytes, to) -> view.copy(position + from, bytes, to)
+            : (from, bytes, to) -> to.put(packed.array(), from, bytes);
+    int storedBytes = packed == null ? length : packed.limit();
+    int size = sectors.size(storedBytes);
 
     int nextFile =
         place.offset() + size >= rollOffset
             ? files.take(end - place.position())
             : WalFrame.SAME_FILE;
-    WalFrame frame = new WalFrame(salt, confirmed, length, nextFile);
+    WalFrame frame = new WalFrame(salt, confirmed, storedBytes, packed != null, nextFile);
     for (int written = 0; written < size; written += pieceBytes) {
       long offset = place.offset() + written;
       buffer.clear().limit(pieceBytes);
-      sectors.encode(frame, place.position(), written / sectors.sectorBytes, view, buffer);
+      sectors.encode(frame, position, written / sectors.sectorBytes, stored, buffer);
       sectors.padPage(buffer, offset);
       into.write(buffer.flip(), offset);
     }
