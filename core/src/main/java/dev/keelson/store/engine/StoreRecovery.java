@@ -321,7 +321,7 @@ final class StoreRecovery {
       position = Math.max(position, framePosition + records.position());
     }
     bytesSinceFlush += records.limit();
-    if (bytesSinceFlush > settings.memoryBytes() / 8) {
+    if (bytesSinceFlush > settings.memoryBytes() / 4) {
       flushToSegments();
     }
     return true;
@@ -438,6 +438,7 @@ final class StoreRecovery {
       unsynced.add(last.indexName());
     }
     long from = Math.min(log.snapshot().index(), last.lastIndex()) + 1;
+    log.setResumed(last);
     return !segmentFiles.visit(last, from, _ -> {}).damaged() && resumed.add(last.serial());
   }
 

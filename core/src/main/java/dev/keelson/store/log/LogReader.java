@@ -172,9 +172,17 @@ public final class LogReader {
   /** Blocks. Recovery has just written or checked all that this reads from segments. */
   void replay(LogState state, Consumer<Entry> visitor) {
     long from = state.snapshot().index() + 1;
+    Segment resumed = state.takeResumed();
     try {
       for (Segment segment : state.segments()) {
-        if (segment.lastIndex() >= from && files.visit(segment, from, visitor).damaged()) {
+        if (segment.lastIndex() < from) {
+          continue;
+        }
+        SegmentFiles.Checked checked =
+            resumed != null && resumed.serial() == segment.serial() && resumed.lastIndex() < from
+                ? files.visitAdded(segment, resumed, from, visitor)
+                : files.visit(segment, from, visitor);
+        if (checked.damaged()) {
           throw new IOException(segment.fileName() + " was damaged during start-up. Start again.");
         }
       }

@@ -119,6 +119,7 @@ public final class LogState {
   /** Counts each beginning and each end of a rebuild, so it is odd while one is under way. */
   private int rebuilds;
 
+  private @Nullable Segment resumed;
   private boolean flushing;
   private boolean sealed;
   private @Nullable Runnable watch;
@@ -354,6 +355,18 @@ public final class LogState {
 
   public void setRebuilding(boolean value) {
     rebuilds += value == isRebuilding() ? 0 : 1;
+  }
+
+  /** Notes the last segment as the start found it, before that adds to it. */
+  public void setResumed(Segment found) {
+    resumed = found;
+  }
+
+  /** For the owner's replay, which mostly begins just there. */
+  @Nullable Segment takeResumed() {
+    Segment taken = resumed;
+    resumed = null;
+    return taken;
   }
 
   /** Says that entries are on their way to a segment, until {@link #flushed}. */
@@ -673,6 +686,7 @@ public final class LogState {
   }
 
   private void endAtSegments() {
+    resumed = null;
     commitIndex = flushedIndex();
     endOffset = flushedOffset();
     lastMessageIndex = commitIndex;

@@ -113,7 +113,24 @@ public final class SegmentFiles {
    */
   public Checked visit(Segment segment, long fromIndex, Consumer<Entry> visitor)
       throws IOException {
-    try (SegmentScanner scanner = scanTo(segment, fromIndex)) {
+    return visit(scanTo(segment, fromIndex), visitor);
+  }
+
+  /**
+   * As {@link #visit(Segment, long, Consumer)}, for entries that were added since the segment was
+   * {@code earlier}. It reads nothing of what was there then.
+   */
+  public Checked visitAdded(
+      Segment segment, Segment earlier, long fromIndex, Consumer<Entry> visitor)
+      throws IOException {
+    var scanner =
+        new SegmentScanner(disk, segment, earlier.end(), earlier.fileBytes(), chunkBytes / 2);
+    scanner.skipTo(fromIndex);
+    return visit(scanner, visitor);
+  }
+
+  private static Checked visit(SegmentScanner scanner, Consumer<Entry> visitor) throws IOException {
+    try (scanner) {
       for (ByteBuffer body = scanner.next(); body != null; body = scanner.next()) {
         visitor.accept(EntryBody.decode(body));
       }

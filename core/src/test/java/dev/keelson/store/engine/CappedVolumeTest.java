@@ -184,6 +184,29 @@ class CappedVolumeTest {
   }
 
   @Test
+  void anOwnersReplayReadsOnlyWhatTheStartHasWritten() {
+    start(1);
+    savedEachSecond(1, 200_000, 1_000);
+    rig.close();
+    rig.start();
+    logs = List.of(rig.owned(rig.log(0)));
+    rig.runMillis(100);
+    for (int i = 0; i < 140; i++) {
+      append(1_000);
+      rig.sync();
+      logs.getFirst().commit(logs.getFirst().lastIndex());
+    }
+    rig.cutPowerAndStart();
+    long readBefore = rig.disk.readBytes();
+    var replayed = new ArrayList<Long>();
+
+    rig.log(0).replay(entry -> replayed.add(entry.index()));
+
+    assertThat(replayed).isEqualTo(LongStream.rangeClosed(201, 340).boxed().toList());
+    assertThat(rig.disk.readBytes() - readBefore).isBetween(140_000L, 170_000L);
+  }
+
+  @Test
   void aStartThatFindsItsLogAtTheMarkReadsNoSpareFile() {
     start(1);
     savedEachSecond(4, CAP, 4_000);
