@@ -43,10 +43,41 @@ A device serves whoever has the most queued, so a share is a matter of queue dep
 - **I first blamed the log's spare files** for that, which take three turns each. To let a saturated log make its own changed nothing, and was kept.
 - **A limit on each partition's share at the leader,** or on each link's credit, was only reasoned about. Neither bounds what a follower's log queues.
 
+### Large entries
+
+A burst of 1 MB messages on 10 MB/s still came in lumps. In the simulator they were up to 17 s apart, and a trace of the window showed three causes:
+
+- A write that took 318 ms after one of 178 counted as a stall, which opens the window wide. It must now take four times as long as the last.
+- The window opened again after each lump, although 36 MB in 5.5 s had shown that bytes were the limit. That now ends the stall.
+- A probe cannot be smaller than a record, and the segments' pieces followed it. So the latency crept from 155 to 340 ms. Pieces are now small during a probe.
+
+With the first two mended, one second in 30 was still empty. With all three none is, for entries of 300 KB to 1 MB, and the worst has 1.5 MB where the lasting rate is 3.6.
+
+### The first second
+
+With 16 KB on 30 MB/s, the seconds of a backlog had 856 to 945 acknowledgments in one run, where the roofline is about 915. So the worst was 91% of the best.
+It is 72 to 78% when a burst begins while no checkpoint runs, since its first second is then better: the segments take their share only after a flush.
+To start their share at once would meet the aim of 80% by slowing that second, and help no message. It was not built.
+
 ### What is left
 
 - At 10 MB/s and 55% of the lasting rate, p99 during a checkpoint was 100 to 130 ms, against 70 to 85 in 0.5.0. It began when the scrub does. Since the scrub gives way, one run had 50 to 90 ms in the seconds after that.
 - Thousands of partitions were overloaded only by arithmetic, and a hundred in the simulator.
+
+## Checkpoints that hold no entries
+
+Counters in the model showed 60 MB of drafts for 230 MB of log, with 2,500 busy partitions, and over 200 MB in a node's first checkpoint. A flush of so many takes a second, and all that came meanwhile was written to both copies.
+
+| option | verdict |
+|---|---|
+| flush again until little is left | Each flush has the same fixed cost, so it does not converge. Not built. |
+| refer to those entries' places in the log | A new format, in which a damaged log leaves a snapshot ahead of its entries. Not built. |
+| capture the logs, flush what their snapshots cover, and move the images along | Built. The format is the same. |
+
+It saved 8% of a volume's bytes with 300 streams, [in one run](store-packed-log.md#bytes). With large batches the drafts' writes fell from 2.9% of a node's CPU to 0.4.
+The drafts' size had also spaced a fast log's checkpoints, so they are now at least a second apart, up to 512 MB. And a checkpoint drops its pace only when the log has grown by twice the distance, and no longer after 256 MB. Neither was timed by itself.
+
+The segments' pace, pieces and share are multiplied by what packing has lately left of an entry. Otherwise a packed checkpoint would end early, and load the volume meanwhile as a plain one does.
 
 ## The read before a sync
 
@@ -108,6 +139,16 @@ On processes, before these changes, the worst second after a thaw had 22 ms with
 
 The last four of those with 2,500 streams were in turn, and all gained about 55 MB/s or more. The peak is always in the second second, and was 38 ms on a quieter machine, so I suspect the cores. It was not traced.
 The 330 and the 509 had the highest loads, but these runs do not rule out that one reader made it worse.
+
+**It was the cores.** With counters in the model, no read or sync of a sender waited over 4 ms for its volume during such a catch-up. It read 75 MB/s, and with the log and the segments that is the whole cap.
+The peak is in the second in which the thawed node writes its 100 MB of backlog, on the same four cores. With twelve cores, after 13 s of a frozen disk:
+
+| the worst second's p99, ms | the host stole over 4% | a quiet host |
+|---|---|---|
+| 0.5.0 | 35; 39 | 16 |
+| with spares and all of this page | 27; 31 | 24 |
+
+So spares did not make it worse, and three nodes have none. The aim of 20 ms is still missed, by two seconds of ten in the quiet run.
 
 ## A plain publish
 

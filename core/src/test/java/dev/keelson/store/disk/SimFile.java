@@ -37,7 +37,7 @@ public final class SimFile {
     void put(int position, byte[] from, int offset, int length) {
       size = Math.max(size, position + length);
       if (size > array.length) {
-        array = Arrays.copyOf(array, Math.max(size, 2 * array.length));
+        array = Arrays.copyOf(array, Math.max(size, array.length + array.length / 4));
       }
       System.arraycopy(from, offset, array, position, length);
     }

@@ -202,7 +202,7 @@ class CappedVolumeTest {
 
     rig.log(0).replay(entry -> replayed.add(entry.index()));
 
-    assertThat(replayed).isEqualTo(LongStream.rangeClosed(201, 340).boxed().toList());
+    assertThat(replayed).isEqualTo(LongStream.rangeClosed(200, 340).boxed().toList());
     assertThat(rig.disk.readBytes() - readBefore).isBetween(140_000L, 170_000L);
   }
 

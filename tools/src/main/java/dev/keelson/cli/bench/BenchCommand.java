@@ -128,7 +128,7 @@ public final class BenchCommand implements Callable<Integer> {
   int maxBytes = Sizes.USUAL.maxBytes();
 
   // This shows what compression gains. It is off since noise is the worst case, and can have any
-  // size. Turn it on if the real messages are text. See journal/store-shares-of-a-volume.md.
+  // size. Turn it on if the real messages are text. See journal/store-packed-log.md.
   @Option(
       names = "--json-events",
       description = "Send tracking events of 810 bytes, which compress, instead of noise.")
