@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses the records of a frame, when that is worth its time. A packed frame holds the length
- * of its records, and then a Zstandard frame. See
- * journal/store-packed-log.md.
+ * of its records, and then a Zstandard frame. See journal/store-packed-log.md.
  *
  * <p>It is used under the writer's lock.
  */

@@ -14,14 +14,18 @@ import org.jspecify.annotations.Nullable;
  *     FramePacker}.
  * @param nextFile the file at whose start the log goes on, or {@link #SAME_FILE}
  */
-public record WalFrame(long salt, long durablePosition, int length, boolean isPacked, int nextFile) {
+public record WalFrame(
+    long salt, long durablePosition, int length, boolean isPacked, int nextFile) {
   static final int HEADER_BYTES = 24;
   static final int SAME_FILE = -1;
 
   /** Where a frame begins: in the log, and in its files. */
   public record Place(long position, int file, long offset) {}
 
-  /** This frame is at {@code place}, has so many bytes of records, and takes {@code size} bytes of its file. */
+  /**
+   * This frame is at {@code place}, has so many bytes of records, and takes {@code size} bytes of
+   * its file.
+   */
   Place placeOfNext(Place place, int recordBytes, int size) {
     return nextFile == SAME_FILE
         ? new Place(place.position() + recordBytes, place.file(), place.offset() + size)
@@ -29,7 +33,10 @@ public record WalFrame(long salt, long durablePosition, int length, boolean isPa
   }
 
   void put(ByteBuffer into) {
-    into.putLong(salt).putLong(durablePosition).putInt(isPacked ? -length : length).putInt(nextFile);
+    into.putLong(salt)
+        .putLong(durablePosition)
+        .putInt(isPacked ? -length : length)
+        .putInt(nextFile);
   }
 
   /** The header with which {@code contents} begin, if there is one with this salt. */

@@ -108,7 +108,8 @@ final class WalWriter {
   }
 
   /** The frame that fills a file names the next, so moving on costs no write or sync of its own. */
-  private WalFrame writeFrame(Disk.File into, WalMemory.View view, int length, long end) throws IOException {
+  private WalFrame writeFrame(Disk.File into, WalMemory.View view, int length, long end)
+      throws IOException {
     long position = place.position();
     ByteBuffer packed = packer.pack(view, position, length);
     WalSectors.Stored stored =
