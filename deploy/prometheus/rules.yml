@@ -244,7 +244,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use the files in its --security folder, and would not start again. See its log."
       - alert: KeelsonBufferIsFull
-        expr: keelson_buffer_used_bytes / keelson_buffer_capacity_bytes > 0.9
+        expr: keelson_buffer_used_bytes{buffer!="key_filters"} / keelson_buffer_capacity_bytes > 0.9
         for: 5m
         labels: {severity: ticket}
         annotations:

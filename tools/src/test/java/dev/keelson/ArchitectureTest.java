@@ -45,9 +45,10 @@ class ArchitectureTest {
       kafka kafka.audit kafka.admin kafka.configs kafka.replicas
       kafka.fetch kafka.groups kafka.transactions kafka.produce kafka.routing kafka.security
         kafka.network kafka.budget kafka.dialect
-      http http.accounts http.groups http.keys http.merges http.routes http.restore http.page http.etag http.network
+      http http.accounts http.activity http.groups http.keys http.merges http.routes http.restore http.page http.etag http.network
       fault
       metrics
+      activity
       status status.history status.streams
       security
       bucket

@@ -59,6 +59,21 @@ public record ArchiveIndex(
     return new ArchiveIndex(roots, null, Map.of(), 0, 0, 0, Inherited.NOTHING);
   }
 
+  /** About how much was archived before an offset. Between two roots it goes by the offsets. */
+  public long bytesBefore(long offset) {
+    ArchivedObject before = NO_OBJECT;
+    for (ArchivedObject root : roots) {
+      if (offset < root.endOffset()) {
+        long from = root.level() == 0 ? root.name().firstOffset() : before.endOffset();
+        double share =
+            (double) Math.max(0, offset - from) / (double) Math.max(1, root.endOffset() - from);
+        return before.endBytes() + (long) (share * (double) (root.endBytes() - before.endBytes()));
+      }
+      before = root;
+    }
+    return before.endBytes();
+  }
+
   /** With no object yet, one that ends at offset 0. */
   public ArchivedObject last() {
     return roots.isEmpty() ? NO_OBJECT : roots.getLast();

@@ -13,4 +13,5 @@ public record ClientSession(
     QuotaMeter quota,
     LargePublishPacer.Client pacer,
     Confirmations confirmations,
-    LastProducer lastProducer) {}
+    LastProducer lastProducer,
+    ConnectedClient client) {}

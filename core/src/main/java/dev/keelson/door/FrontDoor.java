@@ -42,6 +42,7 @@ public final class FrontDoor {
   @Nullable PerLoop<PublishReports> reports;
 
   private final Quotas quotas;
+  private final ConnectedClients clients;
   private final PerLoop<WaitingLine> lines;
   private final Confirmations confirmations;
   private volatile boolean wasReady;
@@ -60,6 +61,7 @@ public final class FrontDoor {
     wallMillis = control::wallMillis;
     scanners = control.loops().each(loop -> new BatchValidator(loop, scanning, loop));
     converters = control.loops().each(loop -> new BatchValidator(loop, converting, loop));
+    clients = new ConnectedClients(control);
     quotas = new Quotas(control, cluster);
     lines =
         control
@@ -89,7 +91,8 @@ public final class FrontDoor {
         quotas.newMeter(),
         quotas.largePublishes().newClient(),
         pipelines ? new Confirmations(control, cluster, true) : confirmations,
-        new LastProducer());
+        new LastProducer(),
+        new ConnectedClient(clients));
   }
 
   /** The partition in which a new message with this key would be stored, or 0 if there is none. */
@@ -100,6 +103,10 @@ public final class FrontDoor {
 
   public Confirmations confirmations() {
     return confirmations;
+  }
+
+  public ConnectedClients clients() {
+    return clients;
   }
 
   public Quotas quotas() {

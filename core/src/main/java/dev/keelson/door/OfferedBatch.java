@@ -404,6 +404,9 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
     onOutcome(outcome);
     long tookNanos = door().control.nanos() - publication.startNanos;
     publication.session.pacer().onAnswered(tookNanos);
+    if (outcome instanceof Outcome.Saved) {
+      publication.session.client().published(messages, sizeBytes);
+    }
     PerLoop<PublishReports> reports = door().reports;
     if (reports != null) {
       reports.get().add(outcome, messages, sizeBytes, tookNanos);

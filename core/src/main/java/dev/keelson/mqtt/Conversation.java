@@ -7,7 +7,10 @@ import dev.keelson.access.Accounts;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.ClientSession;
+import dev.keelson.door.ConnectedClient;
+import dev.keelson.door.ConnectedClient.Protocol;
 import dev.keelson.door.Numbering;
+import dev.keelson.door.Subscriptions;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.deliver.Coverage;
 import dev.keelson.mqtt.deliver.Interest;
@@ -74,6 +77,9 @@ public final class Conversation {
   private static final ReasonCode LAPSED =
       ReasonCode.BUSY.because(
           "This node was out of touch for too long to keep the session. Connect again.");
+
+  private static final ReasonCode DISCONNECTED =
+      new ReasonCode(0x98, "An operator has disconnected it.");
 
   private enum Phase {
     NEW,
@@ -313,9 +319,27 @@ public final class Conversation {
 
   private void open(boolean isResumed) {
     phase = Phase.OPEN;
+    door.client().list(Protocol.MQTT, user.name(), clientId, peer.address(), new ForOperators());
     peer.accept(isResumed, clientId, terms.expirySeconds());
     peer.resume();
     tick();
+  }
+
+  private final class ForOperators implements ConnectedClient.Connection {
+    @Override
+    public void disconnect() {
+      peer.execute(() -> close(DISCONNECTED));
+    }
+
+    @Override
+    public void describe(Consumer<Subscriptions> done) {
+      peer.execute(
+          () ->
+              done.accept(
+                  subscriber == null || phase != Phase.OPEN
+                      ? Subscriptions.NONE
+                      : subscriber.describe()));
+    }
   }
 
   private ByteBuffer contents() {
@@ -696,6 +720,7 @@ public final class Conversation {
     public boolean send(
         int packetId, ApplicationMessage message, boolean isRepeat, List<Integer> subscriptionIds) {
       door.quota().chargeFetched(message.contentBytes());
+      door.client().fetched(1, message.contentBytes());
       broker.delivered.increment();
       return peer.deliver(packetId, message, isRepeat, subscriptionIds);
     }
@@ -776,6 +801,7 @@ public final class Conversation {
       farewell = () -> held.leave(last, contents, inflow.isInDoubt());
     }
     phase = Phase.CLOSED;
+    door.client().close();
     inflow.close();
     if (inflow.isIdle()) {
       leave();

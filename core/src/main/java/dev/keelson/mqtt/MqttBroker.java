@@ -15,6 +15,7 @@ import dev.keelson.mqtt.publish.Inflow;
 import dev.keelson.mqtt.publish.SpareProducers;
 import dev.keelson.mqtt.publish.StreamCreator;
 import dev.keelson.mqtt.publish.Wills;
+import dev.keelson.mqtt.state.KeptSessions;
 import dev.keelson.mqtt.state.MqttState;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.partition.Partitions;
@@ -110,6 +111,10 @@ public final class MqttBroker {
 
   public Parts parts() {
     return parts;
+  }
+
+  public KeptSessions sessions() {
+    return state.sessions(SavedSubscriptions::describe);
   }
 
   public MqttState state() {

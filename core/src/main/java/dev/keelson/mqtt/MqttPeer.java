@@ -2,8 +2,10 @@ package dev.keelson.mqtt;
 
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.ReasonCode;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The client at the other end of a connection. Its listener turns these calls into packets. */
 public interface MqttPeer extends Executor {
@@ -24,6 +26,11 @@ public interface MqttPeer extends Executor {
 
   /** Whether anything has come that the conversation has yet to take. */
   boolean hasSentMore();
+
+  /** Null if it has none. */
+  default @Nullable SocketAddress address() {
+    return null;
+  }
 
   /** Sends CONNACK. */
   void accept(boolean isResumed, String clientId, long expirySeconds);

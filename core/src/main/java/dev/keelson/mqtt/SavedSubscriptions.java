@@ -1,5 +1,6 @@
 package dev.keelson.mqtt;
 
+import dev.keelson.door.Subscriptions;
 import dev.keelson.mqtt.deliver.Coverage;
 import dev.keelson.mqtt.deliver.Interest;
 import dev.keelson.mqtt.deliver.Subscriber;
@@ -29,6 +30,15 @@ record SavedSubscriptions(List<Interest> interests, @Nullable Map<String, List<S
     List<Interest> interests = in.tagged(1, () -> Subscriber.interestsIn(in), List.of());
     var _ = in.tagged(2, () -> in.list(in::integer));
     return new SavedSubscriptions(interests, in.tagged(COVERAGE_TAG, () -> Coverage.read(in)));
+  }
+
+  static Subscriptions describe(ByteBuffer contents) {
+    if (!contents.hasRemaining()) {
+      return Subscriptions.NONE;
+    }
+    var in = new Decoder(contents.duplicate());
+    new Unreleased(new SpareProducers()).read(in);
+    return in.tagged(1, () -> Subscriber.describe(in), Subscriptions.NONE);
   }
 
   /** The filters of the shared subscriptions. */

@@ -10,6 +10,7 @@ import java.util.List;
  * @param stuck whether it leads, and has for some seconds been unable to save anything
  * @param betweenLeaders whether it has been without a leader for no longer than a hand-off takes
  * @param followers empty unless it leads
+ * @param archivedBytes about how much more is only in the bucket
  * @param jumps those of its recoveries and restores
  */
 public record ReplicaStatus(
@@ -23,7 +24,8 @@ public record ReplicaStatus(
     boolean stuck,
     boolean betweenLeaders,
     List<Follower> followers,
-    List<OffsetJump> jumps) {
+    List<OffsetJump> jumps,
+    long archivedBytes) {
 
   /** A partition that has had no leader for longer than this is not just being handed off. */
   public static final long HAND_OFF_NANOS = Nanos.millis(500);
@@ -75,7 +77,8 @@ public record ReplicaStatus(
         stuck,
         betweenLeaders,
         newFollowers,
-        jumps);
+        jumps,
+        archivedBytes);
   }
 
   /** The most that it can hold. Compaction and transactions leave offsets with no message too. */

@@ -2,23 +2,35 @@ package dev.keelson.partition;
 
 /**
  * What one replica has appended and served as a leader, since its process started. The counts only
- * steer the balancing of load, so they are plain fields, and one that is lost in a race does no
- * harm.
+ * steer the balancing of load and give rates, so they are plain fields, and one that is lost in a
+ * race does no harm.
  */
 public final class TrafficCounters {
   private long publishes;
   private long publishedBytes;
   private long fetches;
   private long fetchedBytes;
+  private long publishedMessages;
+  private long fetchedMessages;
 
-  public void published(int bytes) {
+  public void published(int messages, int bytes) {
+    publishedMessages += messages;
     publishes++;
     publishedBytes += bytes;
   }
 
-  public void fetched(long bytes) {
+  public void fetched(long messages, long bytes) {
+    fetchedMessages += messages;
     fetches++;
     fetchedBytes += bytes;
+  }
+
+  public long publishedMessages() {
+    return publishedMessages;
+  }
+
+  public long fetchedMessages() {
+    return fetchedMessages;
   }
 
   public Traffic total() {

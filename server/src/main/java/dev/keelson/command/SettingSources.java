@@ -34,6 +34,7 @@ public final class SettingSources implements IDefaultValueProvider {
           retention retention-size seconds seed serve server set sha-512 shard since size size-max
           size-sigma skew source stall-at start-at stream streams threads title to topic-setting
           fill-rate gigabytes launcher rounds steps json-events events
+          address limit sort state
           audience authority by days device devices fleet issued-before issuer name-claim name-from
           renew serial starts-before token-id token-keys restore as
           allow-few-replicas total under user version wait warmup watch window write yes

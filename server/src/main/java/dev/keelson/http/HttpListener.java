@@ -3,6 +3,9 @@ package dev.keelson.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.keelson.access.Accounts;
+import dev.keelson.activity.ClientSurvey;
+import dev.keelson.activity.TrafficMeter;
+import dev.keelson.activity.TrafficSurvey;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.archive.Restores;
 import dev.keelson.door.FrontDoor;
@@ -10,6 +13,7 @@ import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.Groups;
 import dev.keelson.http.accounts.FleetRoutes;
 import dev.keelson.http.accounts.UserRoutes;
+import dev.keelson.http.activity.ActivityRoutes;
 import dev.keelson.http.groups.GroupRoutes;
 import dev.keelson.http.keys.KeyRoutes;
 import dev.keelson.http.merges.MergeRoutes;
@@ -44,6 +48,8 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.WaitingLine;
 import dev.keelson.metrics.Metrics;
+import dev.keelson.metrics.TrafficMetrics;
+import dev.keelson.mqtt.state.KeptSessions;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.record.BatchValidator;
@@ -83,6 +89,7 @@ public final class HttpListener {
       Restores restores,
       Groups groups,
       KeyReads keys,
+      KeptSessions sessions,
       Coordinator transactions,
       FrontDoor door,
       @Nullable Accounts accounts,
@@ -155,6 +162,13 @@ public final class HttpListener {
         new GroupRoutes(loop, cluster, node.partitions(), node.groups(), collector, scanner)
             .routes());
     routes.addAll(new NodeRoutes(cluster, new CommandSubmitter(cluster), collector).routes());
+    var meter = new TrafficMeter(loop, node.partitions(), cluster, node.door().clients());
+    TrafficMetrics.register(metrics, meter);
+    var traffic = new TrafficSurvey(loop, cluster, monitor, collector, meter, background);
+    var clients =
+        new ClientSurvey(loop, cluster, collector, node.door().clients(), node.sessions());
+    routes.addAll(
+        new ActivityRoutes(cluster, collector, traffic, clients, node.sessions()).routes());
     routes.addAll(new AuditRoutes(cluster.audit()).routes());
     routes.addAll(new FoundingRoutes(node.peers(), node.restores()).routes());
     routes.addAll(new FeatureRoutes(cluster).routes());

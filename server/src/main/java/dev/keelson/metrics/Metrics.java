@@ -83,13 +83,18 @@ public final class Metrics {
       String help,
       Supplier<Collection<? extends T>> rows,
       Function<T, Series> series) {
+    gaugesOf(name, help, rows, now -> now.stream().map(series).toList());
+  }
+
+  /** {@code reading} is called on the loop, and {@code series} off it. */
+  <T> void gaugesOf(
+      String name, String help, Supplier<T> reading, Function<T, List<Series>> series) {
     meters.add(
         () -> {
-          Collection<? extends T> now = rows.get();
+          T now = reading.get();
           return () -> {
             var gauge = GaugeSnapshot.builder().name("keelson_" + name).help(help);
-            for (T row : now) {
-              Series one = series.apply(row);
+            for (Series one : series.apply(now)) {
               gauge.dataPoint(new GaugeDataPointSnapshot(one.value(), one.labels(), null));
             }
             return gauge.build();

@@ -280,6 +280,7 @@ final class Listeners {
                 threads("keelson-search-", 2),
                 division.heap(),
                 memory.keyFilterBytes()),
+            broker.sessions(),
             transactions::ask,
             door,
             accounts,

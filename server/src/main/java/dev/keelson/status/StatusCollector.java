@@ -17,6 +17,7 @@ import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.fetch.ConfirmedEnds;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Encoder;
 import dev.keelson.status.TroubledPartitions.Suspects;
 import dev.keelson.status.history.ClusterHistory;
 import dev.keelson.status.history.NodeHistory;
@@ -66,6 +67,7 @@ public final class StatusCollector {
   private final ConfirmedEnds confirmedEnds;
   private final ClusterQuery query;
   private final boolean faults;
+  private final Map<Byte, ClusterQuery.Responder> responders = new HashMap<>();
 
   /**
    * {@code faults} says whether this node was started with {@code --faults}, not whether a fault is
@@ -85,6 +87,21 @@ public final class StatusCollector {
     this.faults = faults;
     this.confirmedEnds = new ConfirmedEnds(loop, partitions);
     this.query = new ClusterQuery(loop, peers, Service.STATUS, cluster::neighbours, this::decode);
+  }
+
+  /** Adds a kind of question. Those from 16 on are for other classes. */
+  public void answer(byte kind, ClusterQuery.Responder responder) {
+    responders.put(kind, responder);
+  }
+
+  /** Gives the answers of the nodes that could be reached, and know that kind of question. */
+  public void ask(
+      byte kind, Encoder question, BooleanSupplier abandoned, Consumer<List<ByteBuffer>> done) {
+    ByteBuffer body = question.written();
+    query.ask(
+        ByteBuffer.allocate(1 + body.remaining()).put(kind).put(body).flip(),
+        abandoned,
+        answers -> done.accept(ClusterQuery.split(answers)));
   }
 
   public List<Topic> topics() {
@@ -302,7 +319,8 @@ public final class StatusCollector {
   }
 
   private ClusterQuery.Answer decode(ByteBuffer question) {
-    return switch (question.get()) {
+    byte kind = question.get();
+    return switch (kind) {
       case STATUS -> fromMonitor(() -> monitor.report().encode());
       case PARTITIONS -> {
         var wanted = new LongHashSet(question.remaining() / 4);
@@ -328,7 +346,10 @@ public final class StatusCollector {
               () ->
                   TroubledPartitions.encodeSuspects(
                       cluster.self(), monitor.replicas(), cluster.metadata()::placement));
-      default -> reply -> reply.accept(ByteBuffer.allocate(0));
+      default ->
+          responders
+              .getOrDefault(kind, _ -> reply -> reply.accept(ByteBuffer.allocate(0)))
+              .decode(question.slice());
     };
   }
 

@@ -13,6 +13,8 @@ import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
 import dev.keelson.metrics.QuotaMetrics;
+import dev.keelson.mqtt.state.KeptSessions;
+import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.security.SimSignIn;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -25,7 +27,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The real HTTP listener, on every node of a simulation. The loop stands in for the workers. */
@@ -92,6 +96,24 @@ public final class SimHttp {
         .orElseThrow();
   }
 
+  /** These nodes serve no MQTT. */
+  private static final class NoSessions implements KeptSessions {
+    @Override
+    public int partitions() {
+      return 0;
+    }
+
+    @Override
+    public int survey(Supplier<Visitor> visitors) {
+      return 0;
+    }
+
+    @Override
+    public void end(SessionName name, Consumer<Boolean> done) {
+      done.accept(false);
+    }
+  }
+
   private void open(SimNode node) {
     Core core = node.core();
     var monitor =
@@ -123,6 +145,7 @@ public final class SimHttp {
                 node.loop(),
                 heap,
                 4 << 20),
+            new NoSessions(),
             (request, done) -> coordinator.ask(request, done),
             door,
             SimSignIn.accountsOn(node),

@@ -108,7 +108,7 @@ class ReplicaApisTest {
     node.lead("elsewhere");
     node.replicas.add(
         new ReplicaStatus(
-            scans.partitionId(), 1, 1, true, 0, 5, 77, false, false, List.of(), List.of()));
+            scans.partitionId(), 1, 1, true, 0, 5, 77, false, false, List.of(), List.of(), 0));
 
     var folder =
         client

@@ -17,6 +17,8 @@ import dev.keelson.status.Words;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -40,25 +42,41 @@ final class GroupCommand {
               arity = "0..1",
               defaultValue = "",
               description = "Only names that begin so.")
-          String prefix)
+          String prefix,
+      @Option(
+              names = "--sort",
+              paramLabel = "ORDER",
+              defaultValue = "name",
+              description = "By 'name', or by 'lag' with the greatest first.")
+          String sort)
       throws IOException {
+    if (!List.of("name", "lag").contains(sort)) {
+      throw api.misuse("--sort is 'name' or 'lag'");
+    }
     ObjectNode all = JsonNodeFactory.instance.objectNode();
     ArrayNode groups = all.putArray("groups");
     var table = new TextTable("NAME", "PROTOCOL", "STATE", "MEMBERS", "LAG", "STREAMS");
     boolean complete = true;
-    for (JsonNode answer : api.client().pages("/v1/groups", prefix)) {
-      answer.path("groups").forEach(groups::add);
-      GroupList page = ApiClient.as(GroupList.class, answer);
-      for (GroupList.Entry group : page.groups()) {
-        table.add(
-            printable(group.name()),
-            lower(group.type()),
-            lower(group.state()),
-            group.members(),
-            lagText(group.lag(), group.lagAtMost(), String::valueOf),
-            someOf(group.streams()));
-      }
-      complete &= page.complete();
+    var entries = new ArrayList<JsonNode>();
+    for (JsonNode page : api.client().pages("/v1/groups", prefix)) {
+      page.path("groups").forEach(entries::add);
+      complete &= page.path("complete").asBoolean();
+    }
+    if (sort.equals("lag")) {
+      entries.sort(
+          Comparator.comparingLong(
+              each -> -each.path("lag").asLong(each.path("lagAtMost").asLong())));
+    }
+    for (JsonNode entry : entries) {
+      groups.add(entry);
+      GroupList.Entry group = ApiClient.as(GroupList.Entry.class, entry);
+      table.add(
+          printable(group.name()),
+          lower(group.type()),
+          lower(group.state()),
+          group.members(),
+          lagText(group.lag(), group.lagAtMost(), String::valueOf),
+          someOf(group.streams()));
     }
     api.print(all, table.toString());
     if (!complete) {

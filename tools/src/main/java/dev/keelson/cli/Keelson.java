@@ -33,6 +33,8 @@ import picocli.CommandLine.Command;
       DemoCommand.class,
       BenchCommand.class,
       StatusCommand.class,
+      TopCommand.class,
+      ClientCommand.class,
       StreamCommand.class,
       PublishCommand.class,
       TailCommand.class,

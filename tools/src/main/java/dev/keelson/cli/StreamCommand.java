@@ -477,7 +477,7 @@ final class StreamCommand {
         .formatted(
             stream.name(),
             logs.size() < stream.partitions().size() ? "at least " : "",
-            Words.size(logs.stream().mapToLong(Log::sizeBytes).sum()),
+            Words.size(logs.stream().mapToLong(Log::totalBytes).sum()),
             Words.count(stream.partitions().size(), "partition"));
   }
 
@@ -513,7 +513,7 @@ final class StreamCommand {
         stream.name(),
         logs.size(),
         logs.stream().mapToLong(log -> log.endOffset() - log.startOffset()).sum(),
-        Words.size(logs.stream().mapToLong(Log::sizeBytes).sum()),
+        Words.size(logs.stream().mapToLong(Log::totalBytes).sum()),
         stateOf(stream));
   }
 
@@ -533,7 +533,7 @@ final class StreamCommand {
           log.epoch(),
           log.startOffset(),
           log.endOffset(),
-          Words.size(log.sizeBytes()),
+          Words.size(log.totalBytes()),
           text(partition.condition()),
           replicas);
     }

@@ -448,6 +448,20 @@ final class Reading {
                     start -> out.text(start.getKey()).number(start.getValue().longValue())));
   }
 
+  /** Reads only the offsets of what {@link #writeCursors} has written. */
+  static Map<Long, Long> offsetsIn(Decoder in) {
+    var offsets = new TreeMap<Long, Long>();
+    for (int left = in.integer(); left > 0; left--) {
+      long partitionId = in.number();
+      in.text();
+      long offset = in.number();
+      in.number();
+      List<?> _ = in.list(() -> Map.entry(in.text(), in.number()));
+      offsets.put(partitionId, offset);
+    }
+    return offsets;
+  }
+
   void readCursors(Decoder in) {
     for (int left = in.integer(); left > 0; left--) {
       Cursor cursor = cursorAt(in.number(), in.text(), in.number());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.door.Subscriptions;
 import dev.keelson.logging.BoundedLog;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
@@ -705,6 +706,21 @@ public final class Subscriber {
     in.number();
     in.number();
     return in.list(() -> Interest.read(in));
+  }
+
+  /** Reads as much of what a subscriber has written as an operator is shown. */
+  public static Subscriptions describe(Decoder in) {
+    List<Interest> interests = interestsIn(in);
+    var _ = in.list(in::text);
+    return Subscriptions.of(interests.stream().map(Interest::text).toList(), Reading.offsetsIn(in));
+  }
+
+  public Subscriptions describe() {
+    var out = new Encoder();
+    own.writeCursors(out, cursor -> cursor.sentBelow);
+    return Subscriptions.of(
+        interests().stream().map(Interest::text).toList(),
+        Reading.offsetsIn(new Decoder(out.written())));
   }
 
   public Subscriber read(Decoder in) {

@@ -10,6 +10,7 @@ import dev.keelson.coordinator.CoordinatorHost;
 import dev.keelson.coordinator.CoordinatorRuntime;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.coordinator.StateTopic;
+import dev.keelson.door.Subscriptions;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
@@ -235,6 +236,11 @@ public final class MqttState {
     StateCalls to = callsFor(hash);
     to.loop.execute(
         () -> to.call(request, patienceNanos, reply -> home.execute(() -> done.accept(reply))));
+  }
+
+  /** {@code reader} finds the subscriptions in a session's contents. */
+  public KeptSessions sessions(Function<ByteBuffer, Subscriptions> reader) {
+    return new SessionDesk(loops, this, PARTITIONS, leaders, reader);
   }
 
   /** The sessions with a narrowed subscription, in the partitions that are led here. */

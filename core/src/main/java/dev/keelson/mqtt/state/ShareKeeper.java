@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
+import dev.keelson.door.Subscriptions;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Slices;
 import dev.keelson.mqtt.position.SharePosition;
 import dev.keelson.mqtt.position.Since;
 import dev.keelson.record.ChangeLog;
@@ -233,6 +236,24 @@ final class ShareKeeper {
     if (next != null && dropAbsent(next.getValue())) {
       save(next.getKey(), next.getValue());
     }
+  }
+
+  void show(Loop loop, KeptSessions.Visitor visitor) {
+    Slices.forEach(
+        loop,
+        shares.keySet(),
+        name -> {
+          Share share = shares.get(name);
+          if (share != null) {
+            visitor.visit(
+                new KeptSessions.Kept(
+                    name,
+                    0,
+                    share.heardMillisByMember.size(),
+                    () -> Subscriptions.of(List.of(name.clientId()), share.offsetByPartition)));
+          }
+        },
+        () -> visitor.end(true));
   }
 
   /** Ends some or all of the user's shared subscriptions. */

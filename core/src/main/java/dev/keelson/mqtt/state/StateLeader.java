@@ -6,8 +6,11 @@ import dev.keelson.coordinator.CoordinatorRuntime;
 import dev.keelson.coordinator.HostedCoordinator;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
+import dev.keelson.door.Subscriptions;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.Slices;
 import dev.keelson.mqtt.feed.StreamReads;
+import dev.keelson.mqtt.state.KeptSessions.Kept;
 import dev.keelson.mqtt.will.WillPublisher;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.record.decode.RecordReader;
@@ -16,6 +19,7 @@ import dev.keelson.schema.TooNewException;
 import java.nio.ByteBuffer;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -107,6 +111,29 @@ final class StateLeader implements HostedCoordinator {
       case StateRequest.Report report -> onceSaved.accept(shares.report(report));
     }
     sessions.doWhatIsDue();
+  }
+
+  void show(KeptSessions.Visitor visitor, Function<ByteBuffer, Subscriptions> reader) {
+    if (!runtime.isLoaded()) {
+      visitor.end(false);
+      return;
+    }
+    Consumer<SessionName> showSession =
+        name -> {
+          StoredSession session = sessions.all().get(name);
+          if (session != null
+              && !session.isHeld()
+              && name.owner().equals(name)
+              && session.terms().expirySeconds() > 0) {
+            long awayMillis = runtime.clock.millis() - session.changedMillis();
+            visitor.visit(new Kept(name, awayMillis, -1, () -> reader.apply(session.contents())));
+          }
+        };
+    Slices.forEach(
+        runtime.loop,
+        sessions.all().keySet(),
+        showSession,
+        () -> shares.show(runtime.loop, visitor));
   }
 
   private boolean admits(StateRequest request) {

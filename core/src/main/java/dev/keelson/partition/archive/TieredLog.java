@@ -143,6 +143,12 @@ public final class TieredLog {
         : logStart;
   }
 
+  /** About how much of the partition is in the bucket, and no longer in this log. */
+  public long onlyArchivedBytes() {
+    return Math.max(
+        0, index().bytesBefore(log.startOffset()) - index().bytesBefore(state.get().startOffset()));
+  }
+
   public boolean isOnlyArchived(long offset) {
     return offset < log.startOffset() && isArchived(offset);
   }

@@ -368,7 +368,7 @@ final class ReplicaReader implements PartitionReader {
       recent.visit(offset, readableIndex, visit);
     }
     if (visit.bytes > 0) {
-      traffic.fetched(visit.bytes);
+      traffic.fetched(visit.nextOffset - offset, visit.bytes);
     }
     return visit.nextOffset;
   }
@@ -438,7 +438,9 @@ final class ReplicaReader implements PartitionReader {
     if (payloads == null) {
       done.accept(new ReadResult.Unavailable());
     } else {
-      traffic.fetched(payloads.stream().mapToLong(each -> each.remaining() - Payload.BATCH).sum());
+      traffic.fetched(
+          payloads.stream().mapToLong(Payload::records).sum(),
+          payloads.stream().mapToLong(each -> each.remaining() - Payload.BATCH).sum());
       show(payloads, true, isolation, done);
     }
   }

@@ -62,7 +62,8 @@ final class ReplicaReports {
         replica.raft().isLeader() && isStuck(replica),
         replica.raft().hasLostLeaderWithin(ReplicaStatus.HAND_OFF_NANOS),
         followersOf(replica),
-        jumpsOf(replica));
+        jumpsOf(replica),
+        replica.tiered().onlyArchivedBytes());
   }
 
   private static List<OffsetJump> jumpsOf(Replica replica) {

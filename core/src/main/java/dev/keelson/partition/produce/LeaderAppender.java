@@ -596,7 +596,7 @@ public final class LeaderAppender {
       loop.waitedSince(publish.arrivedNanos, Stage.QUEUE);
     }
     listener.onAppending(payload.remaining());
-    traffic.published(payload.remaining());
+    traffic.published(Payload.records(payload), payload.remaining());
     Payload.stamp(payload, offset, replica.state().logEpoch().number());
     // What this node appends by itself is a copy, which keeps the time of its first append.
     boolean isPublished = publish.epoch == PendingProduce.ANY_EPOCH;

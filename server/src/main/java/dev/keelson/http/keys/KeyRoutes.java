@@ -237,6 +237,11 @@ public final class KeyRoutes {
 
     private void send(KeyAnswer answer, ByteBuf text) {
       exchange.requireStillAllowed();
+      exchange
+          .session()
+          .client()
+          .fetched(
+              answer.messages().size(), answer.messages().isEmpty() ? 0 : text.readableBytes());
       Reservation taken = Objects.requireNonNull(room);
       room = null;
       if (form == Form.EVENTS) {

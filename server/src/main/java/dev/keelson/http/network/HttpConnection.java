@@ -2,6 +2,7 @@ package dev.keelson.http.network;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.door.ClientSession;
+import dev.keelson.door.ConnectedClient.Protocol;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.door.ReservationPool.Reservation;
 import dev.keelson.loop.Loop;
@@ -204,6 +205,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   @Override
   public void onClosed() {
     shared.seats().leave(socket.owner());
+    session.client().close();
     deadlineCheck.cancel();
     quota.stopCharging();
     releaseUnstarted();
@@ -322,6 +324,9 @@ public final class HttpConnection implements LoopSocket.Handler {
       return;
     }
     hasSignedIn |= !openToAnyone;
+    if (!openToAnyone && !session.client().isListedAs(user.user())) {
+      list(user.user());
+    }
     if (request.route().runsOnShard() && socket.owner().equals(shared.control())) {
       socket.post(() -> moveToShard(user)); // Later, since the callers still use the connection.
       return;
@@ -340,6 +345,10 @@ public final class HttpConnection implements LoopSocket.Handler {
     } else {
       awaitRoom(throttled);
     }
+  }
+
+  private void list(String user) {
+    session.client().list(Protocol.HTTP, user, "", channel.remoteAddress(), socket::abort);
   }
 
   private void moveToShard(HttpAuthorizer.Admitted user) {

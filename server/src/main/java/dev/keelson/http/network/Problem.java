@@ -16,6 +16,7 @@ public final class Problem extends RuntimeException {
     NOT_FOUND(404, "No such path"),
     NO_SUCH_STREAM(404, "No such stream"),
     NO_SUCH_KEY(404, "The key has no value"),
+    NO_SUCH_CLIENT(404, "No such client or session"),
     NO_SUCH_GROUP(404, "No such consumer group"),
     NO_SUCH_NODE(404, "No such node"),
     METHOD_NOT_ALLOWED(405, "Not a method of this path"),

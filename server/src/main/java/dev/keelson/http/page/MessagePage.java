@@ -156,6 +156,10 @@ public final class MessagePage {
     return out.content();
   }
 
+  public int messages() {
+    return messages;
+  }
+
   public boolean isEmpty() {
     return messages == 0;
   }

@@ -459,6 +459,10 @@ public final class ReadRoutes {
     }
 
     private void send(MessagePage page, long endOffset) {
+      exchange
+          .session()
+          .client()
+          .fetched(page.messages(), page.isEmpty() ? 0 : page.text().readableBytes());
       if (!events) {
         replyOrSeekOn(page);
         return;

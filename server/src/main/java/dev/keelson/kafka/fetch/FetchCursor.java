@@ -274,6 +274,11 @@ final class FetchCursor {
     return preferredReplica;
   }
 
+  long sendingMessages() {
+    // A batch can stand for a recovery's jump, but has no more messages than bytes.
+    return Math.clamp(nextOffset - stagedOffset, 0, sendingBytes());
+  }
+
   long startOffset() {
     return startOffset < 0 && reader != null ? reader.startOffset() : startOffset;
   }

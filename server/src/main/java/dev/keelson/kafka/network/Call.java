@@ -452,7 +452,8 @@ public final class Call extends Pipeline.Entry {
   }
 
   /** Charges a fetch's response to the user's quota, and returns its throttle time in ms. */
-  public int chargeFetched(int frameBytes) {
+  public int chargeFetched(int frameBytes, long messages, int batchBytes) {
+    connection.session.client().fetched(messages, batchBytes);
     return connection.quota().fetched(frameBytes);
   }
 

@@ -5,11 +5,13 @@ import dev.keelson.cluster.Requester;
 import dev.keelson.kafka.dialect.Dialect;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.loop.Loop;
+import dev.keelson.quota.Quotas;
 import dev.keelson.socket.TcpState;
 import dev.keelson.transaction.ProducerConnection;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -58,6 +60,15 @@ public final class ClientContext {
 
   public boolean isSignedIn() {
     return !user.equals(ANONYMOUS);
+  }
+
+  /** As the other listeners name the user. */
+  String quotaUser() {
+    return isSignedIn() ? user : Quotas.ANONYMOUS;
+  }
+
+  SocketAddress address() {
+    return channel.remoteAddress();
   }
 
   public void signIn(String user) {

@@ -5,7 +5,6 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.quota.LargePublishPacer;
 import dev.keelson.quota.QuotaMeter;
-import dev.keelson.quota.Quotas;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 
@@ -133,12 +132,13 @@ final class ConnectionQuota {
 
   /** Those who are still signing in are nobody's to pay for. */
   private boolean isLimited(short apiKey) {
-    boolean anonymous = client.user().equals(ClientContext.ANONYMOUS);
-    boolean exempt =
-        anonymous
-            && (apiKey == ApiKeys.API_VERSIONS.id
-                || apiKey == ApiKeys.SASL_HANDSHAKE.id
-                || apiKey == ApiKeys.SASL_AUTHENTICATE.id);
-    return !exempt && meter.limits(anonymous ? Quotas.ANONYMOUS : client.user());
+    return !isSigningIn(apiKey) && meter.limits(client.quotaUser());
+  }
+
+  boolean isSigningIn(short apiKey) {
+    return !client.isSignedIn()
+        && (apiKey == ApiKeys.API_VERSIONS.id
+            || apiKey == ApiKeys.SASL_HANDSHAKE.id
+            || apiKey == ApiKeys.SASL_AUTHENTICATE.id);
   }
 }

@@ -1,6 +1,7 @@
 package dev.keelson.kafka.network;
 
 import dev.keelson.door.ClientSession;
+import dev.keelson.door.ConnectedClient.Protocol;
 import dev.keelson.kafka.budget.BudgetedConnection;
 import dev.keelson.kafka.budget.ReadSizes;
 import dev.keelson.kafka.budget.RequestBudget;
@@ -349,8 +350,24 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   void add(Call call) {
     pipeline.add(call);
     quota.started(call.api().id, call.frameBytes());
+    if (!session.client().isListedAs(client.quotaUser())) {
+      list(call);
+    }
     if (lastPublishRefused && call.api() == ApiKeys.PRODUCE) {
       shared.throttles.get().spend(RequestThrottle.REFUSED_PUBLISH_BYTES + call.startWeightBytes());
+    }
+  }
+
+  private void list(Call call) {
+    if (!quota.isSigningIn(call.api().id)) {
+      session
+          .client()
+          .list(
+              Protocol.KAFKA,
+              client.quotaUser(),
+              call.clientId(),
+              client.address(),
+              () -> close("an operator has disconnected it"));
     }
   }
 
@@ -581,6 +598,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
       return;
     }
     state = State.CLOSED;
+    session.client().close();
     if (holder != null) {
       release(holder);
     }

@@ -21,6 +21,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessageType;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -317,6 +318,11 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   @Override
   public boolean hasSentMore() {
     return state != State.CLOSED && input.readableBytes() > 0;
+  }
+
+  @Override
+  public SocketAddress address() {
+    return channel.remoteAddress();
   }
 
   @Override

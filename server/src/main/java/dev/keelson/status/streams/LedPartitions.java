@@ -43,7 +43,7 @@ public final class LedPartitions {
         replica.jumps(),
         List.<OffsetJump>of(),
         jumps -> out.list(jumps, jump -> out.number(jump.fromOffset()).number(jump.toOffset())));
-    out.end();
+    out.ignorable(2, replica.archivedBytes(), 0L, out::number).end();
   }
 
   /**
@@ -80,7 +80,7 @@ public final class LedPartitions {
             in.flag(),
             false,
             in.list(() -> readFollower(in)),
-            in.tagged(
-                1, () -> in.list(() -> new OffsetJump(in.number(), in.number())), List.of())));
+            in.tagged(1, () -> in.list(() -> new OffsetJump(in.number(), in.number())), List.of()),
+            in.tagged(2, in::number, 0L)));
   }
 }

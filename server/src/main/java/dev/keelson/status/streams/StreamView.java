@@ -80,9 +80,15 @@ public record StreamView(
       long startOffset,
       long endOffset,
       long sizeBytes,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<OffsetJump> jumps) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<OffsetJump> jumps,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long archivedBytes) {
     public Log {
       jumps = Objects.requireNonNullElse(jumps, List.of());
+    }
+
+    /** On its leader's disk, and what is only in the bucket. */
+    public long totalBytes() {
+      return sizeBytes + archivedBytes;
     }
 
     /** The most messages that it can hold from {@code offset} on. */
@@ -201,7 +207,8 @@ public record StreamView(
             led.startOffset(),
             led.endOffset(),
             led.sizeBytes(),
-            led.jumps());
+            led.jumps(),
+            led.archivedBytes());
     return new Partition(
         number, pinned, Condition.ofLed(led, placement), log, List.copyOf(replicas.values()));
   }

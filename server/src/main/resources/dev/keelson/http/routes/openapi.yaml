@@ -373,6 +373,105 @@ paths:
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/traffic:
+    get:
+      operationId: traffic
+      summary: Rank streams by rate or size, and users by rate
+      x-needs: DESCRIBE on the cluster
+      parameters:
+        - {name: sort, in: query, description: By bytes a second, schema: {enum: [rate, size], default: rate}}
+        - {name: search, in: query, description: Only names that contain this., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 30000, default: 100}}
+      responses:
+        "200":
+          description: The greatest first. Rates are of five seconds. A stream's count what its leaders store and serve. Idle users are left out.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  streams: &ranked
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        perSecond: &rates
+                          type: object
+                          properties: {messagesIn: {type: number}, bytesIn: {type: number}, messagesOut: {type: number}, bytesOut: {type: number}}
+                        sizeBytes: {type: integer, description: "One copy, with what is only in the bucket."}
+                  users: *ranked
+                  complete: {type: boolean, description: "False if a node did not answer, or told only of its greatest."}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/clients:
+    get:
+      operationId: listClients
+      summary: List connections, the MQTT sessions of clients that are away, and shared subscriptions
+      x-needs: DESCRIBE on the cluster
+      parameters:
+        - {name: search, in: query, description: Only those with this in their name or address., schema: {type: string}}
+        - {name: state, in: query, schema: &clientState {enum: [connected, away, shared]}}
+        - {name: sort, in: query, description: By rate there is only one page., schema: {enum: [name, rate], default: name}}
+        - {name: after, in: query, description: The last page's `next`., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200, default: 100}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  clients:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string, description: USER/CLIENT-ID. A shared subscription has its filter in place of an id.}
+                        user: {type: string}
+                        clientId: {type: string}
+                        state: *clientState
+                        protocol: {enum: [kafka, http, mqtt]}
+                        address: {type: [string, "null"]}
+                        node: {type: [integer, "null"]}
+                        sinceMillis: {type: [integer, "null"], description: "When it connected, or went away."}
+                        members: {type: [integer, "null"], description: The connected members of a shared subscription.}
+                        perSecond: *rates
+                        subscriptions: {type: integer}
+                        filters: {type: array, items: {type: string}, description: The first five.}
+                        backlog: {type: [integer, "null"], description: "The messages that it has yet to pass in their streams, whether or not they match. Null over more than 256 partitions."}
+                  total: {type: integer}
+                  next: {type: [string, "null"]}
+                  complete: {type: boolean, description: False if a node did not answer.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/clients/{client}:
+    delete:
+      operationId: disconnect
+      summary: Close the connections that have this name
+      x-needs: ALTER on the cluster
+      parameters:
+        - &clientName {name: client, in: path, required: true, description: "USER/CLIENT-ID, with the slash as %2F.", schema: {type: string}}
+        - {name: address, in: query, description: Only the one from there., schema: {type: string}}
+      responses:
+        "200":
+          description: They are being closed. The clients may connect again.
+          content:
+            application/json:
+              schema: {type: object, properties: {disconnected: {type: integer}, complete: {type: boolean}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sessions/{client}:
+    delete:
+      operationId: endSession
+      summary: End an MQTT session, as a clean start of its client would
+      x-needs: ALTER on the cluster
+      parameters: [*clientName]
+      responses:
+        "204": {description: "Its connection is closed, its will is due, and its subscriptions have ended."}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/groups:
     get:
       operationId: listGroups
@@ -1425,6 +1524,7 @@ components:
             - urn:keelson:not-found
             - urn:keelson:no-such-stream
             - urn:keelson:no-such-key
+            - urn:keelson:no-such-client
             - urn:keelson:no-such-group
             - urn:keelson:no-such-node
             - urn:keelson:method-not-allowed
@@ -1569,6 +1669,7 @@ components:
             startOffset: {type: integer}
             endOffset: {type: integer}
             sizeBytes: {type: integer}
+            archivedBytes: {type: integer, description: About how much more is only in the bucket. Absent if none.}
             jumps:
               type: array
               description: The offsets that recoveries and restores have skipped, if any.

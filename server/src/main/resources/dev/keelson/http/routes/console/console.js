@@ -6,6 +6,7 @@
 
 import { accessPage } from './access.js';
 import { status } from './api.js';
+import { clientsPage } from './clients.js';
 import { h, onRedraw, redraw, render } from './dom.js';
 import { capitalize, clock } from './format.js';
 import { groupPage } from './group.js';
@@ -17,7 +18,7 @@ import { streamsPage } from './streams.js';
 import { link, tabLinks } from './widgets.js';
 
 const TONES = { healthy: 'good', degraded: 'warn', unavailable: 'bad' };
-const SECTIONS = { '': 'Overview', streams: 'Streams', groups: 'Consumer groups', nodes: 'Nodes', access: 'Access' };
+const SECTIONS = { '': 'Overview', streams: 'Streams', groups: 'Consumer groups', clients: 'Clients', nodes: 'Nodes', access: 'Access' };
 const USUAL_PERIOD_MILLIS = 2000;
 
 let section;
@@ -29,6 +30,7 @@ const periodOf = ({ periodMillis = USUAL_PERIOD_MILLIS }) => periodMillis;
 function pageFor([first, name, tab], query) {
   if (first === 'streams') return name ? streamPage(name, tab, query) : streamsPage();
   if (first === 'groups') return name ? groupPage(name) : groupsPage();
+  if (first === 'clients') return clientsPage(query);
   if (first === 'access') return accessPage(name);
   return first === 'nodes' ? nodesPage(query) : overviewPage();
 }

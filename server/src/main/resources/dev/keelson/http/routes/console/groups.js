@@ -1,9 +1,10 @@
 // The list of consumer groups, a page at a time.
 
-import { h } from './dom.js';
+import { call } from './api.js';
+import { h, redraw } from './dom.js';
 import { number, words } from './format.js';
 import { Pages } from './pages.js';
-import { badge, empty, heading, link, loaded, notice, panel, quiet, searchBox, table, tools } from './widgets.js';
+import { badge, empty, heading, link, loaded, notice, panel, quiet, searchBox, select, table, tools } from './widgets.js';
 
 const NAMED_STREAMS = 3;
 
@@ -28,15 +29,54 @@ const COLUMNS = [
   { title: 'Lag', kind: 'number', hint: LAG_HINT, cell: lagText },
 ];
 
+const ORDERS = [['', 'By name'], ['lag', 'The furthest behind']];
+const RANKED_ROWS = 50;
+const MAX_RANKED_PAGES = 10;
+
+/** The groups that are furthest behind. No node knows all lags, so this reads the list, as far as is bearable. */
+export class LaggingGroups {
+  value;
+  error;
+  #latest = 0;
+
+  async load(prefix) {
+    const attempt = ++this.#latest;
+    const read = { groups: [], complete: true };
+    let error;
+    try {
+      for (let [after, left] = ['', MAX_RANKED_PAGES]; after !== null && left-- > 0; ) {
+        const page = await call('GET', `/v1/groups?${new URLSearchParams({ prefix, after, limit: 500 })}`);
+        read.groups.push(...page.groups);
+        read.complete &&= page.complete;
+        after = page.next ?? null;
+        read.compared = after !== null && read.groups.length;
+      }
+    } catch (failure) {
+      error = failure;
+    }
+    const lagOf = group => group.lag ?? group.lagAtMost ?? 0;
+    read.groups = read.groups.sort((a, b) => lagOf(b) - lagOf(a)).slice(0, RANKED_ROWS);
+    if (attempt === this.#latest) Object.assign(this, { value: error ? this.value : read, error });
+    redraw();
+  }
+}
+
 export function groupsPage() {
   const pages = new Pages('groups', 'prefix');
+  const lagging = new LaggingGroups();
+  const rank = () => pages.choice && lagging.load(pages.search);
+  const withRanks = change => event => (change(event), rank());
   return {
     title: 'Consumer groups',
     periodMillis: 5000,
-    refresh: () => pages.load(),
+    refresh: () => Promise.all([pages.load(), rank()]),
     view: () => panel('groups',
-      heading('Consumer groups', quiet(pages.total), tools(searchBox('Name starts with', pages.onSearch, pages.search), pages.pager())),
-      loaded(pages.page, ({ groups, complete }) => [
+      heading('Consumer groups', quiet(pages.total), tools(
+        searchBox('Name starts with', withRanks(pages.onSearch), pages.search),
+        select({ 'aria-label': 'Order', oninput: withRanks(pages.onChoice) }, ORDERS, pages.choice),
+        !pages.choice && pages.pager())),
+      loaded(pages.choice ? lagging : pages.page, ({ groups, complete, compared }) => [
+        compared && notice('warn', `Only the first ${number(compared)} groups by name were compared. Narrow the search, or run keelson group list --sort lag.`),
         !complete && notice('warn', 'A coordinator did not answer, so some groups may be missing.'),
         groups.length
           ? table('group-rows', COLUMNS, groups)

@@ -9,15 +9,22 @@ const PAGE_ROWS = 50;
 
 export class Pages {
   page = new Resource();
-  search = history.state?.search ?? '';
+  search;
+
+  /** What a menu beside the search has chosen, such as the order. */
+  choice;
+  #parameters;
   #collection;
   #searchParameter;
 
   /** For this page and each before it: the name that it comes after, and how many rows precede it. */
   #starts = history.state?.starts ?? [{ after: '', skipped: 0 }];
 
-  /** `collection` is both the last segment of the path and the field that holds the rows. */
-  constructor(collection, searchParameter) {
+  /** `collection` is both the last segment of the path and the field that holds the rows. `parameters` turns a choice into those of the call. */
+  constructor(collection, searchParameter, { search, choice, parameters = () => ({}) } = {}) {
+    this.search = history.state?.search ?? search ?? '';
+    this.choice = history.state?.choice ?? choice ?? '';
+    this.#parameters = parameters;
     this.#collection = collection;
     this.#searchParameter = searchParameter;
   }
@@ -27,7 +34,7 @@ export class Pages {
   }
 
   load() {
-    const query = new URLSearchParams({ [this.#searchParameter]: this.search, after: this.#starts.at(-1).after, limit: PAGE_ROWS });
+    const query = new URLSearchParams({ [this.#searchParameter]: this.search, after: this.#starts.at(-1).after, limit: PAGE_ROWS, ...this.#parameters(this.choice) });
     return this.page.load(`/v1/${this.#collection}?${query}`);
   }
 
@@ -36,10 +43,15 @@ export class Pages {
     this.#turnTo(this.#starts.slice(0, 1));
   };
 
+  onChoice = event => {
+    this.choice = event.target.value;
+    this.#turnTo(this.#starts.slice(0, 1));
+  };
+
   #turnTo(starts) {
     this.#starts = starts;
     // Back then returns to this page of this search.
-    history.replaceState({ search: this.search, starts }, '');
+    history.replaceState({ search: this.search, choice: this.choice, starts }, '');
     this.load();
   }
 

@@ -95,7 +95,7 @@ export class StreamPartitions {
       { title: 'Backlog', kind: 'number wide', hint: 'Saved entries that the furthest replica still lacks', cell: backlogOf },
       { title: 'Start offset', kind: 'number wide', cell: led(log => number(log.startOffset)) },
       { title: 'End offset', kind: 'number wide', cell: led(log => number(log.endOffset)) },
-      { title: 'Size', kind: 'number wide', cell: led(log => size(log.sizeBytes)) },
+      { title: 'Size', kind: 'number wide', cell: led(log => size(log.sizeBytes + (log.archivedBytes ?? 0))) },
     ];
     return panel('partitions', groups.length > 1 && groups.map(filter),
       this.#limit.view(only ? only[1] : groups.flatMap(([, some]) => some), rows => table('partition-rows', columns, rows)));

@@ -1,0 +1,225 @@
+package dev.keelson.http.activity;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.apache.kafka.common.acl.AclOperation.ALTER;
+import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
+
+import dev.keelson.activity.ClientRow;
+import dev.keelson.activity.ClientRow.State;
+import dev.keelson.activity.ClientSearch;
+import dev.keelson.activity.ClientSurvey;
+import dev.keelson.activity.TrafficSurvey;
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.door.ConnectedClient.Protocol;
+import dev.keelson.http.network.Exchange;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Request;
+import dev.keelson.http.network.Response;
+import dev.keelson.http.network.Route;
+import dev.keelson.mqtt.state.KeptSessions;
+import dev.keelson.mqtt.state.SessionName;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import dev.keelson.status.StatusCollector;
+import dev.keelson.status.streams.StreamView;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Rates and sizes, the list of clients, and the two ways to send a client away. */
+public record ActivityRoutes(
+    Cluster cluster,
+    StatusCollector collector,
+    TrafficSurvey traffic,
+    ClientSurvey clients,
+    KeptSessions sessions) {
+
+  /** For one page's backlogs, every node is asked about at most so many partitions. */
+  private static final int MAX_PARTITIONS = 5_000;
+
+  private enum ClientOrder {
+    NAME,
+    RATE
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("GET /v1/traffic", Route.onCluster(DESCRIBE), this::rank)
+            .taking("sort", "search", "limit"),
+        Route.of("GET /v1/clients", Route.onCluster(DESCRIBE), this::list)
+            .taking("search", "state", "sort", "after", "limit"),
+        Route.of("DELETE /v1/clients/*", Route.onCluster(ALTER), this::disconnect)
+            .taking("address"),
+        Route.of("DELETE /v1/sessions/*", Route.onCluster(ALTER), this::endSession));
+  }
+
+  private void rank(Exchange exchange) {
+    Request request = exchange.request();
+    traffic.ask(
+        requireNonNullElse(
+            choice(request, "sort", TrafficSurvey.Order.values()), TrafficSurvey.Order.RATE),
+        requireNonNullElse(request.parameter("search"), ""),
+        (int) request.parameter("limit", 1, 30_000, 100),
+        exchange::isAbandoned,
+        view -> exchange.replyFromWorker(() -> Response.json(view.get())));
+  }
+
+  private static <E extends Enum<E>> @Nullable E choice(Request request, String name, E[] all) {
+    String given = request.parameter(name);
+    List<String> names =
+        Arrays.stream(all).map(each -> each.name().toLowerCase(Locale.ROOT)).toList();
+    if (given != null && !names.contains(given)) {
+      throw Problem.badRequest(
+          "%s is '%.100s'. Give one of %s.".formatted(name, given, String.join(", ", names)));
+    }
+    return given == null ? null : all[names.indexOf(given)];
+  }
+
+  private void list(Exchange exchange) {
+    Request request = exchange.request();
+    State state = choice(request, "state", State.values());
+    var search =
+        new ClientSearch(
+            requireNonNullElse(request.parameter("search"), ""),
+            false,
+            state == null ? List.of(State.values()) : List.of(state),
+            choice(request, "sort", ClientOrder.values()) == ClientOrder.RATE,
+            keyOf(requireNonNullElse(request.parameter("after"), "")),
+            (int) request.parameter("limit", 1, ClientSearch.MAX_LIMIT, 100));
+    if (search.byRate() && !search.after().equals(ClientRow.Key.FIRST)) {
+      throw Problem.badRequest("Rates change, so sort=rate has only one page.");
+    }
+    find(exchange, search, page -> replyWithBacklogs(exchange, page, !search.byRate()));
+  }
+
+  private void find(Exchange exchange, ClientSearch search, Consumer<ClientSurvey.Page> then) {
+    clients.find(search, exchange::isAbandoned, page -> exchange.offLoop(page, then));
+  }
+
+  private static ClientRow.Key keyOf(String after) {
+    try {
+      return after.isEmpty()
+          ? ClientRow.Key.FIRST
+          : ClientRow.Key.read(new Decoder(ByteBuffer.wrap(Base64.getUrlDecoder().decode(after))));
+    } catch (IllegalArgumentException _) {
+      throw Problem.badRequest("after is malformed. Give a page's next just as you got it.");
+    }
+  }
+
+  private static String textOf(ClientRow.Key key) {
+    return Base64.getUrlEncoder()
+        .withoutPadding()
+        .encodeToString(key.write(new Encoder()).toArray());
+  }
+
+  private void replyWithBacklogs(Exchange exchange, ClientSurvey.Page page, boolean isPaged) {
+    var byName = new TreeMap<String, Topic>();
+    int partitions = 0;
+    for (ClientRow row : page.rows()) {
+      for (long partitionId : row.subscriptions().offsets().keySet()) {
+        Topic topic = cluster.metadata().topicOf(partitionId);
+        if (topic != null && !topic.isHidden() && byName.put(topic.name(), topic) == null) {
+          partitions += topic.partitions();
+        }
+      }
+    }
+    List<Topic> topics = List.copyOf(byName.values());
+    String next = isPaged && page.hasMore() ? textOf(page.rows().getLast().key()) : null;
+    if (partitions == 0 || partitions > MAX_PARTITIONS) {
+      exchange.replyFromWorker(() -> render(page, next, List.of(), List.of()));
+    } else {
+      collector.describe(
+          topics,
+          exchange::isAbandoned,
+          views -> exchange.replyFromWorker(() -> render(page, next, topics, views.get())));
+    }
+  }
+
+  private static Response render(
+      ClientSurvey.Page page, @Nullable String next, List<Topic> topics, List<StreamView> views) {
+    var ends = new HashMap<Long, ClientList.Ends>();
+    for (int i = 0; i < topics.size(); i++) {
+      var stream = new ClientList.Ends(topics.get(i).partitionIds(), views.get(i));
+      stream.partitionIds().forEach(partitionId -> ends.put(partitionId, stream));
+    }
+    List<ClientList.Entry> entries =
+        page.rows().stream()
+            .map(
+                row ->
+                    ClientList.Entry.of(
+                        row,
+                        ends.isEmpty()
+                            ? null
+                            : ClientList.backlogOf(row.subscriptions(), ends::get)))
+            .toList();
+    return Response.json(new ClientList(entries, page.total(), next, page.isComplete()));
+  }
+
+  private void disconnect(Exchange exchange) {
+    String name = exchange.request().name();
+    String address = requireNonNullElse(exchange.request().parameter("address"), "");
+    Consumer<ClientSurvey.Disconnection> reply =
+        done -> {
+          if (done.disconnected() > 0) {
+            exchange.reply(Response.json(done));
+          } else if (done.complete()) {
+            exchange.fail(noSuch("No client is connected as", name));
+          } else {
+            exchange.fail(
+                new Problem(
+                    Problem.Kind.OUTCOME_UNKNOWN, "A node did not answer, and no other has it."));
+          }
+        };
+    exchange.recordFirst(() -> clients.disconnect(name, address, reply));
+  }
+
+  /** A user's name may have a slash too, so the name is looked up, and not taken apart. */
+  private void endSession(Exchange exchange) {
+    String name = exchange.request().name();
+    find(
+        exchange,
+        ClientSearch.named(name, State.CONNECTED, State.AWAY),
+        page -> {
+          List<SessionName> found =
+              page.rows().stream()
+                  .filter(row -> row.protocol() == Protocol.MQTT)
+                  .map(row -> new SessionName(row.key().user(), row.key().clientId()))
+                  .distinct()
+                  .toList();
+          if (found.isEmpty() || sessions.partitions() == 0) {
+            throw page.isComplete()
+                ? noSuch("There is no MQTT session", name)
+                : Problem.unavailable("A node did not answer, and no other has that session.");
+          } else if (found.size() > 1) {
+            throw new Problem(Problem.Kind.CONFLICT, "Two users have a session of that name.");
+          }
+          exchange.recordFirst(() -> end(exchange, found.getFirst()));
+        });
+  }
+
+  private void end(Exchange exchange, SessionName session) {
+    sessions.end(
+        session,
+        isDone -> {
+          if (isDone) {
+            exchange.reply(Response.noContent());
+          } else {
+            exchange.fail(
+                new Problem(Problem.Kind.OUTCOME_UNKNOWN, "The session's keeper did not answer."));
+          }
+        });
+  }
+
+  private static Problem noSuch(String what, String name) {
+    return new Problem(
+        Problem.Kind.NO_SUCH_CLIENT,
+        "%s '%.300s'. Give USER/CLIENT-ID, as the list of clients has it.".formatted(what, name));
+  }
+}
