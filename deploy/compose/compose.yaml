@@ -18,6 +18,8 @@ x-node: &node
   ulimits:
     nofile: 262144
     memlock: -1
+  # For a bucket: KEELSON_ARCHIVE, and the AWS_* variables that reach it.
+  env_file: [{path: archive.env, required: false}]
   read_only: true
   # Native libraries are unpacked here.
   tmpfs: ["/tmp:exec"]
@@ -36,6 +38,7 @@ x-node: &node
 x-settings: &settings
   KEELSON_SEEDS: keelson-1:7100,keelson-2:7100,keelson-3:7100
   KEELSON_INSECURE: "true"
+  KEELSON_MQTT_LISTEN: 0.0.0.0:1883
 
 # Kafka clients on this machine are sent to the published ports. For clients in other containers,
 # take out KEELSON_ADVERTISE_KAFKA and KEELSON_ADVERTISE_HTTP.
@@ -48,7 +51,7 @@ services:
       KEELSON_ADVERTISE: keelson-1
       KEELSON_ADVERTISE_KAFKA: 127.0.0.1:9092
       KEELSON_ADVERTISE_HTTP: 127.0.0.1:8080
-    ports: ["127.0.0.1:9092:9092", "127.0.0.1:8080:8080"]
+    ports: ["127.0.0.1:9092:9092", "127.0.0.1:8080:8080", "127.0.0.1:1883:1883"]
     volumes: ["data-1:/var/lib/keelson"]
   keelson-2:
     <<: *node
@@ -58,7 +61,7 @@ services:
       KEELSON_ADVERTISE: keelson-2
       KEELSON_ADVERTISE_KAFKA: 127.0.0.1:9093
       KEELSON_ADVERTISE_HTTP: 127.0.0.1:8081
-    ports: ["127.0.0.1:9093:9092", "127.0.0.1:8081:8080"]
+    ports: ["127.0.0.1:9093:9092", "127.0.0.1:8081:8080", "127.0.0.1:1884:1883"]
     volumes: ["data-2:/var/lib/keelson"]
   keelson-3:
     <<: *node
@@ -68,7 +71,7 @@ services:
       KEELSON_ADVERTISE: keelson-3
       KEELSON_ADVERTISE_KAFKA: 127.0.0.1:9094
       KEELSON_ADVERTISE_HTTP: 127.0.0.1:8082
-    ports: ["127.0.0.1:9094:9092", "127.0.0.1:8082:8080"]
+    ports: ["127.0.0.1:9094:9092", "127.0.0.1:8082:8080", "127.0.0.1:1885:1883"]
     volumes: ["data-3:/var/lib/keelson"]
 
 volumes:

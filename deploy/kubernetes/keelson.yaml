@@ -14,9 +14,10 @@ spec:
   ports:
     - {name: kafka, port: 9092}
     - {name: http, port: 8080}
+    - {name: mqtt, port: 8883}
     - {name: peer, port: 7100}
 ---
-# One address for HTTP, and for Kafka clients to bootstrap from. It leads to ready nodes only.
+# One address for HTTP and MQTT, and for Kafka clients to bootstrap from. It leads to ready nodes only.
 apiVersion: v1
 kind: Service
 metadata:
@@ -27,6 +28,7 @@ spec:
   ports:
     - {name: kafka, port: 9092}
     - {name: http, port: 8080}
+    - {name: mqtt, port: 8883}
 ---
 # However many nodes there are, any two may hold the majority of some partition.
 apiVersion: policy/v1
@@ -107,9 +109,15 @@ spec:
               value: keelson-1.$(DOMAIN):7100,keelson-2.$(DOMAIN):7100,keelson-3.$(DOMAIN):7100
             - name: KEELSON_SECURITY
               value: /etc/keelson/security
+            - name: KEELSON_MQTT_LISTEN
+              value: 0.0.0.0:8883
+          # For a bucket: KEELSON_ARCHIVE, and the AWS_* variables that reach it.
+          envFrom:
+            - secretRef: {name: keelson-archive, optional: true}
           ports:
             - {name: kafka, containerPort: 9092}
             - {name: http, containerPort: 8080}
+            - {name: mqtt, containerPort: 8883}
             - {name: peer, containerPort: 7100}
           # The node sizes its heap and buffers to the memory limit. There is no CPU limit, because
           # the kernel enforces one by pausing the whole node.

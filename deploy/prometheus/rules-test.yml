@@ -362,3 +362,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelsonRoomIsShort", severity="ticket"}', value: 1}
           - {labels: '{alertname="KeelsonRoomIsNearlyGone", severity="page"}', value: 1}
+
+  - name: MQTT's refusals and skipped messages are tickets, and a rare refusal or a full cache is not
+    interval: 1m
+    input_series:
+      - {series: 'keelson_mqtt_saved_messages_total{job="keelson", instance="n1"}', values: 0+1000x20}
+      - {series: 'keelson_mqtt_refused_messages_total{job="keelson", instance="n1"}', values: 0+100x20}
+      - {series: 'keelson_mqtt_saved_messages_total{job="keelson", instance="n2"}', values: 0+1000x20}
+      - {series: 'keelson_mqtt_refused_messages_total{job="keelson", instance="n2"}', values: 0+1x20}
+      - {series: 'keelson_mqtt_skipped_offsets_total{job="keelson", instance="n2"}', values: 0x14 40x5}
+      - {series: 'keelson_buffer_used_bytes{job="keelson", instance="n2", buffer="key_filters"}', values: 100x20}
+      - {series: 'keelson_buffer_capacity_bytes{job="keelson", instance="n2", buffer="key_filters"}', values: 100x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="KeelsonRefusesMqttMessages", severity="ticket"}', value: 1}
+          - {labels: '{alertname="KeelsonMqttSubscribersMissMessages", severity="ticket"}', value: 1}

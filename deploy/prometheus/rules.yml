@@ -249,6 +249,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The {{ $labels.buffer }} buffer of {{ $labels.instance }} stays full."
+      - alert: KeelsonRefusesMqttMessages
+        expr: |
+          rate(keelson_mqtt_refused_messages_total[5m]) > 0.05 * rate(keelson_mqtt_saved_messages_total[5m])
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing MQTT messages. Its log has the reasons for closed connections."
+      - alert: KeelsonMqttSubscribersMissMessages
+        expr: increase(keelson_mqtt_skipped_offsets_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "MQTT subscribers of {{ $labels.instance }} have passed over messages that had expired or could not be read. `keelson client list` shows backlogs."
       - alert: KeelsonLoopStalls
         expr: keelson_loop_longest_cycle_seconds > 0.1 or keelson_shard_longest_wait_seconds > 0.1
         for: 10m

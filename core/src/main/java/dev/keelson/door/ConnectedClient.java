@@ -54,12 +54,10 @@ public final class ConnectedClient {
       Protocol protocol,
       String name,
       String clientId,
-      @Nullable SocketAddress from,
+      String address,
       Connection connection) {
     if (!isClosed) {
       user = name;
-      String address =
-          from instanceof InetSocketAddress ip ? ip.getHostString() + ":" + ip.getPort() : "";
       all.onListed(this, new Listing(protocol, name, clientId, address, connection), counts());
     }
   }

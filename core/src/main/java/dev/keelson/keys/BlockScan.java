@@ -13,7 +13,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for a key in the batches of one read, and makes their {@link Block}. Batches are unpacked a
+ * Looks for a key in the batches of one read, and makes their {@link KeyBlock}. Batches are unpacked a
  * message at a time: once to hash the keys, and again only if a hash matched.
  *
  * <p>It runs on a scanner's thread, and shares nothing with the loop until it has ended.
@@ -49,7 +49,7 @@ final class BlockScan {
   private final @Nullable Writer ignored;
   private final CRC32C hasher = new CRC32C();
   private final RecordReader.Sink intoHasher = hasher::update;
-  private Block.@Nullable Builder builder;
+  private KeyBlock.@Nullable Builder builder;
   private int messagesLeft;
   private long bytesLeft;
   private long unpackedBytes;
@@ -66,13 +66,13 @@ final class BlockScan {
   /** Whether the batch at {@link #searchedTo} cannot be read. */
   boolean isUnreadable;
 
-  @Nullable Block block;
+  @Nullable KeyBlock block;
 
   BlockScan(KeyQuestion question, Range range, int messages, long bytes, @Nullable Writer ignored) {
     this.question = question;
     this.range = range;
     this.ignored = ignored;
-    hash = Block.hashOf(question.key());
+    hash = KeyBlock.hashOf(question.key());
     messagesLeft = messages;
     bytesLeft = bytes;
     scannedTo = range.from;
@@ -84,7 +84,7 @@ final class BlockScan {
   }
 
   void run(List<ByteBuffer> batches, boolean makesBlock) {
-    builder = makesBlock ? new Block.Builder() : null;
+    builder = makesBlock ? new KeyBlock.Builder() : null;
     try {
       for (ByteBuffer batch : batches) {
         boolean isWanted = searchedTo == scannedTo && scannedTo < range.wantedTo && !isFull();

@@ -35,7 +35,7 @@ public final class KeyCursor {
   }
 
   private static int tagOf(KeyQuestion question) {
-    return Block.hashOf(question.key()) ^ (question.wantsLatest() ? 1 : 0);
+    return KeyBlock.hashOf(question.key()) ^ (question.wantsLatest() ? 1 : 0);
   }
 
   public boolean isOf(Topic topic) {

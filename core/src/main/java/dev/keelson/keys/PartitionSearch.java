@@ -107,7 +107,7 @@ final class PartitionSearch {
     loop = means.loop;
     partitionId = asked.partitionId();
     question = asked.question();
-    hash = Block.hashOf(question.key());
+    hash = KeyBlock.hashOf(question.key());
     deadlineNanos = loop.nanos() + asked.budgetNanos();
     overtime = loop.schedule(asked.budgetNanos() + OVERTIME_NANOS, this::runOutOfTime);
     resume(asked.progress());
@@ -280,7 +280,7 @@ final class PartitionSearch {
   /** The next window is the last span that may have the key, or else half as long as all before. */
   private void openWindow() {
     low = from;
-    Block.Span span = spanAt(low - 1);
+    KeyBlock.Span span = spanAt(low - 1);
     for (int i = 0; i < FILTERS_PER_TASK && low > startOffset && lacksKey(span); i++) {
       low = Math.max(startOffset, requireNonNull(span).fromOffset());
       span = spanAt(low - 1);
@@ -298,11 +298,11 @@ final class PartitionSearch {
     loop.execute(this::step);
   }
 
-  private Block.@Nullable Span spanAt(long offset) {
+  private KeyBlock.@Nullable Span spanAt(long offset) {
     return means.index.spanAt(log(), offset, question, hash);
   }
 
-  private static boolean lacksKey(Block.@Nullable Span span) {
+  private static boolean lacksKey(KeyBlock.@Nullable Span span) {
     return span != null && !span.mayHaveKey();
   }
 
@@ -328,7 +328,7 @@ final class PartitionSearch {
   private void search(long fromOffset, long toOffset, LongConsumer searched) {
     KeyIndex.Log log = log();
     long offset = fromOffset;
-    Block.Span span = spanAt(offset);
+    KeyBlock.Span span = spanAt(offset);
     for (int i = 0; i < FILTERS_PER_TASK && offset < toOffset && lacksKey(span); i++) {
       offset = requireNonNull(span).toOffset();
       span = spanAt(offset);
@@ -346,7 +346,7 @@ final class PartitionSearch {
         Isolation.MESSAGES,
         this::step,
         (scan, endOffset) -> {
-          Block made = scan.block;
+          KeyBlock made = scan.block;
           if (made != null
               && (made.toOffset() < endOffset || made.storedBytes() >= MIN_LAST_BLOCK_BYTES)) {
             means.index.add(log, made);
@@ -368,7 +368,7 @@ final class PartitionSearch {
   /** {@code again} runs if the read was of no use. {@code known} is the range's span, if any. */
   private void read(
       BlockScan.Range range,
-      Block.@Nullable Span known,
+      KeyBlock.@Nullable Span known,
       Isolation isolation,
       Runnable again,
       Scanned then) {

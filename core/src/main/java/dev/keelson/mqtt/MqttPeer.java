@@ -27,9 +27,9 @@ public interface MqttPeer extends Executor {
   /** Whether anything has come that the conversation has yet to take. */
   boolean hasSentMore();
 
-  /** Null if it has none. */
-  default @Nullable SocketAddress address() {
-    return null;
+  /** Where the client is, for an operator. */
+  default String address() {
+    return "";
   }
 
   /** Sends CONNACK. */

@@ -240,8 +240,11 @@ final class StreamCommand {
       description = "Change a stream's settings. Those not given stay as they are.")
   void set(
       @Mixin ApiOptions api,
-      @Parameters(paramLabel = "NAME", description = "Its name.") String name,
+      @Parameters(paramLabel = "NAME", description = "Its name, or a pattern such as 'scans-*'.")
+          String name,
       @Mixin Limits limits,
+      @Option(names = "--dry-run", description = "Only list the streams that would be changed.")
+          boolean dryRun,
       @Option(
               names = "--reset",
               paramLabel = "NAME",
@@ -261,6 +264,11 @@ final class StreamCommand {
       throw api.misuse("Give each setting only once");
     }
     ApiClient client = api.client();
+    if (dryRun || name.contains("*")) {
+      var many = new StreamPattern(api, client, name);
+      many.set(changes, now -> !edits.isEmpty() && mayKeepLess(now, edits), dryRun, confirmation);
+      return;
+    }
     JsonNode now = present(client, name);
     if (!edits.isEmpty() && mayKeepLess(now, edits)) {
       String limit = limits.retention().isEmpty() ? "its new settings" : limits.retention();

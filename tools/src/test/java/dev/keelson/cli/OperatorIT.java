@@ -53,6 +53,24 @@ class OperatorIT {
   }
 
   @Test
+  void aPatternChangesManyStreamsAfterAPreview() {
+    keelson("stream create depot.1 --retention 1h").output();
+    keelson("stream create depot.2").output();
+    keelson("stream create depot-3").output();
+
+    assertThat(keelson("stream set depot.* --retention 1d --dry-run").output())
+        .containsPattern("depot.1 +no\ndepot.2 +yes\n\nThis would change 2 streams");
+    assertThat(keelson("stream set depot.* --retention 1d").err())
+        .contains("may delete messages in 1", "--yes");
+    assertThat(keelson("stream describe depot.2").output()).contains(" 7d\n");
+    assertThat(keelson("stream set depot.* --retention 1d --yes").output()).contains("Changed 2");
+    assertThat(keelson("stream describe depot.2").output()).contains(" 1d\n");
+    assertThat(keelson("stream describe depot-3").output()).contains(" 7d\n");
+    assertThat(keelson("stream set none* --retention 1d --yes").err())
+        .contains("no stream matches");
+  }
+
+  @Test
   void streamsAreMadeFilledReadAndDeleted() {
     assertThat(keelson("stream create scans --retention 2.5h --max-message-size 16K").output())
         .isEqualTo("Created scans, with 1 partition and 3 replicas.\n");

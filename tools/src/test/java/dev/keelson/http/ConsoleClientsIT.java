@@ -52,30 +52,28 @@ class ConsoleClientsIT {
   void aTruckIsDisconnectedItsBacklogGrowsAndItsSessionIsEnded() throws Exception {
     API.send("PUT", "/v1/streams/commands", Map.of("partitions", 2));
     MqttAsyncClient truck = subscribe("<truck>/7", "commands/truck-7");
-      tab.open(HOME, "clients?search=truck");
-      Locator row = tab.rows("client");
-      assertThat(row).containsText(Pattern.compile("<truck>/7.*MQTT.*node 2.*commands/truck-7"));
-      tab.photograph("clients");
+    tab.open(HOME, "clients?search=truck");
+    Locator row = tab.rows("client");
+    assertThat(row).containsText(Pattern.compile("<truck>/7.*MQTT.*node 2.*commands/truck-7"));
+    tab.photograph("clients");
 
-      tab.press("Disconnect");
-      tab.press("Close the connection");
-      assertThat(row).containsText("away");
-      assertThat(truck.isConnected()).isFalse();
-      publish("commands", 12);
-      assertThat(keelson("client", "list", "truck"))
-          .containsPattern("away .* 12 +commands/truck-7");
+    tab.press("Disconnect");
+    tab.press("Close the connection");
+    assertThat(row).containsText("away");
+    assertThat(truck.isConnected()).isFalse();
+    publish("commands", 12);
+    assertThat(keelson("client", "list", "truck")).containsPattern("away .* 12 +commands/truck-7");
 
-      assertThat(keelson("client", "end-session", "ANONYMOUS/<truck>/7", "--yes"))
-          .contains("Ended");
-      assertThat(page.locator(".empty")).hasText("There are none.");
-      var again = truck.connect(lasting());
-      again.waitForCompletion();
-      assertThat(again.getSessionPresent()).isFalse();
-      keelson("client", "end-session", "ANONYMOUS/<truck>/7", "--yes");
-      while (truck.isConnected()) {
-        Thread.sleep(50);
-      }
-      truck.close();
+    assertThat(keelson("client", "end-session", "ANONYMOUS/<truck>/7", "--yes")).contains("Ended");
+    assertThat(page.locator(".empty")).hasText("There are none.");
+    var again = truck.connect(lasting());
+    again.waitForCompletion();
+    assertThat(again.getSessionPresent()).isFalse();
+    keelson("client", "end-session", "ANONYMOUS/<truck>/7", "--yes");
+    while (truck.isConnected()) {
+      Thread.sleep(50);
+    }
+    truck.close();
     assertThat(keelson("audit")).contains("/v1/sessions/", "/v1/clients/", "<truck>/7");
   }
 

@@ -81,6 +81,22 @@ class ConsoleKeysIT {
     assertThat(page.locator(".empty")).containsText("No message was found");
   }
 
+  @Test
+  void aMessageIsPublishedByHandAndThenShown() throws IOException {
+    API.send("PUT", "/v1/streams/notes", Map.of("partitions", 3));
+    publish("notes", "p7", "earlier", 2);
+    tab.open(HOME, "streams/notes");
+
+    tab.press("Publish a message");
+    page.fill("dialog [name=key]", "p7");
+    page.fill("dialog [name=value]", "{\"at\": \"Łódź\"}");
+    tab.photograph("publish");
+    tab.press("Publish");
+
+    assertThat(values).hasText("{\"at\": \"Łódź\"}");
+    assertThat(page.locator("#messages .key")).hasText("p7");
+  }
+
   private static void publish(String stream, String key, @Nullable String value, int times)
       throws IOException {
     var message = new HashMap<String, @Nullable String>(Map.of("key", key));

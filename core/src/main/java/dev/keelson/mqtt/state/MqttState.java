@@ -240,7 +240,7 @@ public final class MqttState {
 
   /** {@code reader} finds the subscriptions in a session's contents. */
   public KeptSessions sessions(Function<ByteBuffer, Subscriptions> reader) {
-    return new SessionDesk(loops, this, PARTITIONS, leaders, reader);
+    return new SessionDesk(loops, () -> topic.partitionIds().size(), this::hold, PATIENCE_NANOS, leaders, reader);
   }
 
   /** The sessions with a narrowed subscription, in the partitions that are led here. */

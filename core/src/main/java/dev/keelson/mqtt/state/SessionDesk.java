@@ -1,5 +1,8 @@
 package dev.keelson.mqtt.state;
 
+import java.util.function.IntSupplier;
+import java.util.function.BiFunction;
+import java.util.concurrent.Executor;
 import dev.keelson.coordinator.CoordinatorHost;
 import dev.keelson.door.Subscriptions;
 import dev.keelson.loop.Loop;
@@ -13,15 +16,16 @@ import org.agrona.collections.MutableBoolean;
 /** {@code reader} finds the subscriptions in a session's contents. */
 record SessionDesk(
     Loops loops,
-    MqttState state,
-    int partitionsIfAny,
+    IntSupplier partitionCount,
+    BiFunction<SessionName, Executor, SessionHold> holds,
+    long patienceNanos,
     CoordinatorHost<StateLeader> leaders,
     Function<ByteBuffer, Subscriptions> reader)
     implements KeptSessions {
 
   @Override
   public int partitions() {
-    return state.exists() ? partitionsIfAny : 0;
+    return partitionCount.getAsInt();
   }
 
   @Override
@@ -33,7 +37,7 @@ record SessionDesk(
   public void end(SessionName name, Consumer<Boolean> done) {
     Loop home = loops.current();
     var clean = new SessionTerms(true, 0, null);
-    SessionHold hold = state.hold(name, home);
+    SessionHold hold = holds.apply(name, home);
     var hasEnded = new MutableBoolean();
     Consumer<Boolean> leave =
         isDone -> {
@@ -43,7 +47,7 @@ record SessionDesk(
             done.accept(isDone);
           }
         };
-    home.schedule(MqttState.PATIENCE_NANOS, () -> leave.accept(false));
+    home.schedule(patienceNanos, () -> leave.accept(false));
     hold.claim(clean, () -> false, reply -> leave.accept(reply instanceof StateReply.Granted));
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.http.network;
 
+import dev.keelson.socket.ClientAddress;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.door.ClientSession;
 import dev.keelson.door.ConnectedClient.Protocol;
@@ -348,7 +349,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   }
 
   private void list(String user) {
-    session.client().list(Protocol.HTTP, user, "", channel.remoteAddress(), socket::abort);
+    session.client().list(Protocol.HTTP, user, "", ClientAddress.of(channel), socket::abort);
   }
 
   private void moveToShard(HttpAuthorizer.Admitted user) {

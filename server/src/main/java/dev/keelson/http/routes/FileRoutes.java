@@ -24,7 +24,7 @@ public final class FileRoutes {
           access.js api.js charts.js console.js dom.js format.js group.js groups.js health.js map.js
           messages.js nodes.js overview.js pages.js partitions.js reader.js settings.js stream.js
           streams.js timeline.js widgets.js
-          clients.js keys.js message-list.js traffic.js
+          clients.js keys.js message-list.js publish.js traffic.js
           """
               .strip()
               .split("\\s+"));

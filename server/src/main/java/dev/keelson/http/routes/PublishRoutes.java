@@ -26,6 +26,7 @@ import java.util.concurrent.Executor;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishing for devices: one message as the body, or a batch as JSON. It takes them through the
@@ -37,6 +38,8 @@ public final class PublishRoutes {
 
   /** Parsing costs much more for each byte than copying does. */
   private static final int INLINE_JSON_BYTES = 8 << 10;
+
+  private static final String TRACE = "traceparent";
 
   private interface BodyFormat {
     List<SimpleRecord> messagesIn(byte[] body);
@@ -68,10 +71,24 @@ public final class PublishRoutes {
     String time = request.parameter("timestamp");
     long timeMillis = time == null ? exchange.loop().wallMillis() : BatchBodyParser.timestamp(time);
     List<String> given = request.query().getOrDefault("header", List.of());
-    var headers = new Header[given.size()];
-    Arrays.setAll(headers, i -> headerOf(given.get(i)));
+    String trace = traceOf(request, given);
+    var headers = new Header[given.size() + (trace == null ? 0 : 1)];
+    Arrays.setAll(headers, i -> headerOf(i < given.size() ? given.get(i) : TRACE + ":" + trace));
     new Publish(exchange, body -> List.of(new SimpleRecord(timeMillis, key, body, headers)), false)
         .start();
+  }
+
+  /**
+   * The request's W3C trace context. Each attempt has another, so it is not added to a numbered
+   * message, whose retry must have the same headers.
+   */
+  private static @Nullable String traceOf(Request request, List<String> given) {
+    String trace = request.headers().get(TRACE);
+    return trace == null
+            || request.header("Sequence") != null
+            || given.stream().anyMatch(each -> each.startsWith(TRACE + ":"))
+        ? null
+        : trace;
   }
 
   /** {@code parameter} has one character for each byte. */

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.socket.ClientAddress;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Requester;
 import dev.keelson.kafka.dialect.Dialect;
@@ -67,8 +68,8 @@ public final class ClientContext {
     return isSignedIn() ? user : Quotas.ANONYMOUS;
   }
 
-  SocketAddress address() {
-    return channel.remoteAddress();
+  String address() {
+    return ClientAddress.of(channel);
   }
 
   public void signIn(String user) {

@@ -3,6 +3,7 @@ package dev.keelson.mqtt.listener;
 import static dev.keelson.mqtt.listener.BadPacketException.require;
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.socket.ClientAddress;
 import dev.keelson.door.ReservationPool;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -321,8 +322,8 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   }
 
   @Override
-  public SocketAddress address() {
-    return channel.remoteAddress();
+  public String address() {
+    return ClientAddress.of(channel);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.BeforeEach;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -19,9 +20,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ActivityRoutesTest {
-  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans").withStream("idle");
+  private final Simulation cluster = Simulation.ofNodes(3);
   private final SimHttp http = new SimHttp(cluster);
   private final SimHttpClient operator = signIn(1, "operator");
+
+  @BeforeEach
+  void createStreams() {
+    cluster.awaitReady().withStream("scans").withStream("idle");
+  }
 
   @Test
   void ratesAreAddedUpForEachStreamAndUserAndFallWhenTheyEnd() {

@@ -6,6 +6,7 @@ import { number } from './format.js';
 import { KeyFinder } from './keys.js';
 import { MessageBrowser } from './messages.js';
 import { StreamPartitions, streamBadge } from './partitions.js';
+import { publish } from './publish.js';
 import { StreamSettings } from './settings.js';
 import { offsetsIn, sizeOf } from './streams.js';
 import { figures, link, loaded, pageTitle, tabLinks } from './widgets.js';
@@ -41,6 +42,7 @@ export function streamPage(name, wantedTab, query) {
       pageTitle('streams', 'Streams', name, stream.value && [
         streamBadge(stream.value),
         figures([['Partitions', number(stream.value.partitions.length)], ['Offsets', offsetsIn(stream.value)], ['Size', sizeOf(stream.value)]]),
+        !stream.value.internal && h('button', { onclick: () => publish(name) }, 'Publish a message'),
       ]),
       h('nav', { class: 'tabs', 'aria-label': 'This stream' },
         tabLinks(Object.entries(TABS).map(([each, label]) => [label, link(['streams', name, each]), each === current]))),

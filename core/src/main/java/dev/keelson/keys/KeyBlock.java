@@ -14,7 +14,7 @@ import org.agrona.collections.LongArrayList;
  * <p>Reads are paced by their bytes, so the filter also tells, less surely, in which of the block's
  * <i>parts</i> a key is.
  */
-final class Block {
+final class KeyBlock {
   /** One block in 5,000 is then read in vain, and one part in 20 of a block that has the key. */
   private static final int BITS_PER_KEY = 24;
 
@@ -74,7 +74,7 @@ final class Block {
     }
 
     /** A batch must have ended. */
-    Block build(long fromOffset) {
+    KeyBlock build(long fromOffset) {
       Arrays.sort(entries, 0, messages);
       int distinct = 0;
       for (int i = 0; i < messages; i++) {
@@ -82,7 +82,7 @@ final class Block {
           entries[distinct++] = entries[i];
         }
       }
-      var block = new Block(fromOffset, this, distinct);
+      var block = new KeyBlock(fromOffset, this, distinct);
       for (int i = 0; i < distinct; i++) {
         int hash = (int) (entries[i] >> Integer.SIZE);
         block.set(hash, 0, BLOCK_PROBES);
@@ -92,7 +92,7 @@ final class Block {
     }
   }
 
-  private Block(long fromOffset, Builder built, int entries) {
+  private KeyBlock(long fromOffset, Builder built, int entries) {
     this.fromOffset = fromOffset;
     partEnds = built.partEnds.toLongArray();
     partBytes = built.partBytes.toIntArray();
