@@ -1,7 +1,5 @@
 package dev.keelson.door;
 
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +49,7 @@ public final class ConnectedClient {
 
   /** Lists the client once it has signed in, and again whenever it turns into another user. */
   public void list(
-      Protocol protocol,
-      String name,
-      String clientId,
-      String address,
-      Connection connection) {
+      Protocol protocol, String name, String clientId, String address, Connection connection) {
     if (!isClosed) {
       user = name;
       all.onListed(this, new Listing(protocol, name, clientId, address, connection), counts());

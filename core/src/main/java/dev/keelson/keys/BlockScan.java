@@ -13,8 +13,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for a key in the batches of one read, and makes their {@link KeyBlock}. Batches are unpacked a
- * message at a time: once to hash the keys, and again only if a hash matched.
+ * Looks for a key in the batches of one read, and makes their {@link KeyBlock}. Batches are
+ * unpacked a message at a time: once to hash the keys, and again only if a hash matched.
  *
  * <p>It runs on a scanner's thread, and shares nothing with the loop until it has ended.
  */

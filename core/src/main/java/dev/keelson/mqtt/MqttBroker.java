@@ -17,6 +17,7 @@ import dev.keelson.mqtt.publish.StreamCreator;
 import dev.keelson.mqtt.publish.Wills;
 import dev.keelson.mqtt.state.KeptSessions;
 import dev.keelson.mqtt.state.MqttState;
+import dev.keelson.mqtt.state.SessionDesk;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.transport.PeerRpc;
@@ -114,7 +115,7 @@ public final class MqttBroker {
   }
 
   public KeptSessions sessions() {
-    return state.sessions(SavedSubscriptions::describe);
+    return new SessionDesk(parts.control().loops(), state, SavedSubscriptions::describe);
   }
 
   public MqttState state() {

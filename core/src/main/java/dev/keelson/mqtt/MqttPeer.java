@@ -2,10 +2,8 @@ package dev.keelson.mqtt;
 
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.ReasonCode;
-import java.net.SocketAddress;
 import java.util.List;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /** The client at the other end of a connection. Its listener turns these calls into packets. */
 public interface MqttPeer extends Executor {

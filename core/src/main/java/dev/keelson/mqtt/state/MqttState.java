@@ -10,7 +10,6 @@ import dev.keelson.coordinator.CoordinatorHost;
 import dev.keelson.coordinator.CoordinatorRuntime;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.coordinator.StateTopic;
-import dev.keelson.door.Subscriptions;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
@@ -238,9 +237,12 @@ public final class MqttState {
         () -> to.call(request, patienceNanos, reply -> home.execute(() -> done.accept(reply))));
   }
 
-  /** {@code reader} finds the subscriptions in a session's contents. */
-  public KeptSessions sessions(Function<ByteBuffer, Subscriptions> reader) {
-    return new SessionDesk(loops, () -> topic.partitionIds().size(), this::hold, PATIENCE_NANOS, leaders, reader);
+  int partitions() {
+    return topic.partitionIds().size();
+  }
+
+  CoordinatorHost<StateLeader> leaders() {
+    return leaders;
   }
 
   /** The sessions with a narrowed subscription, in the partitions that are led here. */

@@ -1,9 +1,5 @@
 package dev.keelson.mqtt.state;
 
-import java.util.function.IntSupplier;
-import java.util.function.BiFunction;
-import java.util.concurrent.Executor;
-import dev.keelson.coordinator.CoordinatorHost;
 import dev.keelson.door.Subscriptions;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
@@ -14,30 +10,24 @@ import java.util.function.Supplier;
 import org.agrona.collections.MutableBoolean;
 
 /** {@code reader} finds the subscriptions in a session's contents. */
-record SessionDesk(
-    Loops loops,
-    IntSupplier partitionCount,
-    BiFunction<SessionName, Executor, SessionHold> holds,
-    long patienceNanos,
-    CoordinatorHost<StateLeader> leaders,
-    Function<ByteBuffer, Subscriptions> reader)
+public record SessionDesk(Loops loops, MqttState state, Function<ByteBuffer, Subscriptions> reader)
     implements KeptSessions {
 
   @Override
   public int partitions() {
-    return partitionCount.getAsInt();
+    return state.partitions();
   }
 
   @Override
   public int survey(Supplier<Visitor> visitors) {
-    return leaders.visit(leader -> leader.show(visitors.get(), reader));
+    return state.leaders().visit(leader -> leader.show(visitors.get(), reader));
   }
 
   @Override
   public void end(SessionName name, Consumer<Boolean> done) {
     Loop home = loops.current();
     var clean = new SessionTerms(true, 0, null);
-    SessionHold hold = holds.apply(name, home);
+    SessionHold hold = state.hold(name, home);
     var hasEnded = new MutableBoolean();
     Consumer<Boolean> leave =
         isDone -> {
@@ -47,7 +37,7 @@ record SessionDesk(
             done.accept(isDone);
           }
         };
-    home.schedule(patienceNanos, () -> leave.accept(false));
+    home.schedule(MqttState.PATIENCE_NANOS, () -> leave.accept(false));
     hold.claim(clean, () -> false, reply -> leave.accept(reply instanceof StateReply.Granted));
   }
 }

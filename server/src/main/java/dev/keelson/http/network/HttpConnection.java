@@ -1,6 +1,5 @@
 package dev.keelson.http.network;
 
-import dev.keelson.socket.ClientAddress;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.door.ClientSession;
 import dev.keelson.door.ConnectedClient.Protocol;
@@ -12,6 +11,7 @@ import dev.keelson.loop.PerLoop;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.WaitingLine;
 import dev.keelson.quota.LargePublishPacer;
+import dev.keelson.socket.ClientAddress;
 import dev.keelson.socket.ClientProbe;
 import dev.keelson.socket.CloseLog;
 import dev.keelson.socket.LoopSocket;

@@ -1,18 +1,17 @@
 package dev.keelson.kafka.network;
 
-import dev.keelson.socket.ClientAddress;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Requester;
 import dev.keelson.kafka.dialect.Dialect;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.loop.Loop;
 import dev.keelson.quota.Quotas;
+import dev.keelson.socket.ClientAddress;
 import dev.keelson.socket.TcpState;
 import dev.keelson.transaction.ProducerConnection;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;

@@ -41,7 +41,7 @@ export function clientsPage(query) {
     ...rateColumns(client => client.perSecond),
     { title: 'Subscriptions', kind: 'name wide', cell: filtersOf },
     { title: 'Backlog', kind: 'number', hint: 'Messages that it has yet to pass in their streams, whether or not they match', cell: ({ backlog }) => backlog !== null && number(backlog) },
-    { title: '', kind: 'actions', cell: actions },
+    { title: '', cell: client => h('div', { class: 'actions' }, actions(client)) },
   ];
   return {
     title: 'Clients',
