@@ -12,7 +12,8 @@ import dev.keelson.loop.Nanos;
  *     checkpoints are cheap
  * @param reserveBytes the free space below which the disk counts as full
  * @param flushIntervalNanos the longest that entries wait to be flushed to segments, in a store of
- *     under 10,000 logs. The other background work is timed in multiples of it.
+ *     under 10,000 logs, of which few grow slowly. The other background work is timed in multiples
+ *     of it.
  */
 public record StoreSettings(
     int nodeId,

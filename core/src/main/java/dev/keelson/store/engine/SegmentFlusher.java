@@ -34,6 +34,15 @@ final class SegmentFlusher implements ShardFlusher.Pace, Checkpointer.Flusher {
    */
   private static final int LOGS_PER_INTERVAL = 10_000;
 
+  /**
+   * A block of one event shrinks to 0.8 of it, and one of sixteen to 0.3. So while many logs grow
+   * slowly, the timer skips up to so many intervals. See journal/store-packing.md.
+   */
+  private static final int MAX_INTERVALS_FOR_BLOCKS = 7;
+
+  /** Fewer slow logs take too little room to matter. */
+  private static final int MANY_LOGS = 32;
+
   private final Loop loop;
   private final StoreSettings settings;
   private final Disk disk;
@@ -50,6 +59,8 @@ final class SegmentFlusher implements ShardFlusher.Pace, Checkpointer.Flusher {
   private boolean wasComplete;
   private int visitedLogs;
   private int intervalsToSkip;
+  private int intervalsForBlocks;
+  private int writtenLogs;
   private long startedAtNanos;
   private long targetPosition;
 
@@ -171,11 +182,16 @@ final class SegmentFlusher implements ShardFlusher.Pace, Checkpointer.Flusher {
 
   /** Only a flush notes that the disk has filled, and that must not wait. */
   private void onInterval() {
-    if (intervalsToSkip == 0 || space.isFull()) {
+    boolean waitsForBlocks =
+        intervalsForBlocks-- > 0
+            && !space.isNearlyFull()
+            && wal.durable().position() - flushedPosition
+                < (long) writtenLogs * settings.blockBytes();
+    if ((intervalsToSkip == 0 && !waitsForBlocks) || space.isFull()) {
       flush();
       return;
     }
-    intervalsToSkip--;
+    intervalsToSkip = Math.max(0, intervalsToSkip - 1);
     space.peek(
         isFull -> {
           if (isFull) {
@@ -277,6 +293,9 @@ final class SegmentFlusher implements ShardFlusher.Pace, Checkpointer.Flusher {
     wasComplete = results.stream().allMatch(ShardFlusher.Result::isComplete);
     visitedLogs = results.stream().mapToInt(ShardFlusher.Result::visitedLogs).sum();
     intervalsToSkip = wasComplete ? visitedLogs / LOGS_PER_INTERVAL : 0;
+    writtenLogs = results.stream().mapToInt(each -> each.written().size()).sum();
+    boolean mayWait = wasComplete && results.stream().allMatch(ShardFlusher.Result::mayWait);
+    intervalsForBlocks = mayWait && writtenLogs >= MANY_LOGS ? MAX_INTERVALS_FOR_BLOCKS : 0;
     if (wasComplete) {
       release();
     } else {

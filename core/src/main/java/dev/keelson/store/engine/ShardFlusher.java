@@ -49,9 +49,15 @@ final class ShardFlusher {
   /**
    * @param entryBytes how much was written, before any packing
    * @param isComplete false if the disk had no room for some of the entries
+   * @param mayWait whether larger blocks would shrink better, and no log's limits would show a
+   *     delay
    */
   record Result(
-      List<Segment.Growth> written, long entryBytes, boolean isComplete, int visitedLogs) {}
+      List<Segment.Growth> written,
+      long entryBytes,
+      boolean isComplete,
+      int visitedLogs,
+      boolean mayWait) {}
 
   /** Entries of one log on their way to the end of {@code segment}. */
   private record Write(
@@ -131,6 +137,7 @@ final class ShardFlusher {
     private final Map<DiskLog, LogChanges<DiskLog>.CapturedTail> captured;
     private final List<Segment.Growth> written = new ArrayList<>();
     private long entryBytes;
+    private boolean mayWait = contents.packing() != null;
 
     /**
      * What logs hold for which there was no inode. While that is little it waits on the heap and in
@@ -166,7 +173,8 @@ final class ShardFlusher {
           || !space.claim(writes.stream().mapToLong(this::diskBytes).sum())) {
         boolean isComplete = writes.isEmpty() && bytesWithoutFiles <= heapShareBytes();
         done.accept(
-            new Result(written, entryBytes, isComplete, contents.changes().awakeLogs().size()));
+            new Result(
+                written, entryBytes, isComplete, contents.changes().awakeLogs().size(), mayWait));
       } else {
         writes.forEach(write -> write.state().beginFlush());
         long nowMillis = contents.serviceMillis();
@@ -195,6 +203,7 @@ final class ShardFlusher {
           && visits-- > 0) {
         DiskLog log = left.remove();
         LogState state = log.state();
+        mayWait &= !log.retention().hasShortLimit();
         Tail tail = state.tail();
         long first = state.flushedIndex() + 1;
         long last = flushableIndex(log);

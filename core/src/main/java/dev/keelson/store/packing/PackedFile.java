@@ -21,6 +21,8 @@ public final class PackedFile implements Source {
   private final Source patch;
   private final long hint;
   private final BlockPlaces places = new BlockPlaces();
+  private long expectedEnd;
+  private double fileShare = 1;
   private @Nullable Stretch current;
   private @Nullable ByteBuffer content;
   private byte[] unpacked = new byte[0];
@@ -42,6 +44,16 @@ public final class PackedFile implements Source {
     Stretch last = finder.find(Long.MAX_VALUE, BlockPlaces.UNKNOWN);
     requireNoReadError(finder);
     return last.filePosition() == 0 ? -1 : last.position() + fileBytes - last.filePosition();
+  }
+
+  /**
+   * Says how far reads will go, so that few operations fetch it all.
+   *
+   * @param share about how many bytes the file has for each of the content
+   */
+  public void expect(long endPosition, double share) {
+    expectedEnd = endPosition;
+    fileShare = share;
   }
 
   /**
@@ -82,9 +94,9 @@ public final class PackedFile implements Source {
     if (last != null && position >= last.position() && position < last.end()) {
       return last;
     }
+    finder.readAhead((long) (fileShare * (double) Math.max(wantedBytes, expectedEnd - position)));
     Stretch next;
     if (last instanceof Block block && position >= block.end()) {
-      finder.readAhead((long) wantedBytes * block.fileBytes() / block.bytes());
       next = finder.findAfter(block, position);
     } else {
       next = finder.find(position, last == null ? hint : last.fileEnd());

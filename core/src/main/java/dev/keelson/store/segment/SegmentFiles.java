@@ -77,6 +77,7 @@ public final class SegmentFiles {
     long readAhead = Math.min(chunkBytes / 2, (long) strideBytes + Math.max(0, maxBytes));
     Point from = index.seek(target::isAtOrAfter);
     try (var scanner = new SegmentScanner(disk, segment, from, index.hint(), (int) readAhead)) {
+      scanner.expectAbout(strideBytes + settings.blockBytes() + Math.max(0, maxBytes) * 9L / 8);
       while (entries.isEmpty()
           || (bytes < maxBytes
               && bytes + scanner.peekLength() - EntryBody.HEADER_BYTES <= maxBytes)) {
@@ -145,7 +146,7 @@ public final class SegmentFiles {
    */
   public Checked visit(Segment segment, Point from, long bytes, Predicate<Entry> visitor)
       throws IOException {
-    try (SegmentScanner scanner = scanFrom(segment, from)) {
+    try (SegmentScanner scanner = scanFrom(segment, from, bytes)) {
       ByteBuffer body;
       while (scanner.at().position() - from.position() < bytes && (body = scanner.next()) != null) {
         if (!visitor.test(EntryBody.decode(body))) {
@@ -226,7 +227,7 @@ public final class SegmentFiles {
   public Checked check(Segment segment, Point from, long bytes, boolean hasRoom)
       throws IOException {
     SegmentIndex index = index(segment);
-    try (SegmentScanner scanner = scanFrom(segment, from)) {
+    try (SegmentScanner scanner = scanFrom(segment, from, bytes)) {
       Point before = from;
       while (before.position() - from.position() < bytes && scanner.next() != null) {
         index.pass(before, scanner.at());
@@ -313,8 +314,11 @@ public final class SegmentFiles {
     return scanner;
   }
 
-  private SegmentScanner scanFrom(Segment segment, Point from) {
-    return new SegmentScanner(disk, segment, from, index(segment).hintFor(from), chunkBytes / 2);
+  private SegmentScanner scanFrom(Segment segment, Point from, long bytes) {
+    var scanner =
+        new SegmentScanner(disk, segment, from, index(segment).hintFor(from), chunkBytes / 2);
+    scanner.expectAbout(settings.blockBytes() + bytes);
+    return scanner;
   }
 
   private SegmentIndex index(Segment segment) {

@@ -25,6 +25,9 @@ final class SegmentIndex {
   /** Scanning the little that lies before this slot costs less than keeping a second file. */
   private static final int FIRST_SLOT = 7;
 
+  /** A search reads about a page at once, since each read can cost a volume an operation. */
+  private static final int SLOTS_PER_READ = 128;
+
   private final Disk disk;
   private final Segment segment;
   private final int strideBytes;
@@ -34,6 +37,8 @@ final class SegmentIndex {
   private long firstPassedSlot;
   private boolean damaged;
   private long hint;
+  private ByteBuffer page = ByteBuffer.allocate(0);
+  private int pageSlot = -1;
 
   SegmentIndex(Disk disk, Segment segment, int strideBytes) {
     this.disk = disk;
@@ -66,6 +71,7 @@ final class SegmentIndex {
   Point seek(Predicate<Point> early) {
     Point[] best = {segment.start()};
     hint = 0;
+    pageSlot = -1;
     int slots = (int) ((segment.bytes() - 1) / strideBytes);
     if (slots <= FIRST_SLOT) {
       return best[0];
@@ -77,7 +83,7 @@ final class SegmentIndex {
             if (slot < FIRST_SLOT || (slot + 1L) * strideBytes < segment.start().position()) {
               return true;
             }
-            ByteBuffer bytes = read(file, slot, 1);
+            ByteBuffer bytes = slotAt(file, slot, slots);
             Point point = parse(bytes);
             damaged |= point == null;
             if (point == null || !early.test(point)) {
@@ -102,6 +108,16 @@ final class SegmentIndex {
       damaged = true;
     }
     return best[0];
+  }
+
+  private ByteBuffer slotAt(Disk.File file, int slot, int slots) {
+    int first = slot - slot % SLOTS_PER_READ;
+    if (first != pageSlot) {
+      page = read(file, first, Math.min(SLOTS_PER_READ, slots - first));
+      pageSlot = first;
+    }
+    int at = Math.min(page.limit(), (slot - first) * slotBytes);
+    return page.slice(at, Math.min(slotBytes, page.limit() - at));
   }
 
   private long hintIn(ByteBuffer slots, int at) {

@@ -38,6 +38,14 @@ final class SegmentScanner implements Closeable {
     this.at = from;
   }
 
+  /** Says about how much will be taken in all. A packed segment is read ahead by that. */
+  void expectAbout(long bytes) {
+    PackedFile packed = contents.packed();
+    if (packed != null) {
+      packed.expect(at.position() + bytes, segment.fileBytes() / (double) segment.bytes());
+    }
+  }
+
   /** Of the blocks that it has passed. */
   BlockPlaces places() {
     return contents.places();

@@ -10,6 +10,7 @@ import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Read;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.SimDisk;
 import dev.keelson.store.disk.SimDisk.Kind;
 import dev.keelson.store.segment.SetAsideFile;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,6 +118,24 @@ class PackedSegmentTest {
 
     assertThat(log.diskBytes() - noiseBytes).isLessThan(COUNT * 120L);
     assertThat(rig.readAll(log)).isEqualTo(saved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void manySlowLogsAreFlushedLessOftenUnlessOneHasAShortLimit(boolean hasShortLimit) {
+    rig.settings = SimDisk.settings(1, 16 << 20);
+    rig.cutPowerAndStart();
+    rig.startPacking();
+    List<StoredLog> logs = LongStream.range(0, 40).mapToObj(rig::newLog).toList();
+    logs.getFirst().retain(hasShortLimit ? 60_000 : -1, -1);
+
+    for (int interval = 0; interval < 25; interval++) {
+      logs.forEach(log -> rig.save(log, 1));
+      rig.runMillis(100);
+    }
+
+    long bytesEach = rig.disk.bytesIn(Kind.SEGMENT) / logs.size() / 25;
+    assertThat(bytesEach).isBetween(hasShortLimit ? 60L : 10L, hasShortLimit ? 120L : 40L);
   }
 
   @Test
