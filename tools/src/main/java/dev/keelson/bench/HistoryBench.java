@@ -47,7 +47,8 @@ public final class HistoryBench {
       int rate,
       int seconds,
       int consumers,
-      int delayMillis) {}
+      int delayMillis,
+      Workload.Sizes sizes) {}
 
   private record Moved(long bytes, Instant from, Instant to) {}
 
@@ -79,7 +80,7 @@ public final class HistoryBench {
           "history_mb=" + segmentBytes(cluster.node(1)) / 1_000_000,
           beside(topics, plan.rate, Math.min(plan.seconds, 5), "calm", none),
           beside(topics, plan.rate, Math.min(plan.seconds, 10), "replay", this::replay),
-          beside(topics, plan.rate, plan.seconds, "refill", (_, end) -> refill(end)));
+          beside(topics, plan.rate, plan.seconds, "refill", this::refill));
     } catch (ExecutionException e) {
       throw new IOException(String.valueOf(e.getCause()), e);
     }
@@ -122,7 +123,7 @@ public final class HistoryBench {
             0.6,
             WARMUP_SECONDS,
             seconds,
-            Workload.Sizes.USUAL,
+            plan.sizes,
             Workload.Bursts.NONE);
     var readers = new Consumers(1, null, null, false);
     return new Job(
@@ -214,10 +215,12 @@ public final class HistoryBench {
     return bytes;
   }
 
-  /** From when the node listens until its segments are as large as they were. */
-  private Moved refill(Instant end) throws IOException, InterruptedException {
+  /** From when the node listens until its segments are as large as they were. It counts the messages' own bytes, however the segments are packed. */
+  private Moved refill(List<Target> streams, Instant end) throws IOException, InterruptedException {
     LocalNode node = cluster.node(3);
     long hadBytes = segmentBytes(node);
+    long messages = streams.stream().mapToLong(Target::startOffset).sum();
+    double unpacked = (double) messages * plan.sizes.meanBytes() / (double) hadBytes;
     node.stop();
     node.wipe();
     node.start();
@@ -230,7 +233,7 @@ public final class HistoryBench {
     while (segmentBytes(node) < hadBytes && Instant.now().isBefore(end)) {
       Thread.sleep(100);
     }
-    return new Moved(segmentBytes(node) - firstBytes, from, Instant.now());
+    return new Moved((long) (unpacked * (double) (segmentBytes(node) - firstBytes)), from, Instant.now());
   }
 
   private static long segmentBytes(LocalNode node) throws IOException {

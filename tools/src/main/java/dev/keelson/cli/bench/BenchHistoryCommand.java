@@ -1,5 +1,6 @@
 package dev.keelson.cli.bench;
 
+import dev.keelson.bench.result.Workload.Sizes;
 import dev.keelson.bench.HistoryBench;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.local.LocalCluster;
@@ -46,6 +47,9 @@ final class BenchHistoryCommand implements Callable<Integer> {
       description = "Added each way to the links of the node that is refilled (default: 0).")
   int delayMillis;
 
+  @Option(names = "--json-events", description = "Send events that compress, instead of noise.")
+  boolean jsonEvents;
+
   @Mixin ThreeNodes nodes = new ThreeNodes();
 
   @Override
@@ -55,7 +59,7 @@ final class BenchHistoryCommand implements Callable<Integer> {
       throw new CommandFailure("every number but --delay and --fsync must be above zero.");
     }
     var plan =
-        new HistoryBench.Plan(streams, gigabytes, fillRate, rate, seconds, consumers, delayMillis);
+        new HistoryBench.Plan(streams, gigabytes, fillRate, rate, seconds, consumers, delayMillis, jsonEvents ? Sizes.JSON_EVENTS : Sizes.USUAL);
     try (LocalCluster cluster = nodes.start()) {
       var bench = new HistoryBench(cluster, plan, spec.commandLine().getErr()::println);
       spec.commandLine().getOut().println(bench.run());
