@@ -16,6 +16,10 @@ final class BlockFinder {
   private final FileStamp stamp;
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowPosition;
+
+  /** A block that has been checked since the window was last filled. */
+  private @Nullable Block inWindow;
+
   private int readAheadBytes = LEAST_READ_BYTES;
   private boolean lastReadFailed;
   private @Nullable IOException readError;
@@ -68,7 +72,7 @@ final class BlockFinder {
     Block best = null;
     long low = 0;
     long high = fileBytes;
-    while (high - low > SEARCH_BYTES) {
+    while (high - low > LEAST_READ_BYTES) {
       long middle = (low + high) / 2;
       Block found = firstBetween(middle, high);
       if (found == null || found.position() > position) {
@@ -116,15 +120,23 @@ final class BlockFinder {
         load(at, Block.HEADER_BYTES)
             ? Block.claimedBy(window, (int) (at - windowPosition), at, stamp)
             : null;
-    return block != null
-            && load(at, block.fileBytes())
-            && block.isSound(window, (int) (at - windowPosition), stamp)
-        ? block
-        : null;
+    inWindow =
+        block != null
+                && load(at, block.fileBytes())
+                && block.isSound(window, (int) (at - windowPosition), stamp)
+            ? block
+            : null;
+    return inWindow;
   }
 
-  /** The stored bytes of the block that was found last. They are valid until the next search. */
-  ByteBuffer storedBytesOf(Block block) {
+  /**
+   * The block's stored bytes, which are valid until the next call; null if they cannot be read. The
+   * search may have moved on since it checked them, so the block is then checked again.
+   */
+  @Nullable ByteBuffer storedBytesOf(Block block) {
+    if (!block.equals(inWindow) && !block.equals(blockAt(block.filePosition()))) {
+      return null;
+    }
     int at = (int) (block.filePosition() - windowPosition);
     return window.slice(at + Block.HEADER_BYTES, block.storedBytes());
   }
@@ -146,6 +158,7 @@ final class BlockFinder {
                 fileBytes - at, Math.max(bytes + Block.HEADER_BYTES, keptBytes + readAheadBytes));
     window = wanted > window.capacity() ? ByteBuffer.allocate(wanted) : window;
     windowPosition = at;
+    inWindow = null;
     try {
       file.read(window.clear().limit(wanted).put(kept), at + keptBytes);
     } catch (IOException e) {

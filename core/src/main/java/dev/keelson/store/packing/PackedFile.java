@@ -99,7 +99,12 @@ public final class PackedFile implements Source {
     if (last instanceof Block block && position >= block.end()) {
       next = finder.findAfter(block, position);
     } else {
-      next = finder.find(position, last == null ? hint : last.fileEnd());
+      next =
+          finder.find(
+              position,
+              last == null
+                  ? hint
+                  : position < last.position() ? places.before(position) : last.fileEnd());
     }
     content = next instanceof Block block ? unpack(block) : null;
     current = next;
@@ -109,7 +114,7 @@ public final class PackedFile implements Source {
   private @Nullable ByteBuffer unpack(Block block) {
     places.add(block);
     ByteBuffer stored = finder.storedBytesOf(block);
-    if (block.storedBytes() == block.bytes()) {
+    if (stored == null || block.storedBytes() == block.bytes()) {
       return stored;
     } else if (unpacked.length < block.bytes()) {
       unpacked = new byte[Math.min(Block.MAX_BYTES, block.bytes() + block.bytes() / 8)];

@@ -41,6 +41,31 @@ public class PackedFileFuzzTest {
     }
   }
 
+  @Test
+  void largeFileIsReadAtAnyPositionWithAnyHint() throws IOException {
+    var random = new SplittableRandom(1);
+    byte[] content = new byte[4 << 20];
+    for (int i = 0; i < content.length; i++) {
+      content[i] = (byte) random.nextInt(i / 500_000 % 2 == 0 ? 8 : 256);
+    }
+    try (Disk.File file = new SimDisk(new SimLoop(new Scheduler(1))).openOrCreate("packed")) {
+      var writer = new BlockWriter(file, STAMP, 0, 16 << 10, ByteBuffer.allocate(512 << 10), 0);
+      writer.add(ByteBuffer.wrap(content), 0, true);
+      writer.flush();
+
+      for (int round = 0; round < 100; round++) {
+        long hint = random.nextLong(-1, writer.fileEnd());
+        var packed = new PackedFile(file::read, writer.fileEnd(), STAMP, hint, Source.EMPTY);
+        for (int reads = 0; reads < 3; reads++) {
+          var read = ByteBuffer.allocate(random.nextInt(1, 200_000));
+          int at = random.nextInt(content.length - read.limit());
+          packed.read(read, at);
+          assertThat(read.flip()).isEqualTo(ByteBuffer.wrap(content, at, read.limit()));
+        }
+      }
+    }
+  }
+
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
     ByteBuffer edits = ByteBuffer.wrap(input);
     boolean forges = edits.hasRemaining() && (edits.get() & 1) == 0;
