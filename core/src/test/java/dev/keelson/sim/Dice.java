@@ -45,10 +45,10 @@ public final class Dice {
     return bytes;
   }
 
-  /** Makes the end of a third of random arrays repeat itself, so that some blocks shrink. */
+  /** Makes the end of two thirds of random arrays repeat itself, so that some blocks shrink. */
   public static byte[] sometimesCompressible(byte[] random) {
-    if (random.length > 0 && random[0] % 3 == 0) {
-      Arrays.fill(random, random.length / 4, random.length, random[0]);
+    if (random.length > 0 && random[0] % 3 != 0) {
+      Arrays.fill(random, random.length / 8, random.length, random[0]);
     }
     return random;
   }

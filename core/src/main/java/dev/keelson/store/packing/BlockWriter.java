@@ -7,7 +7,14 @@ import java.nio.ByteBuffer;
 /** Writes blocks one after another. A block that does not shrink is stored as it is. */
 public final class BlockWriter {
   /** Once a block's worth has failed to shrink, only one in so many is tried. */
-  private static final int BLOCKS_PER_TRY = 32;
+  private static final int BLOCKS_PER_TRY = 64;
+
+  /**
+   * A block must shrink to half, unless it is this many times smaller than a whole one. Large
+   * blocks are a busy node's, and random letters would cost it a fifth of its CPU to save a third
+   * of the bytes.
+   */
+  private static final int SMALL_BLOCKS_PER_BLOCK = 8;
 
   private final Disk.File file;
   private final FileStamp stamp;
@@ -80,6 +87,11 @@ public final class BlockWriter {
         tries
             ? Compressor.ofThisThread().pack(content.array(), content.arrayOffset(), bytes)
             : null;
+    if (packed != null
+        && bytes > blockBytes / SMALL_BLOCKS_PER_BLOCK
+        && packed.limit() > bytes / 2) {
+      packed = null;
+    }
     unshrunkBytes = packed != null ? 0 : isDueForTry ? bytes : unshrunkBytes + bytes;
     return packed == null ? content : packed;
   }

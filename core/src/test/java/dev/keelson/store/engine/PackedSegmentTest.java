@@ -116,7 +116,7 @@ class PackedSegmentTest {
 
     save(log, index -> StoreRig.entry(index, 1));
 
-    assertThat(log.diskBytes() - noiseBytes).isLessThan(COUNT * 120L);
+    assertThat(log.diskBytes() - noiseBytes).isLessThan(COUNT * 170L);
     assertThat(rig.readAll(log)).isEqualTo(saved);
   }
 
