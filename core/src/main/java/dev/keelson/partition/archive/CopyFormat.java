@@ -60,7 +60,7 @@ final class CopyFormat {
     var record = ByteBuffer.allocate((int) bytes);
     try (var packer = new ObjectPacker()) {
       for (Block block : blocks) {
-        byte[] content = packer.unpack(block.stored.array(), block.bytes);
+        byte[] content = packer.unpack(ObjectPacker.arrayOf(block.stored), block.bytes);
         if (content == null) {
           throw new IllegalArgumentException("a block cannot be unpacked");
         }

@@ -2,7 +2,6 @@ package dev.keelson.partition.archive;
 
 import dev.keelson.store.packing.Compressor;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +34,13 @@ final class ObjectPacker implements AutoCloseable {
     }
     ByteBuffer packed = compressor().pack(content, 0, content.length);
     blocksToSkip = packed == null ? SKIPPED_BLOCKS : 0;
-    return packed == null ? content : Arrays.copyOf(packed.array(), packed.limit());
+    return packed == null ? content : arrayOf(packed);
+  }
+
+  static byte[] arrayOf(ByteBuffer bytes) {
+    byte[] copy = new byte[bytes.remaining()];
+    bytes.get(bytes.position(), copy);
+    return copy;
   }
 
   /** Null unless the stored block has a content of that length. */

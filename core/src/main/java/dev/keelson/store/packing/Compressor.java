@@ -67,14 +67,14 @@ public final class Compressor implements AutoCloseable {
   }
 
   /**
-   * False unless the input unpacks to exactly {@code bytes}. It takes no memory, whatever the input
+   * False unless the input unpacks to exactly {@code length} bytes. It takes no memory, whatever the input
    * says. The magic number keeps the formats from before version 1.0 away from the library.
    */
-  public boolean unpack(byte[] input, int from, int length, byte[] into, int at, int bytes) {
+  public boolean unpack(byte[] input, int from, int packedBytes, byte[] into, int at, int length) {
     try {
-      return length >= Integer.BYTES
+      return packedBytes >= Integer.BYTES
           && ByteBuffer.wrap(input).order(ByteOrder.LITTLE_ENDIAN).getInt(from) == MAGIC
-          && unpacker.decompressByteArray(into, at, bytes, input, from, length) == bytes;
+          && unpacker.decompressByteArray(into, at, length, input, from, packedBytes) == length;
     } catch (ZstdException _) {
       return false;
     }
