@@ -215,7 +215,10 @@ public final class HistoryBench {
     return bytes;
   }
 
-  /** From when the node listens until its segments are as large as they were. It counts the messages' own bytes, however the segments are packed. */
+  /**
+   * From when the node listens until its segments are as large as they were. It counts the
+   * messages' own bytes, however the segments are packed.
+   */
   private Moved refill(List<Target> streams, Instant end) throws IOException, InterruptedException {
     LocalNode node = cluster.node(3);
     long hadBytes = segmentBytes(node);
@@ -233,7 +236,8 @@ public final class HistoryBench {
     while (segmentBytes(node) < hadBytes && Instant.now().isBefore(end)) {
       Thread.sleep(100);
     }
-    return new Moved((long) (unpacked * (double) (segmentBytes(node) - firstBytes)), from, Instant.now());
+    return new Moved(
+        (long) (unpacked * (double) (segmentBytes(node) - firstBytes)), from, Instant.now());
   }
 
   private static long segmentBytes(LocalNode node) throws IOException {

@@ -67,8 +67,9 @@ public final class Compressor implements AutoCloseable {
   }
 
   /**
-   * False unless the input unpacks to exactly {@code length} bytes. It takes no memory, whatever the input
-   * says. The magic number keeps the formats from before version 1.0 away from the library.
+   * False unless the input unpacks to exactly {@code length} bytes. It takes no memory, whatever
+   * the input says. The magic number keeps the formats from before version 1.0 away from the
+   * library.
    */
   public boolean unpack(byte[] input, int from, int packedBytes, byte[] into, int at, int length) {
     try {

@@ -1,7 +1,7 @@
 package dev.keelson.cli.bench;
 
-import dev.keelson.bench.result.Workload.Sizes;
 import dev.keelson.bench.HistoryBench;
+import dev.keelson.bench.result.Workload.Sizes;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
@@ -59,7 +59,15 @@ final class BenchHistoryCommand implements Callable<Integer> {
       throw new CommandFailure("every number but --delay and --fsync must be above zero.");
     }
     var plan =
-        new HistoryBench.Plan(streams, gigabytes, fillRate, rate, seconds, consumers, delayMillis, jsonEvents ? Sizes.JSON_EVENTS : Sizes.USUAL);
+        new HistoryBench.Plan(
+            streams,
+            gigabytes,
+            fillRate,
+            rate,
+            seconds,
+            consumers,
+            delayMillis,
+            jsonEvents ? Sizes.JSON_EVENTS : Sizes.USUAL);
     try (LocalCluster cluster = nodes.start()) {
       var bench = new HistoryBench(cluster, plan, spec.commandLine().getErr()::println);
       spec.commandLine().getOut().println(bench.run());
