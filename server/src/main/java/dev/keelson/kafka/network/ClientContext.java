@@ -54,6 +54,10 @@ public final class ClientContext {
             : "unknown";
   }
 
+  int touch() {
+    return producerState instanceof java.util.function.IntSupplier s ? s.getAsInt() : 0;
+  }
+
   public String user() {
     return user;
   }

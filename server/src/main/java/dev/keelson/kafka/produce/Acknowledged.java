@@ -30,6 +30,10 @@ final class Acknowledged {
     }
   }
 
+  int touch() {
+    return (int) ends.get(1L);
+  }
+
   void noteFailure(long partitionId, int checksum) {
     put(partitionId, endOf(FAILED, checksum));
   }

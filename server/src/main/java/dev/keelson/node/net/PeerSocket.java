@@ -123,7 +123,11 @@ final class PeerSocket implements Network.Connection, LoopSocket.Handler {
         () -> {
           nextReader = null;
           socket.moveTo(shard);
-          socket.post(() -> onBytes(Unpooled.EMPTY_BUFFER));
+          socket.post(
+              () -> {
+                onBytes(Unpooled.EMPTY_BUFFER);
+                socket.shareReading();
+              });
         });
   }
 
