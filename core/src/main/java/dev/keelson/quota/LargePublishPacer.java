@@ -56,10 +56,6 @@ public final class LargePublishPacer {
 
     private Client() {}
 
-    public int touch() {
-      return isBystander ? 1 : 0;
-    }
-
     /** Whether a publish of this size may be read now. Once it may, do not ask again for it. */
     public boolean tryAdmit(long bytes) {
       if (bytes <= LARGE_BYTES) {

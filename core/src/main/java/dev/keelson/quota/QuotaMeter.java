@@ -35,10 +35,6 @@ public final class QuotaMeter {
     this.loop = loop;
   }
 
-  public int touch() {
-    return (int) waitUntilNanos;
-  }
-
   /** Says who is asking, and returns whether that user has a quota. If not, nothing is charged. */
   public boolean limits(String asker) {
     if (!quotas.areAnySet()) {

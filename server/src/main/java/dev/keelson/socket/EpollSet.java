@@ -70,14 +70,6 @@ final class EpollSet {
     return count == MAX_EVENTS;
   }
 
-  int left() {
-    return count - next;
-  }
-
-  int socketAt(int i) {
-    return events.get(JAVA_INT, (long) (next + i) * EVENT_BYTES + DESCRIPTOR_OFFSET);
-  }
-
   int flags() {
     return events.get(JAVA_INT, (long) next * EVENT_BYTES);
   }

@@ -56,10 +56,6 @@ public final class LoopSocket {
     /** All has now been sent, of which {@link #flush} had left some. */
     default void onSent() {}
 
-    default int touch(int depth) {
-      return 0;
-    }
-
     /** Called once, whichever end has closed. */
     void onClosed();
   }
@@ -90,8 +86,6 @@ public final class LoopSocket {
   // Fields and not objects, since each object of a connection is a cache miss for each publish.
   private static final AtomicIntegerFieldUpdater<LoopSocket> WRITERS =
       AtomicIntegerFieldUpdater.newUpdater(LoopSocket.class, "writers");
-  private static final AtomicIntegerFieldUpdater<LoopSocket> READERS =
-      AtomicIntegerFieldUpdater.newUpdater(LoopSocket.class, "readers");
   private static final AtomicLongFieldUpdater<LoopSocket> UNSENT_BYTES =
       AtomicLongFieldUpdater.newUpdater(LoopSocket.class, "unsentBytes");
 
@@ -121,9 +115,6 @@ public final class LoopSocket {
   @SuppressWarnings("UnusedVariable") // It is read through WRITERS.
   private volatile int writers;
 
-  @SuppressWarnings("UnusedVariable") // It is read through READERS.
-  private volatile int readers;
-
   private volatile long unsentBytes;
   private final ArrayDeque<ByteBuf> encoded = new ArrayDeque<>(1);
   private volatile long blockedSinceNanos = NOT_BLOCKED;
@@ -135,8 +126,6 @@ public final class LoopSocket {
 
   // These belong to the owner.
   private boolean isPublisher;
-  private boolean isShared;
-  private boolean isListed;
   private @Nullable EpollSet watchedIn;
   private int watchedFor;
   private boolean toldOfClose;
@@ -195,16 +184,6 @@ public final class LoopSocket {
       isPublisher = value;
       watch();
     }
-  }
-
-  int touch(int depth) {
-    Socket socket = direct;
-    return depth == 0 ? (socket == null || toldOfClose ? 0 : socket.intValue()) : handler.touch(depth);
-  }
-
-  /** Lets any shard call {@link Handler#onBytes}, one at a time. Only for the owner. */
-  public void shareReading() {
-    isShared = true;
   }
 
   /** When the other end hangs up, the rest is read in any case. Only for the owner. */
@@ -526,21 +505,12 @@ public final class LoopSocket {
       } catch (IOException | NotYetConnectedException _) {
         // The other end has gone already.
       }
-      post(() -> letGo(socket));
-    }
-  }
-
-  private void letGo(Socket socket) {
-    unwatch();
-    if (isListed) {
-      poller().shared.remove(this);
-    }
-    // The flag stays set, so nobody reads again.
-    if (READERS.compareAndSet(this, 0, 1)) {
-      ownerIsDone = true;
-      writeDirectly(socket);
-    } else {
-      owner.schedule(1_000_000, () -> letGo(socket));
+      post(
+          () -> {
+            unwatch();
+            ownerIsDone = true;
+            writeDirectly(socket);
+          });
     }
   }
 
@@ -612,23 +582,7 @@ public final class LoopSocket {
     boolean wanted = hungUp || (reading && (flags & Native.EPOLLIN) != 0);
     // What Netty read comes first, and is on its way in the mailbox.
     hasHadAllUnread = hasHadAllUnread || unread.isEmpty();
-    if (isShared && hasHadAllUnread && wanted && !toldOfClose) {
-      if (!isListed && !closing) {
-        isListed = true;
-        poller().shared.add(this);
-      }
-      return tryRead(thread);
-    }
     return wanted && !toldOfClose && (!hasHadAllUnread || read(socket, thread));
-  }
-
-  boolean tryRead(ThreadPoller thread) {
-    if (!READERS.compareAndSet(this, 0, 1)) {
-      return false;
-    }
-    boolean hasMore = read(Objects.requireNonNull(direct), thread);
-    readers = 0;
-    return hasMore;
   }
 
   private boolean read(Socket socket, ThreadPoller thread) {
@@ -655,7 +609,7 @@ public final class LoopSocket {
       count = -1;
     }
     if (count < 0) {
-      execute(this::unwatch);
+      unwatch();
       close();
     }
     handler.onBytes(bytes);

@@ -17,10 +17,6 @@ public final class ShardAffinity {
   /** The first batch is enough: a device may send only one a second. */
   private int batchesUntilMove = 1;
 
-  public int touch() {
-    return batchesUntilMove;
-  }
-
   public void onBatch(ShardLoop destination, Loop here) {
     if (batchesWentTo != null && !destination.equals(batchesWentTo)) {
       batchesUntilMove = BATCHES_BEFORE_MOVE;

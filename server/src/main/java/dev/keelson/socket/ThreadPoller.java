@@ -75,8 +75,6 @@ public final class ThreadPoller {
   private final ArrayDeque<Poller.Group> promptLine = new ArrayDeque<>();
   private final ArrayDeque<Poller.Group> publishersLine = new ArrayDeque<>();
   private @Nullable ByteBuf readBuffer;
-  private final @Nullable LoopSocket[] ahead = new LoopSocket[256];
-  int touched;
   private boolean isCongested;
   private long publishersReadAtNanos;
   private long timerDueNanos;
@@ -193,22 +191,12 @@ public final class ThreadPoller {
     return published.compareTo(urgent) > 0 ? published : urgent;
   }
 
-  /** Reads the sockets that are shared, without waiting for their owners' turns. */
-  public void readShared(Reader reader) {
-    Poller first = pollers.getFirst();
-    reader.enter(first.shard);
-    for (LoopSocket socket : first.shared) {
-      socket.tryRead(this);
-    }
-    reader.advanceClock();
-  }
-
   private Input read(ArrayDeque<Poller.Group> line, Reader reader) {
     if (line.isEmpty()) {
       return Input.NONE;
     }
     boolean hasMore = false;
-    long untilNanos = reader.advanceClock() + 1000L * dev.keelson.loop.X.reading;
+    long untilNanos = reader.advanceClock() + MAX_READING_NANOS;
     do {
       hasMore |= read(line.removeFirst(), reader, untilNanos);
     } while (reader.advanceClock() <= untilNanos && !line.isEmpty());
@@ -223,20 +211,6 @@ public final class ThreadPoller {
     reader.enter(poller.shard);
     set.fill(false);
     boolean hasMore = set.wasFull();
-    if (dev.keelson.loop.X.warm > 0 && group == poller.publishers) {
-      int n = set.left();
-      for (int i = 0; i < n; i++) {
-        ahead[i] = poller.sockets.get(set.socketAt(i));
-      }
-      int sum = 0;
-      for (int depth = 0; depth < 4; depth++) {
-        for (int i = 0; i < n; i++) {
-          LoopSocket socket = ahead[i];
-          sum += socket == null ? 0 : socket.touch(depth);
-        }
-      }
-      touched = sum;
-    }
     for (int i = 1; set.hasEvent(); i++) {
       if (i % EVENTS_PER_CLOCK_READ == 0 && reader.advanceClock() > untilNanos) {
         putInLine(group);

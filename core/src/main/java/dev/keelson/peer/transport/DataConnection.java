@@ -46,7 +46,6 @@ final class DataConnection {
   private final @Nullable Outgoing[] byThread;
 
   private final Parcels parcels = new Parcels();
-  private final AtomicLong postedToReader = new AtomicLong();
   private final AtomicLong sentBytes = new AtomicLong();
   private final AtomicLong finishedBytes = new AtomicLong();
   private volatile long receivedBytes;
@@ -186,7 +185,7 @@ final class DataConnection {
 
   /** A shard on this thread reads its messages in place. */
   private void pass(Loop handler, ByteBuffer frame, int from, int to) {
-    if (handler.equals(reader) && reader.equals(reader.loops().current()) && postedToReader.get() == 0) {
+    if (handler.equals(reader)) {
       deliver(handler, frame, from, to);
     } else if (!(handler instanceof ShardLoop shard
         && shard.tryRunNow(new Delivery(shard, frame, from, to, null)))) {
@@ -202,9 +201,6 @@ final class DataConnection {
         end = FrameBuilder.next(frame, end);
       }
       Parcels.Parcel parcel = parcels.copy(frame, start, end);
-      if (handler.equals(reader)) {
-        postedToReader.incrementAndGet();
-      }
       handler.execute(
           new Delivery(handler, parcel.block().bytes, parcel.from(), parcel.to(), parcel));
     }
@@ -256,9 +252,6 @@ final class DataConnection {
       deliver(handler, frame, from, to);
       if (parcel != null) {
         parcel.release();
-        if (handler.equals(reader)) {
-          postedToReader.decrementAndGet();
-        }
       }
     }
   }

@@ -41,7 +41,7 @@ final class ResponsePace {
       long perSecond = batches.getAndSet(0) * Nanos.seconds(1) / elapsedNanos;
       intervalNanos =
           Math.clamp(
-              LONGEST_NANOS * perSecond / BUSY_BATCHES_PER_SECOND, SHORTEST_NANOS, LONGEST_NANOS) * dev.keelson.loop.X.pace / 10;
+              LONGEST_NANOS * perSecond / BUSY_BATCHES_PER_SECOND, SHORTEST_NANOS, LONGEST_NANOS);
     }
     return intervalNanos;
   }

@@ -54,10 +54,6 @@ public final class ClientContext {
             : "unknown";
   }
 
-  int touch() {
-    return producerState instanceof java.util.function.IntSupplier s ? s.getAsInt() : 0;
-  }
-
   public String user() {
     return user;
   }

@@ -119,14 +119,6 @@ final class ConnectionQuota {
     return schema.get("throttle_time_ms") != null;
   }
 
-  int touch() {
-    return admitted ? 1 : 0;
-  }
-
-  int touchMore() {
-    return meter.touch() + pacer.touch();
-  }
-
   int throttleMillis() {
     return (int) Math.ceilDiv(Math.min(meter.waitNanos(), MAX_TOLD_NANOS), Nanos.millis(1));
   }

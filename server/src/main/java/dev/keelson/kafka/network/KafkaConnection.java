@@ -195,17 +195,6 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   // Reading and starting requests.
 
   @Override
-  public int touch(int depth) {
-    return switch (depth) {
-      case 1 -> (flushDue ? 1 : 0) + (holder == null ? 0 : 1) + (int) heardAtNanos;
-      case 2 ->
-          requests.heldBytes() + pipeline.unsentBytes() + client.user().length() + quota.touch()
-              + affinity.touch() + (session.quota() == null ? 0 : 1);
-      default -> client.touch() + quota.touchMore();
-    };
-  }
-
-  @Override
   public int maxReadBytes() {
     return shared.requestBudget.hasRoomFor(this) ? Integer.MAX_VALUE : ReadSizes.SCARCE_BYTES;
   }

@@ -30,10 +30,6 @@ final class Acknowledged {
     }
   }
 
-  int touch() {
-    return (int) ends.get(1L);
-  }
-
   void noteFailure(long partitionId, int checksum) {
     put(partitionId, endOf(FAILED, checksum));
   }

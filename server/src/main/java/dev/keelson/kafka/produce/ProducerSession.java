@@ -16,12 +16,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** A client as a producer: whose sequence numbers it uses, and which errors it understands. */
-public final class ProducerSession implements java.util.function.IntSupplier {
-  @Override
-  public int getAsInt() {
-    return (int) key + (acknowledged == null ? 0 : acknowledged.touch());
-  }
-
+public final class ProducerSession {
   /** Every client takes this to mean "not stored", and sends the batch again as it is. */
   private static final Errors TRY_AGAIN = Errors.NOT_ENOUGH_REPLICAS;
 

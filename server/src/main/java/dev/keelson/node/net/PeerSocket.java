@@ -123,11 +123,7 @@ final class PeerSocket implements Network.Connection, LoopSocket.Handler {
         () -> {
           nextReader = null;
           socket.moveTo(shard);
-          socket.post(
-              () -> {
-                onBytes(Unpooled.EMPTY_BUFFER);
-                socket.shareReading();
-              });
+          socket.post(() -> onBytes(Unpooled.EMPTY_BUFFER));
         });
   }
 

@@ -74,7 +74,7 @@ final class ShardThreads implements Loops.Runner {
     int shards = settings.shards();
     this.control = control;
     loops = new Loops(control, shards, new SplittableRandom(new SecureRandom().nextLong()), this);
-    pollers = Epoll.isAvailable() ? Poller.of(loops.shards()) : List.of();
+    pollers = Epoll.isAvailable() ? loops.shards().stream().map(Poller::new).toList() : List.of();
     workers = IntStream.range(0, shards).mapToObj(Worker::new).toList();
     plan =
         new ThreadPlan(shards, Math.min(settings.min(), shards), Math.min(settings.max(), shards));
@@ -211,7 +211,7 @@ final class ShardThreads implements Loops.Runner {
     Worker worker = workerOfShard.get(shard.index());
     Thread caller = Thread.currentThread();
     if (!worker.equals(caller)) {
-      worker.wake(dev.keelson.loop.X.nowake == 0 && !(caller instanceof Worker) && !caller.equals(controlThread));
+      worker.wake(!(caller instanceof Worker) && !caller.equals(controlThread));
     }
   }
 
@@ -337,15 +337,9 @@ final class ShardThreads implements Loops.Runner {
       runCycles(startNanos);
       if (poller != null && !own.isEmpty()) {
 
-        if (dev.keelson.loop.X.guest > 0 && spacingNanos > 0 && own.size() < workers.size()) {
-          poller.readShared(this);
-        }
         ThreadPoller.Input input = poller.read(this, hasMore && isBehind());
         hasWorked |= input != ThreadPoller.Input.NONE;
         hasMore |= input == ThreadPoller.Input.MORE;
-      }
-      if (dev.keelson.loop.X.guest > 1 && poller != null && !own.isEmpty() && spacingNanos > 0) {
-        poller.readShared(this);
       }
       int passes = Math.min(MAX_PASSES, own.size());
       while (passes > 0 && runCycles(startNanos)) {

@@ -37,7 +37,6 @@ final class ThreadPlan {
   private int[] threadOfShard;
   private int threads;
   private int roomyReviews;
-  private int risingReviews;
 
   ThreadPlan(int shards, int min, int max) {
     this.min = min;
@@ -66,20 +65,12 @@ final class ThreadPlan {
    */
   long spacingNanos() {
     double share = (Arrays.stream(loads).sum() - SPACED_FROM) / (SPACED_FULLY - SPACED_FROM);
-    return Math.clamp((long) (MAX_SPACING_NANOS * share), 0, 1000L * dev.keelson.loop.X.spacing);
+    return Math.clamp((long) (MAX_SPACING_NANOS * share), 0, MAX_SPACING_NANOS);
   }
 
   /** Takes each shard's load in the last period. Time spent waiting for a core is no load. */
   void review(double[] latest) {
-    if (risingReviews > 0) {
-      risingReviews--;
-      Arrays.setAll(loads, shard -> Math.max(loads[shard], latest[shard]));
-    }
     Arrays.setAll(loads, shard -> (3 * loads[shard] + latest[shard]) / 4);
-    if (dev.keelson.loop.X.threads > 0) {
-      if (threads != dev.keelson.loop.X.threads || (hasThreadOver(FULL, threadOfShard) && !hasThreadOver(FULL, divide(threads)))) use(dev.keelson.loop.X.threads);
-      return;
-    }
     boolean isFull = hasThreadOver(FULL, threadOfShard);
     int wanted = min;
     while (wanted < max && !fitOn(wanted)) {
@@ -107,9 +98,8 @@ final class ThreadPlan {
 
   /** A thread has a core, and yet does not get to the end of its work. Loads would show it late. */
   void onBacklog(int thread) {
-    if (dev.keelson.loop.X.threads == 0 && threads < max && movableLoadOf(thread, threadOfShard) > 0) {
-      use(Math.min(dev.keelson.loop.X.ramp > 1 ? Math.max(8, 2 * threads) : 2 * threads, max));
-      risingReviews = dev.keelson.loop.X.ramp > 0 ? 2 : 0;
+    if (threads < max && movableLoadOf(thread, threadOfShard) > 0) {
+      use(Math.min(2 * threads, max));
     }
   }
 
