@@ -26,6 +26,12 @@ final class ThreadPlan {
 
   private static final int REVIEWS_BEFORE_MERGE = 3;
 
+  private static final double QUIET = 0.7;
+  private static final int THREADS_FOR_A_JUMP = 8;
+
+  /** After a backlog, a higher load counts in full. Its mean would take the threads away again. */
+  private static final int REVIEWS_OF_A_RISE = 2;
+
   // Between these loads of the node, the spacing of turns rises from nothing to its maximum.
   private static final double SPACED_FROM = 0.6;
   private static final double SPACED_FULLY = SPACED_FROM + 0.4;
@@ -37,6 +43,7 @@ final class ThreadPlan {
   private int[] threadOfShard;
   private int threads;
   private int roomyReviews;
+  private int risingReviews;
 
   ThreadPlan(int shards, int min, int max) {
     this.min = min;
@@ -70,6 +77,10 @@ final class ThreadPlan {
 
   /** Takes each shard's load in the last period. Time spent waiting for a core is no load. */
   void review(double[] latest) {
+    if (risingReviews > 0) {
+      risingReviews--;
+      Arrays.setAll(loads, shard -> Math.max(loads[shard], latest[shard]));
+    }
     Arrays.setAll(loads, shard -> (3 * loads[shard] + latest[shard]) / 4);
     boolean isFull = hasThreadOver(FULL, threadOfShard);
     int wanted = min;
@@ -99,7 +110,10 @@ final class ThreadPlan {
   /** A thread has a core, and yet does not get to the end of its work. Loads would show it late. */
   void onBacklog(int thread) {
     if (threads < max && movableLoadOf(thread, threadOfShard) > 0) {
-      use(Math.min(2 * threads, max));
+      // A backlog on a quiet node is a jump of unknown height, and each step would add to it.
+      boolean isJump = threads == 1 && loadOf(thread, threadOfShard) < QUIET;
+      use(Math.min(isJump ? THREADS_FOR_A_JUMP : 2 * threads, max));
+      risingReviews = REVIEWS_OF_A_RISE;
     }
   }
 

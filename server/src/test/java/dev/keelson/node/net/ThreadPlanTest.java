@@ -42,8 +42,22 @@ class ThreadPlanTest {
   }
 
   @Test
-  void backlogDoublesTheThreadsAtOnceAndOnlyForAWhile() {
+  void backlogAfterAQuietSpellGetsAllThreadsAndKeepsThoseThatItNeeds() {
     carry(0.05, 0.05, 0.05, 0.05, 0.05, 0.05);
+
+    plan.onBacklog(0);
+
+    for (int review = 0; review < 10; review++) {
+      assertThat(plan.threads()).isEqualTo(6);
+      plan.review(new double[] {0.5, 0.5, 0.5, 0.5, 0.5, 0.5});
+    }
+    carry(0.05, 0.05, 0.05, 0.05, 0.05, 0.05);
+    assertThat(plan.threads()).isOne();
+  }
+
+  @Test
+  void backlogOfABusyNodeDoublesTheThreadsAtOnceAndOnlyForAWhile() {
+    carry(0.13, 0.13, 0.13, 0.13, 0.13, 0.13);
 
     plan.onBacklog(0);
     plan.onBacklog(0);
