@@ -1,6 +1,7 @@
 package dev.keelson.socket;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -44,7 +45,7 @@ import org.slf4j.LoggerFactory;
 public final class LoopSocket {
   private static final Logger LOG = LoggerFactory.getLogger(LoopSocket.class);
 
-  /** Hears what happens, on the socket's owner. */
+  /** Hears what happens, on the socket's owner. But see {@link #shareReading}. */
   public interface Handler {
     /** It must release {@code bytes} before its task ends, and so copy what it keeps. */
     void onBytes(ByteBuf bytes);
@@ -63,6 +64,7 @@ public final class LoopSocket {
   public static final long NOT_BLOCKED = Long.MAX_VALUE;
 
   private static final int MAX_PIECES_PER_WRITE = 256;
+  private static final long RECHECK_READER_NANOS = Nanos.millis(1);
 
   private static final FastThreadLocal<IovArray> PIECES =
       new FastThreadLocal<>() {
@@ -86,6 +88,8 @@ public final class LoopSocket {
   // Fields and not objects, since each object of a connection is a cache miss for each publish.
   private static final AtomicIntegerFieldUpdater<LoopSocket> WRITERS =
       AtomicIntegerFieldUpdater.newUpdater(LoopSocket.class, "writers");
+  private static final AtomicIntegerFieldUpdater<LoopSocket> READERS =
+      AtomicIntegerFieldUpdater.newUpdater(LoopSocket.class, "readers");
   private static final AtomicLongFieldUpdater<LoopSocket> UNSENT_BYTES =
       AtomicLongFieldUpdater.newUpdater(LoopSocket.class, "unsentBytes");
 
@@ -109,6 +113,10 @@ public final class LoopSocket {
   /** Set by the owner once Netty has let go of the socket, and all that it read has come. */
   private boolean hasHadAllUnread;
 
+  /** Set by the shard that is reading a shared socket. */
+  @SuppressWarnings("UnusedVariable") // It is read through READERS.
+  private volatile int readers;
+
   // Any loop adds to the queue. The loop that sets the flag writes for all, so none waits.
   private final Queue<ByteBuf> unsent = new ConcurrentLinkedQueue<>();
 
@@ -126,6 +134,8 @@ public final class LoopSocket {
 
   // These belong to the owner.
   private boolean isPublisher;
+  private boolean mayBeShared;
+  private boolean isShared;
   private @Nullable EpollSet watchedIn;
   private int watchedFor;
   private boolean toldOfClose;
@@ -184,6 +194,14 @@ public final class LoopSocket {
       isPublisher = value;
       watch();
     }
+  }
+
+  /**
+   * Lets every shard read the socket and call {@link Handler#onBytes}, one at a time. Only for the
+   * owner, which must not move the socket or stop reading it from then on.
+   */
+  public void shareReading() {
+    mayBeShared = true;
   }
 
   /** When the other end hangs up, the rest is read in any case. Only for the owner. */
@@ -482,7 +500,7 @@ public final class LoopSocket {
 
   /**
    * The number of a closed socket may be given to another at once. So closing waits until the owner
-   * has let go and nobody is writing. The other end is told first, since a shard may be stuck.
+   * has let go and nobody is using it. The other end is told first, since a shard may be stuck.
    */
   private final class CloseWhenUnused extends ChannelOutboundHandlerAdapter {
     private final Socket socket;
@@ -505,12 +523,20 @@ public final class LoopSocket {
       } catch (IOException | NotYetConnectedException _) {
         // The other end has gone already.
       }
-      post(
-          () -> {
-            unwatch();
-            ownerIsDone = true;
-            writeDirectly(socket);
-          });
+      post(() -> letGo(socket));
+    }
+  }
+
+  private void letGo(Socket socket) {
+    unwatch();
+    if (isShared) {
+      poller().shared.remove(this);
+    }
+    if (READERS.compareAndSet(this, 0, 1)) { // The flag stays set, so nobody reads again.
+      ownerIsDone = true;
+      writeDirectly(socket);
+    } else {
+      owner.schedule(RECHECK_READER_NANOS, () -> letGo(socket));
     }
   }
 
@@ -528,7 +554,7 @@ public final class LoopSocket {
     }
   }
 
-  // Without Netty: reading, on the owner.
+  // Without Netty: reading, on the owner unless the socket is shared.
 
   private void watch() {
     Socket socket = direct;
@@ -582,7 +608,23 @@ public final class LoopSocket {
     boolean wanted = hungUp || (reading && (flags & Native.EPOLLIN) != 0);
     // What Netty read comes first, and is on its way in the mailbox.
     hasHadAllUnread = hasHadAllUnread || unread.isEmpty();
-    return wanted && !toldOfClose && (!hasHadAllUnread || read(socket, thread));
+    if (mayBeShared && hasHadAllUnread && !isShared && !closing) {
+      isShared = true;
+      poller().shared.add(this);
+    }
+    return wanted
+        && !toldOfClose
+        && (!hasHadAllUnread || (isShared ? tryRead(thread) : read(socket, thread)));
+  }
+
+  /** Reads a shared socket, unless another shard is doing so. Any shard may call. */
+  boolean tryRead(ThreadPoller thread) {
+    if (!READERS.compareAndSet(this, 0, 1)) {
+      return false;
+    }
+    boolean hasMore = read(Objects.requireNonNull(direct), thread);
+    readers = 0;
+    return hasMore;
   }
 
   private boolean read(Socket socket, ThreadPoller thread) {
@@ -609,7 +651,7 @@ public final class LoopSocket {
       count = -1;
     }
     if (count < 0) {
-      unwatch();
+      execute(this::unwatch);
       close();
     }
     handler.onBytes(bytes);

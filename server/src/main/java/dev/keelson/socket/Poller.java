@@ -1,6 +1,8 @@
 package dev.keelson.socket;
 
 import dev.keelson.loop.ShardLoop;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -28,8 +30,18 @@ public final class Poller {
   final Int2ObjectHashMap<LoopSocket> sockets = new Int2ObjectHashMap<>();
   BooleanSupplier congestion = () -> false;
 
-  public Poller(ShardLoop shard) {
+  /** The whole node's sockets that any shard may read: see {@link LoopSocket#shareReading}. */
+  final List<LoopSocket> shared;
+
+  private Poller(ShardLoop shard, List<LoopSocket> shared) {
     this.shard = shard;
+    this.shared = shared;
+  }
+
+  /** One for each of a node's shards. */
+  public static List<Poller> of(List<ShardLoop> shards) {
+    var shared = new CopyOnWriteArrayList<LoopSocket>();
+    return shards.stream().map(shard -> new Poller(shard, shared)).toList();
   }
 
   /** Only for start-up. {@code test} is asked on one of a thread's shards, for them all. */

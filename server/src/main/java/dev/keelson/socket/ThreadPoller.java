@@ -191,6 +191,19 @@ public final class ThreadPoller {
     return published.compareTo(urgent) > 0 ? published : urgent;
   }
 
+  /**
+   * Reads the links to peers, whichever thread has them. What they bring for this thread would
+   * otherwise wait for a turn of that thread, and then for the next of this one.
+   */
+  public void readShared(Reader reader) {
+    Poller first = pollers.getFirst();
+    reader.enter(first.shard);
+    for (LoopSocket socket : first.shared) {
+      socket.tryRead(this);
+    }
+    reader.advanceClock();
+  }
+
   private Input read(ArrayDeque<Poller.Group> line, Reader reader) {
     if (line.isEmpty()) {
       return Input.NONE;

@@ -16,7 +16,7 @@ import javax.net.ssl.SSLException;
 
 /**
  * A connection's TLS once its handshake is over. It takes the place of Netty's {@link SslHandler},
- * which only the control loop may use. The socket's owner decrypts, and whichever loop is writing
+ * which only the control loop may use. Whichever loop is reading decrypts, and whichever is writing
  * encrypts. It is in the pipeline only for the input that the old handler still held.
  */
 public final class TlsRecords extends ChannelInboundHandlerAdapter {

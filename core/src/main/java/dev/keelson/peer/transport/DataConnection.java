@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A link's data connection, which all loops share. Each thread sends its own frames, one for each
- * turn. One shard reads the frames that arrive, and passes every message to the loop that handles
- * it.
+ * turn. One shard, the <i>reader</i>, watches for frames, though any may read them, one at a time.
+ * Whoever has read a frame passes every message to the loop that handles it.
  *
  * <p>Flow control is by credit: a limit on the total bytes that may be sent. The receiver keeps the
  * limit ahead of what its loops have dealt with, by as much as it can hold in memory if its disk
@@ -46,6 +46,10 @@ final class DataConnection {
   private final @Nullable Outgoing[] byThread;
 
   private final Parcels parcels = new Parcels();
+
+  /** Those that other shards have read for it, and that wait in its mailbox. */
+  private final AtomicLong parcelsForReader = new AtomicLong();
+
   private final AtomicLong sentBytes = new AtomicLong();
   private final AtomicLong finishedBytes = new AtomicLong();
   private volatile long receivedBytes;
@@ -162,7 +166,7 @@ final class DataConnection {
   }
 
   /** Messages in a row that are for the same loop are passed on together. */
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the reader writes these.
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One shard at a time writes these.
   private void receive(ByteBuffer frame) {
     durablePosition = Math.max(durablePosition, FrameBuilder.durablePosition(frame));
     if (!channel.isOpen()) {
@@ -183,9 +187,11 @@ final class DataConnection {
     }
   }
 
-  /** A shard on this thread reads its messages in place. */
+  /** A shard on this thread reads its messages in place, unless they would overtake others. */
   private void pass(Loop handler, ByteBuffer frame, int from, int to) {
-    if (handler.equals(reader)) {
+    if (handler.equals(reader)
+        && reader.equals(reader.loops().current())
+        && parcelsForReader.get() == 0) {
       deliver(handler, frame, from, to);
     } else if (!(handler instanceof ShardLoop shard
         && shard.tryRunNow(new Delivery(shard, frame, from, to, null)))) {
@@ -201,6 +207,9 @@ final class DataConnection {
         end = FrameBuilder.next(frame, end);
       }
       Parcels.Parcel parcel = parcels.copy(frame, start, end);
+      if (handler.equals(reader)) {
+        parcelsForReader.incrementAndGet();
+      }
       handler.execute(
           new Delivery(handler, parcel.block().bytes, parcel.from(), parcel.to(), parcel));
     }
@@ -252,6 +261,9 @@ final class DataConnection {
       deliver(handler, frame, from, to);
       if (parcel != null) {
         parcel.release();
+        if (handler.equals(reader)) {
+          parcelsForReader.decrementAndGet();
+        }
       }
     }
   }

@@ -47,7 +47,7 @@ final class PeerSocket implements Network.Connection, LoopSocket.Handler {
   private volatile boolean closed;
   private volatile long arrivedBytes;
 
-  // These belong to the loop that reads.
+  // These belong to the loop that is reading.
   private boolean broken;
   private @Nullable ShardLoop nextReader;
 
@@ -123,7 +123,11 @@ final class PeerSocket implements Network.Connection, LoopSocket.Handler {
         () -> {
           nextReader = null;
           socket.moveTo(shard);
-          socket.post(() -> onBytes(Unpooled.EMPTY_BUFFER));
+          socket.post(
+              () -> {
+                onBytes(Unpooled.EMPTY_BUFFER);
+                socket.shareReading();
+              });
         });
   }
 

@@ -74,7 +74,7 @@ final class ShardThreads implements Loops.Runner {
     int shards = settings.shards();
     this.control = control;
     loops = new Loops(control, shards, new SplittableRandom(new SecureRandom().nextLong()), this);
-    pollers = Epoll.isAvailable() ? loops.shards().stream().map(Poller::new).toList() : List.of();
+    pollers = Epoll.isAvailable() ? Poller.of(loops.shards()) : List.of();
     workers = IntStream.range(0, shards).mapToObj(Worker::new).toList();
     plan =
         new ThreadPlan(shards, Math.min(settings.min(), shards), Math.min(settings.max(), shards));
@@ -336,7 +336,9 @@ final class ShardThreads implements Loops.Runner {
       }
       runCycles(startNanos);
       if (poller != null && !own.isEmpty()) {
-
+        if (own.size() < workers.size()) {
+          poller.readShared(this);
+        }
         ThreadPoller.Input input = poller.read(this, hasMore && isBehind());
         hasWorked |= input != ThreadPoller.Input.NONE;
         hasMore |= input == ThreadPoller.Input.MORE;

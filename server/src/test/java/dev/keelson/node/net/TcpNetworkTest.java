@@ -220,7 +220,7 @@ class TcpNetworkTest {
     return frame.flip();
   }
 
-  private static Address freeAddress() {
+  static Address freeAddress() {
     try (var socket = new ServerSocket(0)) {
       return new Address("127.0.0.1", socket.getLocalPort());
     } catch (IOException e) {
