@@ -60,8 +60,8 @@ public interface Network {
 
     /**
      * From now on frames are received on this shard, or on any other that looks for them first: in
-     * order, and on one at a time. The handler still hears of a close on the
-     * control loop, and after a call to {@link #close} a few more frames may reach it.
+     * order, and on one at a time. The handler still hears of a close on the control loop, and
+     * after a call to {@link #close} a few more frames may reach it.
      */
     void moveTo(ShardLoop shard);
 
