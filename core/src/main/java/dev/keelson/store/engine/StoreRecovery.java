@@ -425,7 +425,8 @@ final class StoreRecovery {
 
   /**
    * Old damage must not come to stand between an owner and the entries that it must replay. The way
-   * to them begins at a slot of the index, which must therefore outlast a power cut.
+   * to them begins at a slot of the index, which must therefore outlast a power cut. In a
+   * packed segment they begin a block, which is found whatever lies before it.
    */
   private boolean canGoOnIn(LogState log, Segment last) throws IOException {
     if (log.isSealed() || last.bytes() >= settings.segmentBytes()) {
@@ -439,7 +440,9 @@ final class StoreRecovery {
     }
     long from = Math.min(log.snapshot().index(), last.lastIndex()) + 1;
     log.setResumed(last);
-    return !segmentFiles.visit(last, from, _ -> {}).damaged() && resumed.add(last.serial());
+    boolean needsNothingOld = last.isPacked() && from > last.lastIndex();
+    return (needsNothingOld || !segmentFiles.visit(last, from, _ -> {}).damaged())
+        && resumed.add(last.serial());
   }
 
   /**

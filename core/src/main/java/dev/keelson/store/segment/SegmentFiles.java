@@ -110,11 +110,22 @@ public final class SegmentFiles {
 
   /**
    * Visits the entries from {@code fromIndex} to the segment's end, or to the first damage. An
-   * error in reading is thrown.
+   * error in reading is thrown. In a packed segment, damage that lies only before them is passed.
    */
   public Checked visit(Segment segment, long fromIndex, Consumer<Entry> visitor)
       throws IOException {
-    return visit(scanTo(segment, fromIndex), visitor);
+    try (SegmentScanner scanner = scanTo(segment, fromIndex)) {
+      while (segment.isPacked() && scanner.isDamaged() && scanner.stepOverDamage()) {
+        scanner.skipTo(fromIndex);
+      }
+      if (!segment.isPacked() || (!scanner.isDamaged() && scanner.at().index() <= fromIndex)) {
+        return visit(scanner, visitor);
+      }
+    }
+    // The first of them is damaged or hidden, so the answer is the first damage on the way.
+    try (SegmentScanner scanner = scanTo(segment, fromIndex)) {
+      return visit(scanner, visitor);
+    }
   }
 
   /**
@@ -124,20 +135,19 @@ public final class SegmentFiles {
   public Checked visitAdded(
       Segment segment, Segment earlier, long fromIndex, Consumer<Entry> visitor)
       throws IOException {
-    var scanner =
-        new SegmentScanner(disk, segment, earlier.end(), earlier.fileBytes(), chunkBytes / 2);
-    scanner.skipTo(fromIndex);
-    return visit(scanner, visitor);
+    try (var scanner =
+        new SegmentScanner(disk, segment, earlier.end(), earlier.fileBytes(), chunkBytes / 2)) {
+      scanner.skipTo(fromIndex);
+      return visit(scanner, visitor);
+    }
   }
 
   private static Checked visit(SegmentScanner scanner, Consumer<Entry> visitor) throws IOException {
-    try (scanner) {
       for (ByteBuffer body = scanner.next(); body != null; body = scanner.next()) {
         visitor.accept(EntryBody.decode(body));
       }
       scanner.requireNoReadError();
       return new Checked(scanner.at(), scanner.isDamaged());
-    }
   }
 
   /**

@@ -251,6 +251,44 @@ class PackedSegmentTest {
     assertThat(rig.readAll(restart())).isEqualTo(saved);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40, 200, 500})
+  void oldDamageHidesNothingFromTheReplaysOfTwoStartsInARow(int bytesBeforeEnd) throws IOException {
+    packedLog();
+    StoredLog log = restart();
+    rig.runMillis(20);
+    rig.disk.flipBit(FILE, rig.contents(FILE).limit() - bytesBeforeEnd);
+    int incarnation = rig.store.incarnation();
+    rig.save(log, 30);
+
+    for (int start = 0; start < 2; start++) {
+      rig.cutPowerAndStart();
+      var replayed = new ArrayList<Long>();
+      rig.log(1).replay(entry -> replayed.add(entry.index()));
+
+      assertThat(rig.store.incarnation()).isEqualTo(incarnation);
+      assertThat(replayed).isEqualTo(LongStream.rangeClosed(COUNT + 1, COUNT + 30).boxed().toList());
+    }
+  }
+
+  @Test
+  void damageToWhatAStartHasAddedIsFoundByTheNext() throws IOException {
+    packedLog();
+    StoredLog log = restart();
+    rig.runMillis(20);
+    int oldBytes = rig.contents(FILE).limit();
+    int incarnation = rig.store.incarnation();
+    rig.save(log, 30);
+    rig.cutPowerAndStart();
+    rig.disk.flipBit(FILE, oldBytes - 1);
+    rig.disk.flipBit(FILE, oldBytes + 30);
+
+    rig.cutPowerAndStart();
+
+    assertThat(rig.store.incarnation()).isNotEqualTo(incarnation);
+    assertThat(rig.readAll(rig.log(1))).isEqualTo(entries(1, rig.log(1).lastIndex()));
+  }
+
   private static Entry otherEntry(long index) {
     byte[] payload = new byte[200];
     Arrays.fill(payload, (byte) ~index);
