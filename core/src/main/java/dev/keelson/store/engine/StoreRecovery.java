@@ -425,8 +425,8 @@ final class StoreRecovery {
 
   /**
    * Old damage must not come to stand between an owner and the entries that it must replay. The way
-   * to them begins at a slot of the index, which must therefore outlast a power cut. In a
-   * packed segment they begin a block, which is found whatever lies before it.
+   * to them begins at a slot of the index, which must therefore outlast a power cut. In a packed
+   * segment they begin a block, which is found whatever lies before it.
    */
   private boolean canGoOnIn(LogState log, Segment last) throws IOException {
     if (log.isSealed() || last.bytes() >= settings.segmentBytes()) {

@@ -143,11 +143,11 @@ public final class SegmentFiles {
   }
 
   private static Checked visit(SegmentScanner scanner, Consumer<Entry> visitor) throws IOException {
-      for (ByteBuffer body = scanner.next(); body != null; body = scanner.next()) {
-        visitor.accept(EntryBody.decode(body));
-      }
-      scanner.requireNoReadError();
-      return new Checked(scanner.at(), scanner.isDamaged());
+    for (ByteBuffer body = scanner.next(); body != null; body = scanner.next()) {
+      visitor.accept(EntryBody.decode(body));
+    }
+    scanner.requireNoReadError();
+    return new Checked(scanner.at(), scanner.isDamaged());
   }
 
   /**

@@ -267,7 +267,8 @@ class PackedSegmentTest {
       rig.log(1).replay(entry -> replayed.add(entry.index()));
 
       assertThat(rig.store.incarnation()).isEqualTo(incarnation);
-      assertThat(replayed).isEqualTo(LongStream.rangeClosed(COUNT + 1, COUNT + 30).boxed().toList());
+      assertThat(replayed)
+          .isEqualTo(LongStream.rangeClosed(COUNT + 1, COUNT + 30).boxed().toList());
     }
   }
 
