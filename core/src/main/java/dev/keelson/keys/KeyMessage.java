@@ -51,7 +51,7 @@ public record KeyMessage(
   }
 
   public long heapBytes() {
-    return OBJECT_BYTES + content.remaining();
+    return (long) OBJECT_BYTES + content.remaining();
   }
 
   KeyMessage in(int number, int partitions) {

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SortedMap;
@@ -124,7 +125,7 @@ final class StreamSearch {
   private KeyAnswer latest() {
     List<KeyMessage> lasts =
         withMessages().stream().map(each -> each.messages().getFirst()).toList();
-    if (lasts.isEmpty() || answers.get(gravest()).ending() != Ending.COMPLETE) {
+    if (lasts.isEmpty() || gravest().getValue().ending() != Ending.COMPLETE) {
       return answer(List.of(), List.of(), Ending.COMPLETE, progresses());
     }
     List<Integer> others = lasts.stream().skip(1).map(KeyMessage::partition).sorted().toList();
@@ -169,9 +170,9 @@ final class StreamSearch {
     return all;
   }
 
-  private int gravest() {
-    return answers.keySet().stream()
-        .max(Comparator.comparing(partition -> answers.get(partition).ending()))
+  private Map.Entry<Integer, PartitionAnswer> gravest() {
+    return answers.entrySet().stream()
+        .max(Comparator.comparing(each -> each.getValue().ending()))
         .orElseThrow();
   }
 
@@ -180,13 +181,13 @@ final class StreamSearch {
       List<Integer> alsoIn,
       Ending ofMerge,
       SortedMap<Integer, SearchProgress> progresses) {
-    int troubled = gravest();
+    Map.Entry<Integer, PartitionAnswer> troubled = gravest();
     boolean lacksEnd =
         question.kind() == KeyQuestion.Kind.NEWS
             && !progresses.values().stream().allMatch(SearchProgress::hasBegun);
     return new KeyAnswer(
-        lacksEnd ? Ending.UNAVAILABLE : ofMerge.or(answers.get(troubled).ending()),
-        troubled,
+        lacksEnd ? Ending.UNAVAILABLE : ofMerge.or(troubled.getValue().ending()),
+        troubled.getKey(),
         messages,
         alsoIn,
         lacksEnd ? null : new KeyCursor(topic, question, progresses),

@@ -1,6 +1,5 @@
 package dev.keelson.activity;
 
-import dev.keelson.activity.ClientRow.Key;
 import dev.keelson.activity.ClientRow.State;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -15,17 +14,22 @@ import java.util.List;
  * @param after the page begins beyond this
  */
 public record ClientSearch(
-    String text, boolean isExact, List<State> states, boolean byRate, Key after, int limit) {
+    String text,
+    boolean isExact,
+    List<State> states,
+    boolean byRate,
+    ClientRow.Key after,
+    int limit) {
   public static final int MAX_LIMIT = 200;
 
   /** For all that have this name. */
   public static ClientSearch named(String name, State... states) {
-    return new ClientSearch(name, true, List.of(states), false, Key.FIRST, MAX_LIMIT);
+    return new ClientSearch(name, true, List.of(states), false, ClientRow.Key.FIRST, MAX_LIMIT);
   }
 
   /** It runs for each of a million rows, so it joins no strings unless it must. */
   boolean matches(ClientRow row) {
-    Key key = row.key();
+    ClientRow.Key key = row.key();
     if (!states.contains(row.state())) {
       return false;
     } else if (isExact) {
@@ -58,7 +62,7 @@ public record ClientSearch(
             in.flag(),
             in.list(() -> in.constant(State.values())),
             in.flag(),
-            Key.read(in),
+            ClientRow.Key.read(in),
             Math.clamp(in.number(), 1, MAX_LIMIT)));
   }
 }

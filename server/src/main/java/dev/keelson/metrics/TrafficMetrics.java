@@ -26,14 +26,14 @@ public final class TrafficMetrics {
 
   private static void register(
       Metrics metrics, String label, String where, Supplier<Map<String, Rates>> rates) {
-    String help = "%s a second %s, for the %d busiest %ss and for %s.";
     for (String unit : List.of("messages", "bytes")) {
       boolean isBytes = unit.equals("bytes");
       ToDoubleFunction<Rates> in = isBytes ? Rates::bytesIn : Rates::messagesIn;
       ToDoubleFunction<Rates> out = isBytes ? Rates::bytesOut : Rates::messagesOut;
       metrics.gaugesOf(
           label + "_" + unit + "_per_second",
-          help.formatted("The " + unit, where, MAX_NAMED, label, OTHERS),
+          "The %s a second %s, for the %d busiest %ss and for %s."
+              .formatted(unit, where, MAX_NAMED, label, OTHERS),
           rates,
           all -> {
             var series = new ArrayList<Metrics.Series>();
