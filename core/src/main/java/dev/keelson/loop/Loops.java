@@ -95,6 +95,10 @@ public final class Loops {
     return current;
   }
 
+  public boolean isCurrent(Loop loop) {
+    return loop.equals(runner.current());
+  }
+
   /** The loops are numbered: first the shards, then the control loop. */
   public int count() {
     return shards.size() + 1;

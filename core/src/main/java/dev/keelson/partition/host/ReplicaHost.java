@@ -285,7 +285,11 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   @Override
   public @Nullable LeaderHandle leadership(long partitionId) {
-    return leaderships.handleOf(partitionId);
+    // A publish asks this on the shard whose objects it is about to touch anyway.
+    ShardLoop owner = loops.shardOf(partitionId);
+    return loops.isCurrent(owner)
+        ? shards.get(owner.index()).leadership(partitionId)
+        : leaderships.handleOf(partitionId);
   }
 
   @Override

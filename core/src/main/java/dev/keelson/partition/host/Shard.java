@@ -236,6 +236,11 @@ final class Shard {
     return hosted == null ? null : hosted.replica;
   }
 
+  @Nullable LeaderHandle leadership(long partitionId) {
+    Hosted hosted = byPartition.get(partitionId);
+    return hosted == null ? null : hosted.leadership;
+  }
+
   /** See {@link Partitions#openFollower}. */
   @Nullable PartitionReader openFollower(long partitionId) {
     Hosted hosted = byPartition.get(partitionId);

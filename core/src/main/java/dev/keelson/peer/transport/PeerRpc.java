@@ -288,7 +288,11 @@ public final class PeerRpc {
     int node = link.hello().node();
     // Most messages are Raft's, whose decoder neither keeps its buffer nor counts from 0.
     ByteBuffer cursor = frame.duplicate();
-    for (int at = from; at < to && isCurrent(link); at = FrameBuilder.next(frame, at)) {
+    Paths checked = null;
+    for (int at = from;
+        at < to && (checked == paths || isCurrent(link));
+        at = FrameBuilder.next(frame, at)) {
+      checked = paths;
       Service service = FrameBuilder.service(frame, at);
       int call = FrameBuilder.call(frame, at);
       int start = at + FrameBuilder.MESSAGE_HEADER_BYTES;
