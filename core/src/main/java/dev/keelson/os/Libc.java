@@ -18,6 +18,9 @@ public final class Libc {
   private final String function;
   private final @Nullable MethodHandle handle;
 
+  /** The handle for an array of arguments, once it has been called. */
+  private volatile @Nullable MethodHandle spreader;
+
   public Libc(String function, MemoryLayout... arguments) {
     this(function, FunctionDescriptor.of(JAVA_INT, arguments));
   }
@@ -60,9 +63,22 @@ public final class Libc {
 
   public long callForLong(Object... arguments) {
     try {
-      return handle == null ? -1 : ((Number) handle.invokeWithArguments(arguments)).longValue();
+      return handle == null ? -1 : (long) spreaderOf(handle).invokeExact(arguments);
     } catch (Throwable e) {
       throw new LinkageError("cannot call " + function + " in the C library", e);
     }
+  }
+
+  /** {@code invokeWithArguments} would make one for each call, which takes microseconds. */
+  private MethodHandle spreaderOf(MethodHandle exact) {
+    MethodHandle made = spreader;
+    if (made == null) {
+      made =
+          exact
+              .asType(exact.type().generic().changeReturnType(long.class))
+              .asSpreader(Object[].class, exact.type().parameterCount());
+      spreader = made;
+    }
+    return made;
   }
 }
