@@ -129,7 +129,6 @@ final class Shard {
   private final ActiveReplicas<Hosted> active;
   private final ElectionThrottle<Hosted> elections;
   private final QuorumHealth quorum;
-  private final FlatFollowers flat;
   private final ProduceBudget budget;
   private final ProduceService produce;
   private final RememberedProducers producers;
@@ -178,7 +177,6 @@ final class Shard {
     this.node = node;
     active = new ActiveReplicas<>(all, loop.loops().shards().size());
     quorum = new QuorumHealth(links);
-    flat = new FlatFollowers(links);
     produce = new ProduceService(loop, links, node.directory, budget, this::appenderOf);
     producers =
         new RememberedProducers(
@@ -366,18 +364,10 @@ final class Shard {
   }
 
   private void receive(int from, RaftCodec.Envelope envelope) {
-    if (FlatFollowers.TICKS > 0 && flat.take(from, envelope)) {
-      anyReceived = true;
-      replication.onHeardFrom(from);
-      return;
-    }
     Hosted hosted = byPartition.get(envelope.partitionId());
     if (hosted != null) {
       anyReceived = true;
       hosted.receive(from, envelope);
-      if (FlatFollowers.TICKS > 0) {
-        flat.enter(from, envelope, hosted.replica);
-      }
     }
     replication.onHeardFrom(from);
   }
@@ -461,9 +451,6 @@ final class Shard {
     producers.tick(anyReceived || !active.due().isEmpty());
     anyReceived = false;
     conflicts.tick();
-    if (FlatFollowers.TICKS > 0) {
-      flat.tick();
-    }
     budget.tick();
     elections.review(loop.nanos(), Hosted::retryElection);
     anyFull = quorum.isAnyDiskFull();

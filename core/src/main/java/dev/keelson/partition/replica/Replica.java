@@ -128,7 +128,6 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private Standing standing;
 
   // These follow from other objects. Each message asks for them, and would find those cold.
-  public boolean xSilent;
   private boolean isTrusted;
   private boolean awaitsVoters;
   private boolean isHidden;
@@ -889,9 +888,6 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public void send(long to, Message message) {
-    if (xSilent && message instanceof Message.AppendResponse) {
-      return;
-    }
     if (isReachable(to) && !shutsOut(nodeOf(to))) {
       ByteBuffer out =
           links

@@ -43,14 +43,6 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
   private long resetEndPosition;
   private long agesNotedAtIndex = -1;
 
-  public long[] xPositions = {};
-  public int[] xNext = {};
-  public int xAt = -1;
-
-  public Wal.Appender xWal() {
-    return wal;
-  }
-
   private boolean tracked;
   private boolean durableIndexRose;
   private boolean deleted;
@@ -346,13 +338,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
     if (entry.index() != state.lastIndex() + 1 || entry.records() < 0) {
       throw new IllegalArgumentException("cannot append " + entry + " to " + state);
     }
-    long position;
-    if (xAt >= 0) {
-      position = xPositions[xAt];
-      xAt = xNext[xAt];
-    } else {
-      position = wal.append(state.id(), state.commitIndex(), entry, state.endOffset());
-    }
+    long position = wal.append(state.id(), state.commitIndex(), entry, state.endOffset());
     state.append(entry.term(), entry.records(), position, EntryBody.length(entry), null);
     track(position);
   }
