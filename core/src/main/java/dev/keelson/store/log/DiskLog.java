@@ -43,6 +43,14 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
   private long resetEndPosition;
   private long agesNotedAtIndex = -1;
 
+  /**
+   * The last entry, and where it was written. Most syncs cover all of a log's entries, and need
+   * then not look at its tail. The position is {@link #NOTHING} if entries have gone since.
+   */
+  private long appendedIndex;
+
+  private long appendedPosition = NOTHING;
+
   private boolean tracked;
   private boolean durableIndexRose;
   private boolean deleted;
@@ -211,6 +219,11 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
   public long advance(long durablePosition) {
     if (resetEndPosition > durablePosition) {
       return resetEndPosition - 1;
+    } else if (appendedPosition < durablePosition) {
+      durableIndexRose = appendedIndex > durableIndex;
+      durableIndex = appendedIndex;
+      tracked = false;
+      return NOTHING;
     }
     Tail tail = state.tail();
     long index = Math.max(durableIndex, state.baseIndex());
@@ -340,6 +353,8 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
     }
     long position = wal.append(state.id(), state.commitIndex(), entry, state.endOffset());
     state.append(entry.term(), entry.records(), position, EntryBody.length(entry), null);
+    appendedIndex = entry.index();
+    appendedPosition = position;
     track(position);
   }
 
@@ -352,6 +367,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
     if (index < state.lastIndex()) {
       wal.write(new WalRecord.Truncate(state.id(), index));
       state.truncateAfter(index);
+      appendedPosition = NOTHING;
       durableIndex = Math.min(durableIndex, index);
     }
   }
@@ -554,6 +570,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
   void cutAt(@Nullable Segment segment, Segment.Point point) {
     contents.discard(state.rewind(segment, point));
     state.setSnapshot(Objects.requireNonNull(owner).snapshot());
+    appendedPosition = NOTHING;
     durableIndex = Math.min(durableIndex, state.lastIndex());
   }
 
@@ -588,6 +605,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
     allow(CleanupOffsets.NONE);
     release(0, retention.local());
     lacksRetainedData = state.retained().isMissing();
+    appendedPosition = NOTHING;
     durableIndex = 0;
     durableIndexRose = false;
   }

@@ -22,14 +22,14 @@ final class Watchers {
   boolean advance(long durablePosition) {
     int kept = 0;
     for (int i = 0; i < logs.size(); i++) {
-      Wal.Watcher log = logs.get(i);
       long awaited = awaitedPositions.getLong(i);
       if (awaited < durablePosition) {
+        Wal.Watcher log = logs.get(i); // No sooner, since even the cast reads the object.
         awaited = log.advance(durablePosition);
         advanced.add(log);
       }
       if (awaited != Wal.Watcher.NOTHING) {
-        logs.set(kept, log);
+        logs.set(kept, logs.get(i));
         awaitedPositions.setLong(kept++, awaited);
       }
     }
