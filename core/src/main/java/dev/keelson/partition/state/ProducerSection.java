@@ -24,7 +24,7 @@ public final class ProducerSection implements Section {
   public static final int MAX_PRODUCERS = ProducerStates.MAX_PRODUCERS;
 
   /** To look through so many uncommitted batches is cheaper than to index them. */
-  private static final int MAX_SCANNED = 16;
+  private static final int MAX_SCANNED = 32;
 
   private static final int KINDS = 1;
   private static final int DROPPED_DEVICES = 16;
@@ -40,8 +40,8 @@ public final class ProducerSection implements Section {
   private final ProducerStates states = new ProducerStates();
 
   /**
-   * Uncommitted batches are indexed by producer only when a new producer writes, or one that has
-   * such a batch. So a follower never does it, and a leader of devices seldom.
+   * Uncommitted batches are indexed by producer only when a batch is checked while there are many,
+   * or its producer is new. So a follower never does it, and most leaders seldom.
    */
   private long firstUnindexed;
 
@@ -419,11 +419,8 @@ public final class ProducerSection implements Section {
       if (key != Partitions.NO_PRODUCER) {
         Ahead newest = newestUncommitted(key);
         Producer before = newest == null ? saved.get(key) : newest.producer;
-        Producer after =
-            Producer.after(
-                before, batches.epoch(batch), batches.sequence(batch), batches.records(batch));
         boolean isNew = newest == null ? before == null : newest.isNew;
-        newestByProducer().put(key, new Ahead(batches.index(batch), after, isNew));
+        newestByProducer().put(key, new Ahead(batches.index(batch), after(before, batch), isNew));
         newProducers += before == null ? 1 : 0;
       }
     }
@@ -446,25 +443,23 @@ public final class ProducerSection implements Section {
    * the other new ones.
    */
   private @Nullable Producer inLog(long key) {
-    Producer committed = saved().get(key);
-    if (committed != null && !mayHaveUncommitted(key)) {
-      return committed;
-    }
-    indexUncommitted();
-    Ahead newest = newestUncommitted(key);
-    return newest == null ? committed : newest.producer;
-  }
-
-  private boolean mayHaveUncommitted(long key) {
-    if (batches.end() - batches.firstUncommitted() > MAX_SCANNED) {
-      return true;
+    Producer producer = saved().get(key);
+    if (producer == null || batches.end() - batches.firstUncommitted() > MAX_SCANNED) {
+      indexUncommitted();
+      Ahead newest = newestUncommitted(key);
+      return newest == null ? producer : newest.producer;
     }
     for (long batch = batches.firstUncommitted(); batch < batches.end(); batch++) {
       if (batches.key(batch) == key) {
-        return true;
+        producer = after(producer, batch);
       }
     }
-    return false;
+    return producer;
+  }
+
+  private Producer after(@Nullable Producer before, long batch) {
+    return Producer.after(
+        before, batches.epoch(batch), batches.sequence(batch), batches.records(batch));
   }
 
   private SequenceCheck repeat(long key, short epoch, int sequence, int records) {
