@@ -51,4 +51,8 @@ public final class TrafficCounters {
       return publishes == 0 && fetches == 0;
     }
   }
+
+  public long prefetch() {
+    return publishes;
+  }
 }

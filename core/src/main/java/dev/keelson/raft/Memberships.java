@@ -58,4 +58,8 @@ final class Memberships {
     newest = null;
     committed = membership;
   }
+
+  long prefetch() {
+    return newest == null ? 0 : 1;
+  }
 }

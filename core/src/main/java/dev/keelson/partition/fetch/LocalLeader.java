@@ -329,4 +329,8 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
     }
     reader.notifyWatchers();
   }
+
+  public long prefetch() {
+    return confirmedRound + reader.prefetch();
+  }
 }

@@ -542,4 +542,8 @@ final class ReplicaReader implements PartitionReader {
     over = true;
     older.close();
   }
+
+  long prefetch() {
+    return firstOffset + watchedOffset + purgeBelow;
+  }
 }

@@ -55,6 +55,7 @@ final class ProduceRouter implements PendingProduce.Owner {
   private @Nullable PendingProduce oldestUnanswered;
   private @Nullable PendingProduce newestUnanswered;
   private @Nullable LeaderAppender appender;
+  long sink;
   private long arrivals;
   private long heldBytes;
 
@@ -112,6 +113,9 @@ final class ProduceRouter implements PendingProduce.Owner {
       int epoch,
       @Nullable IntConsumer sendBack,
       Consumer<Outcome> done) {
+    if (dev.keelson.raft.Prefetch.ON && appender != null) {
+      sink = appender.prefetch();
+    }
     askForTick();
     long nowNanos = loop.nanos();
     if (oldestUnanswered == null) {

@@ -483,4 +483,8 @@ public final class ProducerSection implements Section {
     }
     return -1;
   }
+
+  public long prefetch() {
+    return forgettingIndex + states.prefetch();
+  }
 }

@@ -186,6 +186,10 @@ public final class LogChanges<L extends LogChanges.Log<L>> {
       beforeChange();
     }
 
+    long prefetch() {
+      return changedAfterCut;
+    }
+
     private void beforeFirstChange() {
       captureIfDue();
       changedAfterCut = cuts;

@@ -287,4 +287,8 @@ public final class Tail {
       }
     }
   }
+
+  long prefetch() {
+    return slots[at(firstIndex + count) + LENGTH];
+  }
 }

@@ -136,4 +136,8 @@ public final class Terms {
       return (last & 0x7f) | (last < 0 ? take() << 7 : 0);
     }
   }
+
+  long prefetch() {
+    return lastTerm;
+  }
 }
