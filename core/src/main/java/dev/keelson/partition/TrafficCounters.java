@@ -51,8 +51,4 @@ public final class TrafficCounters {
       return publishes == 0 && fetches == 0;
     }
   }
-
-  public long prefetch() {
-    return publishes;
-  }
 }

@@ -541,8 +541,4 @@ final class Leader implements Role {
     }
     return null;
   }
-
-  long prefetch() {
-    return committedHere + progressAtNanos + (first == null || second == null ? 0 : first.durable + second.durable);
-  }
 }

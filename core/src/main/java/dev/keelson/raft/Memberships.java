@@ -58,8 +58,4 @@ final class Memberships {
     newest = null;
     committed = membership;
   }
-
-  long prefetch() {
-    return newest == null ? 0 : 1;
-  }
 }

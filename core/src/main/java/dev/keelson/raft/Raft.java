@@ -504,10 +504,4 @@ public final class Raft {
       throw new AssertionError("broken invariant: " + invariant);
     }
   }
-
-  /** See {@link Prefetch}. */
-  public long prefetch() {
-    return term + memberships.prefetch()
-        + (role instanceof Leader leader ? leader.prefetch() : role instanceof Follower follower ? follower.verifiedIndex() : 0);
-  }
 }

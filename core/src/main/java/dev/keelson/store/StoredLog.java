@@ -74,10 +74,6 @@ public interface StoredLog extends Log {
     /** The durable index has risen. */
     void onDurable();
 
-    default long prefetchForSync() {
-      return 0;
-    }
-
     /**
      * Committed entries from {@code index} on fail their checksum, and need {@link #repair}. The
      * base's index stands for the retained data, which needs a {@link Store#rebuild}.
@@ -324,8 +320,4 @@ public interface StoredLog extends Log {
 
   /** Removes the log and its files. The owner hears nothing more. */
   void delete();
-
-  default long prefetch() {
-    return 0;
-  }
 }

@@ -329,8 +329,4 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
     }
     reader.notifyWatchers();
   }
-
-  public long prefetch() {
-    return confirmedRound + reader.prefetch();
-  }
 }

@@ -542,8 +542,4 @@ final class ReplicaReader implements PartitionReader {
     over = true;
     older.close();
   }
-
-  long prefetch() {
-    return firstOffset + watchedOffset + purgeBelow;
-  }
 }

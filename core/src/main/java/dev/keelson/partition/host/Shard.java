@@ -198,7 +198,6 @@ final class Shard {
     links.onNewIncarnation(
         () -> replicas.forEach(replica -> replica.raft().rename(replica.member())));
     links.onTick(this::tick);
-    links.rpc().prefetcher = this::prefetch;
     links.addListener(
         new Peers.Listener() {
           @Override
@@ -362,29 +361,6 @@ final class Shard {
   /** The replicas that have a turn in the next tick. */
   List<Replica> activeReplicas() {
     return active.due().stream().map(Hosted::replica).toList();
-  }
-
-  long sink;
-  private final Object[] found = new Object[64];
-
-  private void prefetch(long[] ids, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      Hosted hosted = byPartition.get(ids[i]);
-      if (hosted != null) {
-        sum += hosted.linkChangeSeen + hosted.replica.partitionId();
-      }
-    }
-    for (int i = 0; i < count; i++) {
-      Hosted hosted = byPartition.get(ids[i]);
-      if (hosted != null) {
-        sum += hosted.replica.prefetch();
-        if (hosted.leadership != null) {
-          sum += hosted.leadership.prefetch() + (hosted.appender.isWaiting() ? 1 : 0);
-        }
-      }
-    }
-    sink = sum;
   }
 
   private void receive(int from, RaftCodec.Envelope envelope) {

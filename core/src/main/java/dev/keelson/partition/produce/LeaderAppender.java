@@ -861,10 +861,4 @@ public final class LeaderAppender {
       all.forEach(publish -> publish.redirect(leader));
     }
   }
-
-  long prefetch() {
-    PartitionState state = replica.state();
-    return ledAtNanos + replica.prefetch() + state.producers().prefetch() + state.startOffset()
-        + state.logGates().spread() + traffic.prefetch() + state.logEpoch().number();
-  }
 }

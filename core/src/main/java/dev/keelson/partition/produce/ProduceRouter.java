@@ -55,7 +55,6 @@ final class ProduceRouter implements PendingProduce.Owner {
   private @Nullable PendingProduce oldestUnanswered;
   private @Nullable PendingProduce newestUnanswered;
   private @Nullable LeaderAppender appender;
-  long sink;
   private long arrivals;
   private long heldBytes;
 
@@ -113,9 +112,6 @@ final class ProduceRouter implements PendingProduce.Owner {
       int epoch,
       @Nullable IntConsumer sendBack,
       Consumer<Outcome> done) {
-    if (dev.keelson.raft.Prefetch.ON && appender != null) {
-      sink = appender.prefetch();
-    }
     askForTick();
     long nowNanos = loop.nanos();
     if (oldestUnanswered == null) {

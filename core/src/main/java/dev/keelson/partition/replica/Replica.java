@@ -1066,13 +1066,4 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
       listener.onDamage(index);
     }
   }
-
-  public long prefetch() {
-    return lastEntryBytes + lacksBelowOffset + raft.prefetch() + log.prefetch() + state.prefetch();
-  }
-
-  @Override
-  public long prefetchForSync() {
-    return raft.prefetch();
-  }
 }

@@ -529,8 +529,4 @@ public final class PartitionState implements LogPosition {
     state.truncateAfter(index);
     return state;
   }
-
-  public long prefetch() {
-    return appliedIndex + uncommittedDigestSum + batches.prefetch();
-  }
 }

@@ -483,8 +483,4 @@ public final class ProducerSection implements Section {
     }
     return -1;
   }
-
-  public long prefetch() {
-    return forgettingIndex + states.prefetch();
-  }
 }

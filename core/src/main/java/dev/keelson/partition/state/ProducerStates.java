@@ -805,8 +805,4 @@ final class ProducerStates {
       rows[row * ROW_INTS + SECONDS] += nowSeconds - encodedSeconds + 1;
     }
   }
-
-  long prefetch() {
-    return count + rows.length + byKey.length + lastFound.length + (earlier == null ? 0 : earlier.length);
-  }
 }

@@ -146,8 +146,4 @@ final class RecentBatches {
   private static long pair(int high, int low) {
     return (long) high << 32 | Integer.toUnsignedLong(low);
   }
-
-  long prefetch() {
-    return capacity == 0 ? 0 : rows[at(end) + NUMBERING] + rows[at(end)] + rows[at(firstUncommitted)];
-  }
 }

@@ -58,8 +58,6 @@ public final class PeerRpc {
   private final IntHashSet sought = new IntHashSet();
 
   private Paths paths = Paths.NONE;
-  private final long[] ids = new long[64];
-  public java.util.function.@Nullable ObjIntConsumer<long[]> prefetcher;
 
   PeerRpc(Loop loop, int self, Relays.Dialer dialer) {
     this.loop = loop;
@@ -290,15 +288,6 @@ public final class PeerRpc {
     int node = link.hello().node();
     // Most messages are Raft's, whose decoder neither keeps its buffer nor counts from 0.
     ByteBuffer cursor = frame.duplicate();
-    if (dev.keelson.raft.Prefetch.ON && prefetcher != null) {
-      int count = 0;
-      for (int at = from; at < to && count < ids.length; at = FrameBuilder.next(frame, at)) {
-        if (frame.get(at + 1) == 0 && FrameBuilder.length(frame, at) >= 8) {
-          ids[count++] = frame.getLong(at + FrameBuilder.MESSAGE_HEADER_BYTES);
-        }
-      }
-      prefetcher.accept(ids, count);
-    }
     Paths checked = null;
     for (int at = from;
         at < to && (checked == paths || isCurrent(link));

@@ -615,14 +615,4 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
       throw new IllegalStateException(state + " has been deleted");
     }
   }
-
-  @Override
-  public long prefetch() {
-    return durableIndex + (tracked ? 1 : 0) + state.prefetch() + watch.prefetch();
-  }
-
-  @Override
-  public long prefetchOwner() {
-    return owner == null ? 0 : owner.prefetchForSync();
-  }
 }

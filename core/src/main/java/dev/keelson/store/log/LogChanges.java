@@ -186,10 +186,6 @@ public final class LogChanges<L extends LogChanges.Log<L>> {
       beforeChange();
     }
 
-    long prefetch() {
-      return changedAfterCut;
-    }
-
     private void beforeFirstChange() {
       captureIfDue();
       changedAfterCut = cuts;

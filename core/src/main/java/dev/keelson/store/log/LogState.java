@@ -716,8 +716,4 @@ public final class LogState {
     return "log %d (base %d, commit %d, last %d)"
         .formatted(id, base.index(), commitIndex, lastIndex());
   }
-
-  long prefetch() {
-    return commitIndex + unflushedBytes + tail.prefetch() + terms.prefetch();
-  }
 }

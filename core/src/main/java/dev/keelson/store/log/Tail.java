@@ -287,8 +287,4 @@ public final class Tail {
       }
     }
   }
-
-  long prefetch() {
-    return slots[at(firstIndex + count) + LENGTH];
-  }
 }

@@ -136,8 +136,4 @@ public final class Terms {
       return (last & 0x7f) | (last < 0 ? take() << 7 : 0);
     }
   }
-
-  long prefetch() {
-    return lastTerm;
-  }
 }

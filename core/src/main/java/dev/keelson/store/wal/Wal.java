@@ -47,8 +47,6 @@ public final class Wal {
 
     /** Tells the log's owner. It is called only once every log of its shard has been advanced. */
     void announce();
-
-    long prefetchOwner();
   }
 
   /**

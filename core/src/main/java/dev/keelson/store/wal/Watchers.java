@@ -13,8 +13,6 @@ final class Watchers {
   private final LongArrayList awaitedPositions = new LongArrayList();
   private final List<Wal.Watcher> advanced = new ArrayList<>();
 
-  long sink;
-
   void add(Wal.Watcher log, long awaitedPosition) {
     logs.add(log);
     awaitedPositions.addLong(awaitedPosition);
@@ -44,13 +42,6 @@ final class Watchers {
 
   /** Tells the owners of the logs that have been advanced. They may write again. */
   void announce() {
-    if (dev.keelson.raft.Prefetch.ON) {
-      long sum = 0;
-      for (int i = 0; i < advanced.size(); i++) {
-        sum += advanced.get(i).prefetchOwner();
-      }
-      sink = sum;
-    }
     for (int i = 0; i < advanced.size(); i++) {
       advanced.get(i).announce();
     }
