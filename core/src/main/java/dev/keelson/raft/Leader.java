@@ -484,9 +484,10 @@ final class Leader implements Role {
   }
 
   private boolean isInTouchWithMajority() {
-    return first != null && second != null
-        ? raft.isInTouch(first) || raft.isInTouch(second)
-        : isReachedByMajority(1, 1, follower -> raft.isInTouch(follower) ? 1 : 0);
+    if (first != null && second != null) {
+      return raft.isInTouch(first) || raft.isInTouch(second);
+    }
+    return isReachedByMajority(1, 1, follower -> raft.isInTouch(follower) ? 1 : 0);
   }
 
   void retire() {
