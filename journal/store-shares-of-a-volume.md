@@ -52,6 +52,7 @@ A burst of 1 MB messages on 10 MB/s still came in lumps. In the simulator they w
 - A probe cannot be smaller than a record, and the segments' pieces followed it. So the latency crept from 155 to 340 ms. Pieces are now small during a probe.
 
 With the first two mended, one second in 30 was still empty. With all three none is, for entries of 300 KB to 1 MB, and the worst has 1.5 MB where the lasting rate is 3.6.
+On processes, the seconds of such a backlog had 0 to 42 acknowledgments before, and 4 to 9 after, in one run each.
 
 ### The first second
 

@@ -24,8 +24,25 @@ They were not timed apart. Three runs of each build in turn:
 
 **The price** is 2.5 times the syncs of segments on such a node. A real file system also commits its journal for each, which the model does not count.
 
+## Small events, which are packed
+
+With JSON events at 27,000 a second a start took 15 and 17 s, and 19 with fsyncs of 500 ms. I had expected packing to meet the aim. But below 32 MB/s the log is hardly packed, and operations and CPU time were the limit.
+A profile had a third of the start in unpacking entries that a snapshot already covered, since a segment of under 256 KB has no index. Each partition read them twice.
+
+| one node's crashed folder, on a busy machine | capped, s | with no caps |
+|---|---|---|
+| before | 16.1; 14.9; 17.5 | 9.1; 10.9 |
+| a replay begins where the start began to write, and a start flushes half as often | 14.6; 14.5 | 6.9 |
+| and a packed segment is not read before it is added to | 12.7; 12.5 | 7.3 |
+
+The last spares 6,300 reads and 140 MB. That check kept old damage from hiding new entries, but those begin a block, which a replay can find whatever lies before it.
+The folder was a copy, so each of these starts also searched the spare log files. With bytes that do not shrink, a start took 18.8 to 20.8 s before these changes, and four passes over R alone take 13.
+
+**What is left** is two reads of the log, and for each partition a page that is read to be added to, a sync, and two reads for its replay. That is about 15,000 operations, or 5 s.
+
 ## Not built
 
 - **Go on in the old log, and checkpoint later.** That spares the write of R. But the high-water mark knows a run by the log's salt, so a new salt would need a new kind of frame.
 - **One pass over the log.** It would overwrite segments in place, and delete nothing until the end. A disk that is short of room, and a folder that is too new, still need the first pass.
+- **Several threads for the flush.** It is a quarter of the CPU time. The store's own threads do not run yet, and others would each keep a compressor.
 - **A read cache in the model** would about meet the aim, and change nothing for a user.

@@ -29,5 +29,8 @@ It is now asked once any move has lasted 10 s while others wait. So leaders list
 **Tried on a real node: a ballast file, and it works.** One node ran on a tmpfs of 1,500 MB, beside a file of 16 MB. Another program took the last byte, and the log said that a write waited.
 The script then removed the file, as the waiting thread would. The deletion of a stream was answered with 204, and the folder went from 356 to 219 MB within 5 s. That is one run.
 
+**Under load it does not.** With 20 MB/s coming in, the node itself used the 16 MB within 2 s of their removal. A deletion was answered with 204, and 5 s later no file had gone. That too is one run.
+Files go only after a checkpoint, which needs room for all the entries in memory. So a sound ballast is as large as half of the reserve, over 200 MB on a default node, and that is real memory on a tmpfs.
+
 It is not built. The lock file could hold the bytes, and `RoomWait` would truncate it. It must be filled again once there is room, it adds 16 MB of writes to a first start, and a program that is still writing takes the room at once.
 `LastByteTest` would need a disk that counts its bytes.
