@@ -115,7 +115,8 @@ final class WalWriter {
     WalSectors.Stored stored =
         packed == null
             ? (from, bytes, to) -> view.copy(position + from, bytes, to)
-            : (from, bytes, to) -> to.put(to.position(), packed, from, bytes).position(to.position() + bytes);
+            : (from, bytes, to) ->
+                to.put(to.position(), packed, from, bytes).position(to.position() + bytes);
     int storedBytes = packed == null ? length : packed.limit();
     int size = sectors.size(storedBytes);
 
