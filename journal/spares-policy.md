@@ -10,7 +10,7 @@ The only stored state is each placement's spares, so a new controller needs noth
 
 | question | answer | why |
 |---|---|---|
-| When is a node bad? | Down for 1.5 s, or slow or sick for 1 s, after gossip says so. A disk that has stalled for half a second beside quick peers is bad at once. A replica is far behind 4 s after its leader says that it lags. | The second lets the other nodes report, if all are slow. |
+| When is a node bad? | Down for 1.5 s, or slow or sick for 1 s, after gossip says so. A replica is far behind 4 s after its leader says that it lags. | The second lets the other nodes report, if all are slow. |
 | Which partitions get a spare? | Those with no slack: one bad replica of three, or two of five. Not hidden ones, nor those without a majority. | |
 | When is none made? | When most nodes are unwell, or more lag than may be covered. For a node that has not been heard of in the 30 s since a restart. | These are overloads and mass starts. |
 | Which nodes are covered? | Two, or a tenth. A node counts only once it has a spare. A dead or frozen one displaces a slow one. | The nodes of a lost rack can get no spares, and would otherwise keep them from a slow disk elsewhere. |
@@ -30,7 +30,7 @@ The only stored state is each placement's spares, so a new controller needs noth
   | all at once | 25.4 ms | 46.9 ms |
   | spread over 14 checks, which is 3.5 s | 13.4 ms | |
 
-  So a round's changes are spread, from 8 to 96 at a check. Partitions with two bad replicas go first and are not spread, since their publishes already wait.
+  So a round's changes are spread, up to 96 at a check. Partitions with two bad replicas go first and are not spread, since their publishes already wait.
 - **Letting the controller release a spare by health alone,** and leaving the catching up to the leader. A restarted node that is well but far behind would then be released and covered by turns.
   The old gossip could not tell a learner that has caught up from one that lags, so the roster got a list of those that stand by.
 

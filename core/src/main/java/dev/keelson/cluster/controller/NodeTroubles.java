@@ -63,8 +63,9 @@ final class NodeTroubles {
       isInherited = false;
     }
 
-    void observe(Trouble trouble, long patienceNanos, long elapsedNanos) {
+    void observe(Trouble trouble, long elapsedNanos) {
       faultySinceNanos = trouble == Trouble.NONE ? NEVER : Math.min(faultySinceNanos, loop.nanos());
+      long patienceNanos = trouble == Trouble.DEAD ? DOWN_PATIENCE_NANOS : UNWELL_PATIENCE_NANOS;
       isBad = isFaulty() && (isBad || loop.nanos() - faultySinceNanos >= patienceNanos);
       remember(isBad ? trouble : Trouble.NONE);
       if (isBad) {
@@ -112,8 +113,7 @@ final class NodeTroubles {
     int unwell = 0;
     for (Node node : metadata.nodes()) {
       Trouble trouble = troubleOf(node.id());
-      watchOf(node.id())
-          .observe(trouble, patienceNanos(node.id(), trouble), loop.nanos() - observedAtNanos);
+      watchOf(node.id()).observe(trouble, loop.nanos() - observedAtNanos);
       if (health.isUp(node.id())) {
         up++;
         unwell += trouble != Trouble.NONE || health.hasJustStarted(node.id()) ? 1 : 0;
@@ -135,15 +135,6 @@ final class NodeTroubles {
       return health.hasStalled(node) ? Trouble.FROZEN : Trouble.UNWELL;
     }
     return health.fitnessOf(node) == Fitness.SICK ? Trouble.UNWELL : Trouble.NONE;
-  }
-
-  /** A disk that has stalled while its peers are quick is no sign of a general overload. */
-  private long patienceNanos(int node, Trouble trouble) {
-    return switch (trouble) {
-      case DEAD -> DOWN_PATIENCE_NANOS;
-      case FROZEN -> health.fitnessOf(node) == Fitness.SLOW ? 0 : UNWELL_PATIENCE_NANOS;
-      case UNWELL, NONE -> UNWELL_PATIENCE_NANOS;
-    };
   }
 
   private Watch watchOf(int node) {

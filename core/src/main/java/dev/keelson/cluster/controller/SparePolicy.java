@@ -49,7 +49,7 @@ final class SparePolicy {
   // Each change makes a replica and several Raft commits, beside the publishes. So a round's
   // changes are spread over some seconds, apart from those of partitions whose publishes wait.
   private static final int CHECKS_PER_ROUND = 14;
-  private static final int FEWEST_CHANGES_PER_CHECK = 8;
+  private static final int FEWEST_CHANGES_PER_CHECK = 2;
   private static final int MOST_CHANGES_PER_CHECK = 96;
 
   private static final int FEWEST_REPLICAS = 3;
