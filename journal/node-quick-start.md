@@ -48,6 +48,19 @@ is left is probably the [warming of call sites](node-first-hand-off.md), on a th
 the nodes were down for a second before they were started, the longest wait was 5.1 s, of which 4.1 s came after the nodes were started. Their logs had them leading about 1.5 s
 before the clients were answered. The clients' back-offs, of up to a second each, are the likely cause, but no client log was read.
 
+## After a power cut of three loaded nodes
+
+Java's producers wrote again only about 14 s after such a start, where 0.3.0 took about 11. That run's conditions are not recorded, so this is a likeness: three nodes with 312 partitions and about 250 MB of log each, on four busy cores, with no cache.
+The cores were never idle, and the producers wrote within 2 s of a write over HTTP. Of 88 CPU-seconds until the nodes were ready, the compiler took 32, **the warming of call sites 15,** the store's recovery 5, and the comparison of logs 3. There are 9,900 call sites, and they grow with the code.
+
+| | the last producer writes again, s | CPU-seconds of a node until it is ready |
+|---|---|---|
+| warming from the start | 18.3; in another run [a node hung](bugs/start-hangs-in-class-initialization.md) | 20 to 21 |
+| warming 3 s after the node is ready, or at once if it is empty | 13.5; 14.4 | 15 to 16 |
+
+The work is only put off, and what it then costs the publishes was not measured.
+Linking only three sites of each shape (0cdb37be, taken out by 1b6f8eba) saved a fifth of its CPU, and later links were no quicker.
+
 ## What it costs
 
 - A build takes 10 to 20 s longer (57 s on one core of a busy machine), and holds 90 MB more.

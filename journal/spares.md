@@ -112,7 +112,7 @@ Another model took the leads that reading had left open. Each test is in `SpareT
 | A bucket that has lost objects makes a spare whole. | It did, since a follower checks only the objects that its own log covers. The spare was elected, and **its snapshot took the old replica's log,** one of three copies of what the bucket had lost. | A spare checks the bucket from the partition's start, and until then drops no entry. So it becomes whole a listing later. |
 | A leader without its compacted data sends snapshots. | It took the old replica's log. No one lost disk makes that a loss, since a snapshot's receiver is never among the majority that have its base. With two, a recovery would have wanted that log. | It sends none. The follower could have copied only from the same sources, so little time is lost. |
 | A renamed member's old log blocks the floor. | The partition stopped for good. | A replica below its floor asks the floor's holders for a pre-vote, so a learner among them campaigns. To ignore more reports would have been as short, but lowers the floor, and I could not show that safe. |
-| Publishes wait for a spare that failed while a voter was behind a compaction (SP1). | They did. | Compaction waits in their place: it passes no voter until the spare has its history. That costs no room for long. If the spare is up it copies after 10 to 20 s, and if it is down or full nothing commits. |
+| Publishes wait for a spare that failed while a voter was behind a compaction (SP1). | They did. | Compaction waits in their place: it passes no voter until the spare has its history. If the spare is up it copies after 10 to 20 s, and if it is down or full nothing commits. A spare with no room for the history leaves the log uncompacted until the voter is back. |
 
 The snapshot still waits for a spare, as the rule of safety. Only a compaction that was decided just before the spare's vote can now bring that about, and the tests propose one by hand.
 By reading, a late acknowledgment could also have made a holder of a voter whose snapshot was on its way. A holder must now reach the leader's base. That has no test.

@@ -51,7 +51,15 @@ All of the excess is in the fault's first five or six seconds, whose p99 is 25 t
 The worst of those seconds are above 0.5.0's, so the swaps probably cost something too.
 
 A longer window would dilute those seconds and pass, so it stays as it was first chosen. The product was not changed either. The second that the controller waits keeps an overload from starting spares everywhere,
-and swaps that all came at once doubled the p99 in the simulator. Neither trade was measured with this benchmark.
+and swaps that all came at once doubled the p99 in the simulator.
+
+## What did not help
+
+8c35213a covered a disk at once if it had stalled beside quick peers, and a6534f20 made at least eight spares at a check. By arithmetic that takes about two of the six seconds away.
+Three runs of two rounds each, on 16 cores beside other benchmarks, gave **1.26, 1.19 and 1.13**, which is no better. So the excess is probably more in the hand-offs and swaps than in the wait for them.
+The first spares also met the hand-offs: [the worst second](hand-offs-paced.md#figures) with 2,500 replicas went from 21–27 ms to 27–35, and `ManyFailuresTest`'s p99 was 18.8 ms, or 22.8 with sixteen at a check. REVERT took both out.
+
+## Limits of the benchmark
 
 **What this does not show.** All nodes are starved alike over a minute, and none was found far worse than its peers, so none was put [on trial](return-on-trial.md). `TrialTest` has the node that is, in the simulator.
 

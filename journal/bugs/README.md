@@ -247,6 +247,7 @@ Models found these, as testers.
 - [TD6: On full disks, sessions could not resume and transactions could not end](td6-full-disk-stops-readers.md)
 - [CO3: A power cut during a rebuild left partitions waiting for the dead node](co3-power-cut-during-a-rebuild.md)
 - [CO11: A new voter served with the original of a clone](co11-new-voter-serves-with-an-original.md)
+- [A start hung while two threads initialized classes](start-hangs-in-class-initialization.md)
 - [A witness did not cover a newcomer](witness-does-not-cover-a-newcomer.md)
 - [J7: The copy of what a leader lacked was lost](j7-discarded-copy-is-lost.md)
 - [J19: A recovery hid that two replicas differ](j19-recovery-forgets-the-digest.md)
