@@ -57,7 +57,7 @@ and swaps that all came at once doubled the p99 in the simulator.
 
 8c35213a covered a disk at once if it had stalled beside quick peers, and a6534f20 made at least eight spares at a check. By arithmetic that takes about two of the six seconds away.
 Three runs of two rounds each, on 16 cores beside other benchmarks, gave **1.26, 1.19 and 1.13**, which is no better. So the excess is probably more in the hand-offs and swaps than in the wait for them.
-The first spares also met the hand-offs: [the worst second](hand-offs-paced.md#figures) with 2,500 replicas went from 21–27 ms to 27–35, and `ManyFailuresTest`'s p99 was 18.8 ms, or 22.8 with sixteen at a check. REVERT took both out.
+The first spares also met the hand-offs: [the worst second](hand-offs-paced.md#figures) with 2,500 replicas went from 21–27 ms to 27–35, and `ManyFailuresTest`'s p99 was 18.8 ms, or 22.8 with sixteen at a check. d3945d1f took both out.
 
 ## Limits of the benchmark
 
