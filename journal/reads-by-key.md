@@ -33,12 +33,15 @@ So the rule stayed, the guide states it, and the model leaves such pairs unorder
 
 `keelson bench keys`: three partitions, 2,000 publishes a second, 2 ms added to each fsync. They are *rough*: three nodes and the client shared three cores of a busy machine, one run each.
 
-| p50 / p99, ms | first build | parts of blocks, sooner confirmation |
-|---|---|---|
-| the latest of 10 million keys | 35 / 83 | 29 / 57 |
-| a day among 300,000 events | 184 / 1,260 | 43 / 192 |
-| among 3 million | 1,260 / 5,180 | 290 / 802 |
+| first read; then p50 / p99, in ms | first build | parts of blocks, sooner confirmation | two ReadIndex rounds, not five |
+|---|---|---|---|
+| the latest of 10 million keys | 17,600; 35 / 83 | 13,500; 29 / 57 | 14,000; 29 / 62 |
+| a day among 300,000 events | 2,590; 184 / 1,260 | 583; 43 / 192 | 976; 55 / 283 |
+| among 3 million | 18,500; 1,260 / 5,180 | 11,500; 290 / 802 | 13,400; 384 / 1,280 |
+| publishes' p99: alone; beside reads | 16; 20 to 25 | 29; 15 to 28 | 16; 17 to 24 |
 
-- **Bytes decide a history.** With publishes late, the throttle allowed 24 MB a second, and each hit cost 128 KiB. A filter now also names the part, of about one batch, for 4 more bits a key.
-- **Round trips decide the latest.** The wrong guess was that the 20 ms between a node's confirmations were most of it. Each of two looks at the end also took two ReadIndex rounds, five with the last read.
-  Now there are two, and the confirmation runs beside them.
+A day meets its aim once there are filters, and the first read does not. **The latest value misses its aim.**
+
+- **Bytes decide a history.** With publishes late, the throttle allows 24 MB a second, which is about what the first build got, at 128 KiB for each hit. A filter now also names the part, of about one batch, for 4 more bits a key.
+- **What decides the latest is not known.** One guess was the 20 ms between a node's confirmations, which gained 7 ms at most. The next was five ReadIndex rounds. With two, and the confirmation beside them, nothing was gained.
+  Untried: a partition's last messages have no filter, and each search is charged 128 KiB of the throttle to read them again. The benchmark has yet to run on a quiet machine.
