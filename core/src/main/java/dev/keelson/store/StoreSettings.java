@@ -44,7 +44,7 @@ public record StoreSettings(
 
   /** How much of a segment is compressed together. See journal/store-packing.md. */
   public int blockBytes() {
-    return Math.min(Integer.getInteger("keelson.pack.block", 64 << 10), chunkBytes / 2);
+    return Math.min(64 << 10, chunkBytes / 2);
   }
 
   /** The memory for the cleaner's map of keys, beside {@code memoryBytes}. */

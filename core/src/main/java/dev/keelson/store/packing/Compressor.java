@@ -1,9 +1,5 @@
 package dev.keelson.store.packing;
 
-import org.xerial.snappy.Snappy;
-import net.jpountz.lz4.LZ4Factory;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -18,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * may use it. See journal/store-packing.md for the choice of codec and level.
  */
 public final class Compressor implements AutoCloseable {
-  private static final int LEVEL = Integer.getInteger("keelson.pack.level", 1);
-  private static final String CODEC = System.getProperty("keelson.pack.codec", "zstd");
+  private static final int LEVEL = 1;
   private static final int QUICK_LEVEL = -1;
 
   /** A smaller gain than one part in so many is not worth unpacking at every read. */
@@ -60,28 +55,15 @@ public final class Compressor implements AutoCloseable {
     packer.setLevel(level);
     if (unpacked.length < length) {
       unpacked = new byte[length];
-      packed = new byte[(int) Zstd.compressBound(length) + length / 4];
+      packed = new byte[(int) Zstd.compressBound(length)];
     }
     int packedBytes =
-        length == 0 ? 0 : compress(bytes, from, length);
+        length == 0 ? 0 : packer.compressByteArray(packed, 0, packed.length, bytes, from, length);
     return packedBytes < length - length / LEAST_GAIN
             && unpack(packed, 0, packedBytes, unpacked, 0, length)
             && Arrays.equals(unpacked, 0, length, bytes, from, from + length)
         ? ByteBuffer.wrap(packed, 0, packedBytes)
         : null;
-  }
-
-  private int compress(byte[] bytes, int from, int length) {
-    try {
-      return switch (CODEC) {
-        case "lz4" -> LZ4Factory.fastestInstance().fastCompressor().compress(bytes, from, length, packed, 0);
-        case "lz4hc" -> LZ4Factory.fastestInstance().highCompressor().compress(bytes, from, length, packed, 0);
-        case "snappy" -> Snappy.compress(bytes, from, length, packed, 0);
-        default -> packer.compressByteArray(packed, 0, packed.length, bytes, from, length);
-      };
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /**
@@ -91,16 +73,10 @@ public final class Compressor implements AutoCloseable {
    */
   public boolean unpack(byte[] input, int from, int packedBytes, byte[] into, int at, int length) {
     try {
-      if (CODEC.equals("snappy")) {
-        return Snappy.uncompress(input, from, packedBytes, into, at) == length;
-      } else if (CODEC.startsWith("lz4")) {
-        var lz4 = LZ4Factory.fastestInstance().safeDecompressor();
-        return lz4.decompress(input, from, packedBytes, into, at, length) == length;
-      }
       return packedBytes >= Integer.BYTES
           && ByteBuffer.wrap(input).order(ByteOrder.LITTLE_ENDIAN).getInt(from) == MAGIC
           && unpacker.decompressByteArray(into, at, length, input, from, packedBytes) == length;
-    } catch (ZstdException | IOException _) {
+    } catch (ZstdException _) {
       return false;
     }
   }
