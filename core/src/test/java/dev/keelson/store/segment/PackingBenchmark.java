@@ -21,8 +21,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
  * Writes events to a segment, one to a batch, and reads them back. It prints what that keeps and
- * the CPU that it takes, plain and packed, for flushes of several sizes. Arguments: an empty folder,
- * and files with an event on each line. The name {@code noise} stands for random bytes.
+ * the CPU that it takes, plain and packed, for flushes of several sizes. Arguments: an empty
+ * folder, and files with an event on each line. The name {@code noise} stands for random bytes.
  */
 public final class PackingBenchmark {
   private static final int ROUNDS = 5;
