@@ -24,7 +24,7 @@ A raise can be called off after folders are marked, so packing waits for the lev
 
 ## The codec
 
-Commit LOSERS has properties for these, and KEPT removes them. `PackingBenchmark` writes one event to a batch through the real segment code, with 1,024 to a flush.
+Commit 0a8217628 has properties for these, and cf9f63fd1 removes them. `PackingBenchmark` writes one event to a batch through the real segment code, with 1,024 to a flush.
 Writing includes unpacking and comparing each block. "Events" are the made-up tracking events of 810 bytes. "DNS" is 10,000 real Zeek records from
 [Brim Data's sample](https://github.com/brimdata/zed-sample-data) (CC BY-SA 4.0).
 
