@@ -132,7 +132,6 @@ It excuses a partition whose spare has been declared dead or has had its disk ta
 - A few stories need a bad replica to keep its vote, and so run `withoutSpares()`. Two of them, in `RegivenSlotTest` and `RestartWaitTest`, are about rollbacks, which are therefore not tried there with spares.
 - `ArchiveChecker` lets any log without an ordinary slot begin where it was started. That is more than the spares: it also covers a log that awaits its deletion.
 - `SavedCopies` counts a dead learner as whole when another log is deleted.
-- `FolderFixture` has no spare yet.
 
 ## What a spare can set off
 

@@ -78,6 +78,11 @@ public final class FolderFixture {
     Path work = Files.createTempDirectory("keelson-fixture-");
     try {
       make(work, archive, args.length == 0);
+      if (args.length == 0) {
+        TroubledFixture.make(
+            Files.createDirectory(work.resolve("troubled")),
+            KEPT.resolve(Version.current() + TroubledFixture.SUFFIX));
+      }
     } finally {
       Ran.program("", "rm", "-rf", work.toString()).output();
     }
@@ -101,7 +106,7 @@ public final class FolderFixture {
     return start(work, LocalCluster.ofNodes(3).withMqtt(), watcher);
   }
 
-  private static SecureCluster start(
+  static SecureCluster start(
       Path work, LocalCluster.Builder nodes, SecureCluster.Watcher watcher) throws IOException {
     return new SecureCluster(work.resolve(SECRETS), nodes.in(work), watcher);
   }
@@ -205,6 +210,11 @@ public final class FolderFixture {
         assertThat(files).anyMatch(file -> file.toString().endsWith(".segment"));
       }
     }
+    pack(work, archive, packed);
+  }
+
+  /** Packs the three nodes' folders, and those files. */
+  static void pack(Path work, Path archive, List<String> packed) {
     var tar = new ArrayList<>(List.of("tar", "--owner=0", "--group=0", "--sparse", "-cJf"));
     tar.addAll(List.of(archive.toString(), "-C", work.toString()));
     tar.addAll(packed);

@@ -138,6 +138,10 @@ class FolderFixtureIT {
 
   static void check(Path archive, Path folder) throws Exception {
     Path work = unpack(archive, folder);
+    if (archive.toString().endsWith(TroubledFixture.SUFFIX)) {
+      TroubledFixture.check(work);
+      return;
+    }
     List<String> kept = Files.readAllLines(work.resolve(FolderFixture.FACTS));
 
     try (SecureCluster cluster = FolderFixture.open(work, _ -> {})) {

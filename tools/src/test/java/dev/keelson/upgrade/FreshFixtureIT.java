@@ -17,4 +17,12 @@ class FreshFixtureIT {
 
     FolderFixtureIT.check(archive, folder);
   }
+
+  @Test
+  void aFolderWithASpareAndAnOpenTransactionIsRead(@TempDir Path folder) throws Exception {
+    Path archive = folder.resolve("fresh" + TroubledFixture.SUFFIX);
+    TroubledFixture.make(Files.createDirectory(folder.resolve("making")), archive);
+
+    FolderFixtureIT.check(archive, folder);
+  }
 }
