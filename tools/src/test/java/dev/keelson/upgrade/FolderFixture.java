@@ -106,8 +106,8 @@ public final class FolderFixture {
     return start(work, LocalCluster.ofNodes(3).withMqtt(), watcher);
   }
 
-  static SecureCluster start(
-      Path work, LocalCluster.Builder nodes, SecureCluster.Watcher watcher) throws IOException {
+  static SecureCluster start(Path work, LocalCluster.Builder nodes, SecureCluster.Watcher watcher)
+      throws IOException {
     return new SecureCluster(work.resolve(SECRETS), nodes.in(work), watcher);
   }
 

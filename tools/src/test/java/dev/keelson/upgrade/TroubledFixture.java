@@ -34,7 +34,10 @@ final class TroubledFixture {
     try (SecureCluster cluster = FolderFixture.start(work, LocalCluster.ofNodes(4), _ -> {});
         var admin = Admin.create(cluster.kafkaSettings(cluster.admin()))) {
       var scans = new NewTopic(STREAM, Map.of(0, List.of(1, 2, 4)));
-      admin.createTopics(List.of(scans, new NewTopic("pair", Map.of(0, List.of(1, 4))))).all().get();
+      admin
+          .createTopics(List.of(scans, new NewTopic("pair", Map.of(0, List.of(1, 4)))))
+          .all()
+          .get();
       var producer = producer(cluster);
       producer.initTransactions();
       producer.beginTransaction();
