@@ -43,7 +43,7 @@ public class PeerFuzzTest extends PortFuzzing {
   private static final int UNAUTHENTICATED = 0;
   private static final int ON_CONTROL = 1;
   private static final int ON_DATA = 2;
-  private static final int HEARTBEAT_BYTES = 182;
+  private static final int HEARTBEAT_BYTES = 192;
   private static final int FRAME_HEADER_BYTES = 20;
   private static final int MUTANTS_EACH = 4;
   private static final long MAX_ALLOCATED_BYTES = 64 << 20;
