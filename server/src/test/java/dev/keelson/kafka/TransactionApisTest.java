@@ -312,7 +312,7 @@ class TransactionApisTest {
     produce(12, "first");
     end(5, true);
     for (int i = 0; i < 40; i++) {
-      produceAt(5, "x".repeat(300_000));
+      produceAt(5, SimBatches.noise(300_000));
     }
     var slow = List.of(new EmbeddedChannel(), new EmbeddedChannel());
     slow.forEach(client.listener::serve);

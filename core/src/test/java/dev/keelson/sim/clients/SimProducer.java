@@ -11,7 +11,9 @@ import dev.keelson.sim.clients.Publish.Sequence;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class SimProducer {
   /** A batch that was saved: when it was due, and how long after that its answer came. */
   public record Timing(long dueNanos, long waitNanos) {}
+
+  private static final Map<Integer, List<byte[]>> NOISE = new ConcurrentHashMap<>();
 
   private record Batch(Sequence sequence, List<byte[]> values, long dueNanos, long timeMillis) {}
 
@@ -134,14 +138,28 @@ public final class SimProducer {
     }
   }
 
+  /** Messages share their arrays, to save heap, and repeat too seldom for a block to shrink. */
+  private static byte[] noise(int bytes, long number) {
+    List<byte[]> all = NOISE.computeIfAbsent(bytes, SimProducer::drawNoise);
+    return all.get(Math.floorMod(number, all.size()));
+  }
+
+  private static List<byte[]> drawNoise(int bytes) {
+    var random = new SplittableRandom(bytes);
+    var all = new ArrayList<byte[]>();
+    while (all.size() <= (512 << 10) / Math.max(64, bytes)) {
+      all.add(new byte[bytes]);
+      random.nextBytes(all.getLast());
+    }
+    return all;
+  }
+
   private void sendLater(int load, double perSecond, int messageBytes) {
     simulation.after(
         (long) (random.nextExponential() * 1e9 / perSecond),
         () -> {
           if (load == loads) {
-            byte[] noise = new byte[messageBytes];
-            new SplittableRandom(31 * next.producer() + next.first()).nextBytes(noise);
-            send(List.of(noise));
+            send(List.of(noise(messageBytes, 31 * next.producer() + next.first())));
             sendLater(load, perSecond, messageBytes);
           }
         });
