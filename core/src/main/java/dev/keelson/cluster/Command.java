@@ -209,6 +209,10 @@ public sealed interface Command {
   record AlterQuotas(String user, Map<Quota, Double> limits, List<Quota> removed)
       implements Command {}
 
+  /** Sets some of a share group's settings, and removes others. The group need not exist. */
+  record AlterQueueSettings(String group, Map<String, String> settings, List<String> removed)
+      implements Command {}
+
   /** Adds to the audit log what a node has seen. Submitted only by {@link AuditLog}. */
   record Report(List<AuditRecord> records) implements Command {}
 

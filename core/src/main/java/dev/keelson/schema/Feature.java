@@ -12,6 +12,7 @@ public enum Feature {
   SHARED_LOSSES(7, "a node that finds that the bucket has lost objects has all nodes check theirs"),
   OPENINGS(7, "a new topic rule or a merge skips no MQTT message, whatever its timestamp"),
   REQUIRED_IF_MATCH(7, "an HTTP change that deletes or replaces something needs If-Match"),
+  QUEUES(7, "workers take jobs from streams, in share groups"),
   SPARES(7, "a bad replica has a spare within seconds"),
   RECOVERED_PARTICIPANTS(
       7, "after a recovery, a transaction can outlive a change of its coordinator"),

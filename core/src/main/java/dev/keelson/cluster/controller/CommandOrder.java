@@ -1,5 +1,6 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
@@ -186,6 +187,8 @@ record CommandOrder(MetadataDelta delta) {
           Stream.concat(
               Stream.of(valueAt(put.key())),
               ReturnedStreams.filledBy(put.key(), delta).map(Topic::name).stream());
+      case Command.AlterQueueSettings alter ->
+          Stream.of(valueAt(QueueSettings.STORED.key(alter.group())));
       case Command.DeleteValue(String key) -> Stream.of(valueAt(key));
       case Command.AlterQuotas(var user, var limits, var removed) ->
           Stream.concat(

@@ -1,5 +1,8 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.schema.Feature;
+import dev.keelson.cluster.metadata.QueueSetting;
+import dev.keelson.cluster.metadata.QueueSettings;
 import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.cluster.placement.Placer.USUAL_REPLICAS;
 import static java.util.Objects.requireNonNull;
@@ -325,6 +328,7 @@ final class ControllerLogic {
         yield List.of(Verdict.DONE);
       }
       case Command.AlterQuotas alter -> List.of(alterQuotas(alter));
+      case Command.AlterQueueSettings alter -> List.of(alterQueueSettings(alter));
       case Command.DeleteValue(String key) ->
           List.of(
               delta.hasValue(key)
@@ -783,6 +787,23 @@ final class ControllerLogic {
         .forEach(key -> delta.add(new Change.ValueDeleted(key)));
     alter.limits().forEach((quota, limit) -> delta.add(quota.set(alter.user(), limit)));
     return Verdict.DONE;
+  }
+
+  private Verdict alterQueueSettings(Command.AlterQueueSettings alter) {
+    var given = QueueSettings.givenFor(delta, alter.group());
+    alter.removed().forEach(given::remove);
+    try {
+      alter.settings().forEach((key, text) -> given.put(key, QueueSetting.named(key).checked(text)));
+    } catch (IllegalArgumentException _) {
+      return Verdict.INVALID_SETTINGS;
+    }
+    String key = QueueSettings.STORED.key(alter.group());
+    if (!delta.committed().isOn(Feature.QUEUES)) {
+      return Verdict.FEATURE_OFF;
+    } else if (given.isEmpty()) {
+      return delta.hasValue(key) ? done(new Change.ValueDeleted(key)) : Verdict.DONE;
+    }
+    return putValue(key, QueueSettings.STORED.encode(given), false);
   }
 
   private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Command;
@@ -159,7 +160,8 @@ public sealed interface ControllerRequest {
     RESTORE_BACKUP,
     RESTORE_TOPIC,
     RESTORE_HIDDEN,
-    ERASE_HIDDEN
+    ERASE_HIDDEN,
+    ALTER_QUEUE_SETTINGS
   }
 
   default ByteBuffer encode() {
@@ -303,6 +305,9 @@ public sealed interface ControllerRequest {
               .text(user)
               .list(limits.entrySet(), limit -> out.constant(limit.getKey()).real(limit.getValue()))
               .list(removed, out::constant);
+      case Command.AlterQueueSettings(var group, var settings, var removed) ->
+          QueueSettings.write(settings, out.constant(CommandKind.ALTER_QUEUE_SETTINGS).text(group))
+              .list(removed, out::text);
       case Command.DeleteValue(var key) -> out.constant(CommandKind.DELETE_VALUE).text(key);
     }
     out.end();
@@ -366,6 +371,8 @@ public sealed interface ControllerRequest {
           case ALTER_QUOTAS ->
               new Command.AlterQuotas(
                   in.text(), readLimits(in), in.list(() -> in.constant(Quota.values())));
+          case ALTER_QUEUE_SETTINGS ->
+              new Command.AlterQueueSettings(in.text(), QueueSettings.read(in), in.list(in::text));
           case DELETE_VALUE -> new Command.DeleteValue(in.text());
         };
     return in.end(command);

@@ -87,6 +87,9 @@ public final class ValueFamily<V> {
   /** {@code USER/ORDINAL}: the limit of a {@link Quota}. */
   public static final ValueFamily<Double> QUOTAS = of("q/", Codec.REAL, MergeRule.LISTED);
 
+  /** {@code GROUP}: see {@link QueueSettings}. */
+  static final ValueFamily<ByteBuffer> QUEUE_SETTINGS = of("queue/", Codec.BYTES, MergeRule.LISTED);
+
   /** The id in 16 hexadecimal digits: an audit record that is not yet in the audit topic. */
   public static final ValueFamily<ByteBuffer> AUDIT = of("audit/", Codec.BYTES, MergeRule.RECORD);
 
