@@ -1,6 +1,5 @@
 package dev.keelson.cluster.controller;
 
-import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
@@ -14,6 +13,7 @@ import dev.keelson.cluster.metadata.Change.Receipt;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.metadata.Topic;
 import java.util.HashSet;
 import java.util.List;

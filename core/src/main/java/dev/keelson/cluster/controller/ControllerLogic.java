@@ -1,8 +1,5 @@
 package dev.keelson.cluster.controller;
 
-import dev.keelson.schema.Feature;
-import dev.keelson.cluster.metadata.QueueSetting;
-import dev.keelson.cluster.metadata.QueueSettings;
 import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.cluster.placement.Placer.USUAL_REPLICAS;
 import static java.util.Objects.requireNonNull;
@@ -26,6 +23,8 @@ import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Node.State;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.QueueSetting;
+import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -39,6 +38,7 @@ import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.returned.Ledger;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -793,7 +793,9 @@ final class ControllerLogic {
     var given = QueueSettings.givenFor(delta, alter.group());
     alter.removed().forEach(given::remove);
     try {
-      alter.settings().forEach((key, text) -> given.put(key, QueueSetting.named(key).checked(text)));
+      alter
+          .settings()
+          .forEach((key, text) -> given.put(key, QueueSetting.named(key).checked(text)));
     } catch (IllegalArgumentException _) {
       return Verdict.INVALID_SETTINGS;
     }

@@ -1,6 +1,5 @@
 package dev.keelson.cluster.controller;
 
-import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Command;
@@ -10,6 +9,7 @@ import dev.keelson.cluster.RestoredTopic;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.ChangeFormat;
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.transfer.Fragment;
 import dev.keelson.schema.Decoder;
