@@ -61,6 +61,7 @@ class ArchitectureTest {
       mqtt mqtt.deliver mqtt.publish mqtt.state mqtt.will mqtt.position mqtt.feed mqtt.topic
       transaction
       group group.pending group.assignor group.state group.packed
+      queue
       coordinator
       door quota access
       cluster.archive cluster.member cluster.recovery cluster.controller cluster.returned cluster.audit cluster.balance
@@ -69,7 +70,7 @@ class ArchitectureTest {
       record
       partition.host partition.fetch partition.leadership partition.produce
         partition.replication partition.replica partition.archive partition.state partition
-        partition.milestone
+        partition.milestone partition.window
       archive
       record.decode
       peer.node peer.identity peer.transport peer.fault peer peer.health
@@ -95,6 +96,7 @@ class ArchitectureTest {
           "core",
           "mqtt",
           "transaction",
+          "queue",
           "coordinator",
           "door",
           "quota",
