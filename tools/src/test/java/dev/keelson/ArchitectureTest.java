@@ -43,9 +43,9 @@ class ArchitectureTest {
       node node.net node.memory
       mqtt.listener
       kafka kafka.audit kafka.admin kafka.configs kafka.replicas
-      kafka.fetch kafka.groups kafka.transactions kafka.produce kafka.routing kafka.security
+      kafka.fetch kafka.share kafka.groups kafka.transactions kafka.produce kafka.routing kafka.security
         kafka.network kafka.budget kafka.dialect
-      http http.accounts http.groups http.merges http.routes http.restore http.page http.etag http.network
+      http http.accounts http.queues http.groups http.merges http.routes http.restore http.page http.etag http.network
       fault
       metrics
       status status.history status.streams
@@ -60,6 +60,7 @@ class ArchitectureTest {
       core
       mqtt mqtt.deliver mqtt.publish mqtt.state mqtt.will mqtt.position mqtt.feed mqtt.topic
       transaction
+      queue.directory
       group group.pending group.assignor group.state group.packed
       queue
       coordinator

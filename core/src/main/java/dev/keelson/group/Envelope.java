@@ -1,5 +1,6 @@
 package dev.keelson.group;
 
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import dev.keelson.cluster.Requester;
 import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.GroupRecordKey;
@@ -264,6 +265,10 @@ record Envelope(
   /** Whether this is a heartbeat that asks the coordinator to remember nothing. */
   boolean isPlainHeartbeat() {
     return request instanceof HeartbeatRequestData
+        || (request instanceof ShareGroupHeartbeatRequestData share
+            && share.memberEpoch() > 0
+            && share.subscribedTopicNames() == null
+            && share.rackId() == null)
         || (request instanceof ConsumerGroupHeartbeatRequestData beat
             && beat.memberEpoch() > 0
             && beat.rebalanceTimeoutMs() < 0

@@ -1,5 +1,7 @@
 package dev.keelson.group;
 
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
@@ -76,6 +78,7 @@ final class GroupCoordinator {
   private final GroupStateLog state;
   private final GroupRecordTable table;
   private final OffsetManager offsets;
+  private final ShareCoordinator shares;
   private final ConsumerSettings consumers;
   private final StatePacer reads;
 
@@ -105,20 +108,33 @@ final class GroupCoordinator {
     this.state = state;
     this.table = state.table();
     this.offsets = new OffsetManager(cluster, state);
+    this.shares = new ShareCoordinator(loop, cluster, state);
   }
 
   void startExpiry() {
-    new GroupExpiry(runtime, state, id -> withGroup(id, _ -> {})).start();
+    new GroupExpiry(runtime, state, this::activate).start();
   }
 
+  private void activate(String id) {
+    if (shares.has(id)) {
+      shares.activate(id);
+    } else {
+      withGroup(id, _ -> {});
+    }
+  }
+
+  /** A share group's members stay, since they keep no positions. */
   void removeMembers(String id) {
-    withGroup(id, group -> List.copyOf(group.members().all()).forEach(group::remove));
+    if (!shares.has(id)) {
+      withGroup(id, group -> List.copyOf(group.members().all()).forEach(group::remove));
+    }
   }
 
   /** Stops the timers and drops the targets, which would otherwise keep the table in memory. */
   void close() {
     activeGroups.values().forEach(GroupCoordinator::retire);
     activeGroups.clear();
+    shares.close();
   }
 
   void handle(Envelope envelope, GroupReply<ApiMessage> reply) {
@@ -158,6 +174,8 @@ final class GroupCoordinator {
       case DescribeGroupsRequestData asked -> table.membersBytes(asked.groups().getFirst());
       case ConsumerGroupDescribeRequestData asked ->
           table.membersBytes(asked.groupIds().getFirst());
+      case ShareGroupDescribeRequestData asked ->
+          asked.groupIds().stream().mapToLong(table::membersBytes).sum();
       case OffsetFetchRequestData asked -> offsets.bytesCopiedBy(asked, envelope.after());
       case SyncGroupRequestData sync -> {
         Group group = activeGroups.get(sync.groupId());
@@ -176,11 +194,16 @@ final class GroupCoordinator {
       case ConsumerGroupHeartbeatRequestData beat when beat.memberEpoch() >= 0 ->
           (envelope.isPlainHeartbeat() && beat.rackId() == null)
               || writes.mayStart(user, table.membersBytes(beat.groupId()));
+      case ShareGroupHeartbeatRequestData beat when beat.memberEpoch() >= 0 ->
+          envelope.isPlainHeartbeat() || writes.mayStart(user, table.membersBytes(beat.groupId()));
       default -> true;
     };
   }
 
   private void carryOut(Envelope envelope, GroupReply<ApiMessage> reply) {
+    if (shares.takes(envelope, reply)) {
+      return;
+    }
     switch (envelope.request()) {
       case ConsumerGroupHeartbeatRequestData beat -> consumerHeartbeat(envelope, beat, reply);
       case ConsumerGroupDescribeRequestData describe ->
@@ -263,6 +286,7 @@ final class GroupCoordinator {
     }
     return switch (type) {
       case CLASSIC -> new ClassicGroup(state, members);
+      case SHARE -> throw new IllegalStateException("ShareCoordinator has the share groups");
       case CONSUMER -> {
         var reconciler = new Reconciler(cluster, knowsTopics, consumers.assignor(), state, members);
         yield new ConsumerGroup(cluster, consumers.sessionMillis(), members, reconciler);

@@ -213,6 +213,7 @@ final class GroupPartition implements HostedCoordinator {
       return switch (api()) {
         case DESCRIBE_GROUPS, LIST_GROUPS, OFFSET_FETCH, SYNC_GROUP, JOIN_GROUP -> true;
         case CONSUMER_GROUP_HEARTBEAT, CONSUMER_GROUP_DESCRIBE -> true;
+        case SHARE_GROUP_HEARTBEAT, SHARE_GROUP_DESCRIBE, DESCRIBE_SHARE_GROUP_OFFSETS -> true;
         default -> false;
       };
     }

@@ -1,5 +1,7 @@
 package dev.keelson.group;
 
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Hash;
@@ -72,6 +74,11 @@ public final class Groups {
   /** Longer than clients allow for a rebalance by default. After it, a client joins again. */
   private static final long REBALANCE_TIMEOUT_NANOS = Nanos.seconds(600);
 
+  /** Deletes all of a share group's queues. */
+  public interface QueueRemover {
+    void removeAll(String group, Caller caller, Requester requester, Consumer<Errors> done);
+  }
+
   private final Loop loop;
   private final Function<Loop, PeerRpc> rpcs;
   private final Cluster cluster;
@@ -82,6 +89,7 @@ public final class Groups {
   private final MemoryAccount.Share forwarded;
   private final Map<Long, CoordinatorForwarder> forwarders = new HashMap<>();
   private long leadersSettleAtNanos;
+  private @Nullable QueueRemover queueRemover;
 
   /** What {@link Cluster#isReady} last said, for the shards. */
   private volatile boolean isReady;
@@ -239,8 +247,45 @@ public final class Groups {
           requester.equals(Requester.NONE)
               ? cluster.self()
               : (int) (Hash.of(cluster.self(), requester.id()) >>> 33);
-      send(partitionOf(group), connection, caller, requester, request, version, reply);
+      Consumer<GroupReply<R>> attempt =
+          done -> send(partitionOf(group), connection, caller, requester, request, version, done);
+      attempt.accept(
+          request instanceof DeleteGroupsRequestData
+              ? removingQueues(group, caller, requester, attempt, reply)
+              : reply);
     }
+  }
+
+  /** Sets what deletes a share group's queues, which must go before their group does. */
+  public void removeQueuesWith(QueueRemover remover) {
+    queueRemover = remover;
+  }
+
+  private <R extends ApiMessage> GroupReply<R> removingQueues(
+      String group,
+      Caller caller,
+      Requester requester,
+      Consumer<GroupReply<R>> deletion,
+      GroupReply<R> reply) {
+    Consumer<Errors> refuse =
+        error -> reply.refuse(error == ShareCoordinator.HAS_QUEUES ? Errors.NON_EMPTY_GROUP : error);
+    Consumer<Errors> removed =
+        error -> {
+          if (error == Errors.NONE) {
+            deletion.accept(GroupReply.of(reply::answer, refuse));
+          } else {
+            reply.refuse(error);
+          }
+        };
+    return GroupReply.of(
+        reply::answer,
+        error -> {
+          if (error == ShareCoordinator.HAS_QUEUES && queueRemover != null) {
+            queueRemover.removeAll(group, caller, requester, removed);
+          } else {
+            refuse.accept(error);
+          }
+        });
   }
 
   /**
@@ -360,6 +405,9 @@ public final class Groups {
             || request instanceof TxnOffsetCommitRequestData
             || request instanceof OffsetFetchRequestData
             || request instanceof OffsetDeleteRequestData
+            || (request instanceof ShareGroupHeartbeatRequestData share
+                ? share.subscribedTopicNames() != null
+                : ShareCoordinator.groupOf(request) != null)
             || (request instanceof ConsumerGroupHeartbeatRequestData beat
                 && beat.subscribedTopicNames() != null);
     boolean awaitsMembers =

@@ -21,6 +21,16 @@ public record Taken(List<Jobs> jobs, Map<Long, QueueOutcome.Refused> refusals) {
    */
   public record Jobs(
       long partitionId, List<ByteBuffer> batches, List<Locked> locked, int lockMillis) {
+    /** All the batches in one buffer. */
+    public ByteBuffer joinedBatches() {
+      if (batches.size() == 1) {
+        return batches.getFirst().slice();
+      }
+      var all = ByteBuffer.allocate(batches.stream().mapToInt(ByteBuffer::remaining).sum());
+      batches.forEach(batch -> all.put(batch.duplicate()));
+      return all.flip();
+    }
+
     public int count() {
       int count = 0;
       for (Locked range : locked) {

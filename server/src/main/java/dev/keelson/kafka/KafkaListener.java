@@ -1,5 +1,10 @@
 package dev.keelson.kafka;
 
+import dev.keelson.kafka.share.ShareAcknowledgeApi;
+import dev.keelson.kafka.share.ShareFetchApi;
+import dev.keelson.kafka.share.ShareSessions;
+import dev.keelson.kafka.groups.GroupApis;
+import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.group.Groups;
@@ -77,6 +82,7 @@ public final class KafkaListener implements ApiRegistry {
   private final ProduceApi produce;
   private final InitProducerIdApi producerIds;
   private final UpdateFeaturesApi features;
+  private final MemoryAccount.Share sessionRoom;
   private boolean wasReady;
 
   /**
@@ -124,6 +130,7 @@ public final class KafkaListener implements ApiRegistry {
     var producers = new ProducerConnections();
     producerIds = new InitProducerIdApi(loop, partitions, producers);
     register(producerIds);
+    sessionRoom = account.lastingShare(limitBytes + limitBytes / 4);
     register(
         new FetchApi(
             loop,
@@ -131,7 +138,7 @@ public final class KafkaListener implements ApiRegistry {
             routing,
             metadataWaiters,
             connections.responseBudget(),
-            account.lastingShare(limitBytes + limitBytes / 4)));
+            sessionRoom));
     register(new ListOffsetsApi(loop, routing, validator));
     register(new OffsetForLeaderEpochApi(routing));
     register(new DeleteRecordsApi(cluster, routing));
@@ -182,6 +189,21 @@ public final class KafkaListener implements ApiRegistry {
         metadataWaiters,
         producerIds,
         matcher);
+  }
+
+  /** Offers share groups to clients. */
+  public void serveQueues(Groups groups, QueueDirectory directory) {
+    GroupApis.registerForQueues(this, groups, directory, metadataWaiters);
+    var sessions =
+        new ShareSessions(
+            directory,
+            partitions,
+            routing,
+            metadataWaiters,
+            connections.responseBudget(),
+            sessionRoom);
+    register(new ShareFetchApi(sessions));
+    register(new ShareAcknowledgeApi(sessions));
   }
 
   @Override

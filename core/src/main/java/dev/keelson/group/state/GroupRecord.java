@@ -28,7 +28,9 @@ public sealed interface GroupRecord {
   enum GroupType {
     CLASSIC("classic"),
     /** KIP-848, in which the coordinator assigns the partitions. */
-    CONSUMER("consumer");
+    CONSUMER("consumer"),
+    /** KIP-932, whose members take jobs from queues. */
+    SHARE("share");
 
     public final String kafkaName;
 
@@ -79,6 +81,10 @@ public sealed interface GroupRecord {
 
     public static Summary ofConsumers(Phase phase, int epoch, String assignor, long nowMillis) {
       return new Summary(GroupType.CONSUMER, phase, epoch, "consumer", assignor, "", nowMillis);
+    }
+
+    public static Summary ofSharers(Phase phase, int epoch, long nowMillis) {
+      return new Summary(GroupType.SHARE, phase, epoch, "share", "simple", "", nowMillis);
     }
 
     public Summary entering(Phase next, long nowMillis) {

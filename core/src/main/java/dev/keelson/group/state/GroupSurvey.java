@@ -79,6 +79,9 @@ public final class GroupSurvey {
 
   /** Returns the number of records that it visited. */
   private int copy(GroupRecordTable table, String group, Summary summary) {
+    if (summary.type() == GroupRecord.GroupType.SHARE) {
+      return 1; // Its partitions' leaders report it.
+    }
     int series = 2 + table.offsetCount(group);
     if (series > roomForSeries) {
       omittedGroups++;

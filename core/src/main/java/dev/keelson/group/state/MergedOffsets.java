@@ -145,7 +145,9 @@ public final class MergedOffsets {
     int left = OFFSETS_PER_STEP;
     for (var next = found.after(taken); next != null; next = found.after(next.getKey())) {
       String group = next.getKey().group();
+      Summary summary = found.summaries().get(group);
       if (next.getValue() instanceof Offset offset
+          && (summary == null || summary.type() != GroupRecord.GroupType.SHARE)
           && !next.getKey().equals(doneKey(offset.partitionId()))
           && GroupRoom.partitionOf(group, own) == ownPartitionId) {
         state.put(spareKey(group, offset.partitionId()), offset.committedAt(nowMillis));

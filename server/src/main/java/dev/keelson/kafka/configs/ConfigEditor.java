@@ -1,5 +1,10 @@
 package dev.keelson.kafka.configs;
 
+import java.util.Arrays;
+import java.util.TreeMap;
+import java.util.Map;
+import dev.keelson.cluster.metadata.QueueSetting;
+import dev.keelson.queue.directory.QueueEdits;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.Cluster;
@@ -35,6 +40,10 @@ public final class ConfigEditor {
     boolean isTopic() {
       return type == ConfigResource.Type.TOPIC.id();
     }
+
+    boolean isGroup() {
+      return type == ConfigResource.Type.GROUP.id();
+    }
   }
 
   /**
@@ -66,12 +75,14 @@ public final class ConfigEditor {
           var commands = new Countdown(() -> call.reply(response));
           Set<String> seen = new HashSet<>();
           for (Target target : order.targets()) {
-            if (!target.isTopic()) {
+            if (!target.isTopic() && !target.isGroup()) {
               refuseIf(checkOther(call, target), target);
-            } else if (seen.add(target.name())) {
+            } else if (!seen.add(target.type() + " " + target.name())) {
+              target.refuse().accept(TopicRefusals.NAMED_TWICE);
+            } else if (target.isTopic()) {
               alterTopic(call, order, target, commands);
             } else {
-              target.refuse().accept(TopicRefusals.NAMED_TWICE);
+              alterGroup(call, order, target, commands);
             }
           }
           commands.seal();
@@ -109,12 +120,50 @@ public final class ConfigEditor {
             topic.fewestReplicas(cluster.metadata()::placement),
             cluster.metadata());
     refuseIf(refusal, target);
-    if (refusal == null && !order.validateOnly()) {
+    if (refusal == null) {
+      submit(call, order, target, new Command.AlterSettings(topic.id(), changes.edits()), commands);
+    }
+  }
+
+  private void alterGroup(Call call, Order order, Target target, Countdown commands) {
+    Refusal refusal =
+        ConfigAccess.refusal(call, AclOperation.ALTER_CONFIGS, target.type(), target.name());
+    refuseIf(refusal, target);
+    if (refusal != null) {
+      return;
+    }
+    Command command;
+    try {
+      command = QueueEdits.commandFor(cluster.metadata(), target.name(), editsOf(order, target));
+    } catch (IllegalArgumentException e) {
+      target.refuse().accept(new Refusal(Errors.INVALID_CONFIG, String.valueOf(e.getMessage())));
+      return;
+    }
+    submit(call, order, target, command, commands);
+  }
+
+  private static Map<String, @Nullable String> editsOf(Order order, Target group) {
+    Map<String, @Nullable String> edits = new TreeMap<>();
+    if (order.resetsOthers()) {
+      Arrays.stream(QueueSetting.values()).forEach(setting -> edits.put(setting.key(), null));
+    }
+    for (Edit edit : group.edits()) {
+      boolean deletes = edit.operation() == OpType.DELETE.id();
+      if (!deletes && (edit.operation() != OpType.SET.id() || edit.value() == null)) {
+        throw new IllegalArgumentException("A group's setting can be given a value, or deleted.");
+      }
+      edits.put(edit.name(), deletes ? null : edit.value());
+    }
+    return edits;
+  }
+
+  private void submit(Call call, Order order, Target target, Command command, Countdown commands) {
+    if (!order.validateOnly()) {
       commands.begin();
       cluster.submit(
           call.actor(),
           call.requester(),
-          new Command.AlterSettings(topic.id(), changes.edits()),
+          command,
           result -> {
             refuseIf(TopicRefusals.onItem(result, 0), target);
             commands.end();
@@ -123,7 +172,7 @@ public final class ConfigEditor {
   }
 
   /**
-   * Nothing but a topic has settings that can be changed. Deleting one succeeds, since it is not
+   * Nothing but a topic or a group has settings that can be changed. Deleting one succeeds, since it is not
    * set: {@code kafka-reassign-partitions --verify} deletes every broker's throttles.
    */
   private static @Nullable Refusal checkOther(Call call, Target target) {
@@ -137,7 +186,7 @@ public final class ConfigEditor {
         String instead =
             edit.name().contains("throttled")
                 ? "Keelson paces every move by its effect on publishes, so leave the throttle out."
-                : "Only topics have settings that Kafka's tools can change.";
+                : "Only topics and share groups have settings that Kafka's tools can change.";
         return new Refusal(
             Errors.INVALID_CONFIG, "%.100s cannot be set. %s".formatted(edit.name(), instead));
       }

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.configs;
 
+import dev.keelson.cluster.metadata.QueueSettings;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
@@ -33,7 +34,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.jspecify.annotations.Nullable;
 
-/** Shows the settings of topics and of this node. Other resources have none. */
+/** Shows the settings of topics, share groups and this node. Other resources have none. */
 public final class DescribeConfigsApi implements Api<DescribeConfigsRequestData> {
   /** Describing a topic is about as much work as listing this many partitions. */
   private static final int ITEMS_PER_RESOURCE = 10;
@@ -63,7 +64,7 @@ public final class DescribeConfigsApi implements Api<DescribeConfigsRequestData>
   public void handle(Call call, DescribeConfigsRequestData request) {
     long items = (long) ITEMS_PER_RESOURCE * request.resources().size();
     Runnable answer = () -> answers.answer(call, items, () -> plan(call, request));
-    if (request.resources().stream().anyMatch(DescribeConfigsApi::isTopic)) {
+    if (request.resources().stream().anyMatch(asked -> isTopic(asked) || isGroup(asked))) {
       // Tools write back what they have read, so a stale answer would undo the last change.
       metadataWaiters.requireConfirmation(call, answer);
     } else {
@@ -73,6 +74,10 @@ public final class DescribeConfigsApi implements Api<DescribeConfigsRequestData>
 
   private static boolean isTopic(DescribeConfigsResource asked) {
     return asked.resourceType() == ConfigResource.Type.TOPIC.id();
+  }
+
+  private static boolean isGroup(DescribeConfigsResource asked) {
+    return asked.resourceType() == ConfigResource.Type.GROUP.id();
   }
 
   private SlowResponses.Work plan(Call call, DescribeConfigsRequestData request) {
@@ -131,6 +136,8 @@ public final class DescribeConfigsApi implements Api<DescribeConfigsRequestData>
     if (isNode(asked)) {
       return ShownConfig.ofNode(
           cluster.self(), settings, Placer.defaultReplicas(cluster.metadata()));
+    } else if (isGroup(asked)) {
+      return ShownConfig.ofGroup(QueueSettings.givenFor(cluster.metadata(), asked.resourceName()));
     } else if (!isTopic(asked)) {
       return List.of();
     }

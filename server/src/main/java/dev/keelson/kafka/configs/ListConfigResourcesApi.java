@@ -1,5 +1,6 @@
 package dev.keelson.kafka.configs;
 
+import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
@@ -16,7 +17,7 @@ import org.apache.kafka.common.message.ListConfigResourcesResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Lists what has settings: the nodes and the topics. */
+/** Lists what has settings: the nodes, the topics, and the groups for which any are set. */
 public record ListConfigResourcesApi(Cluster cluster, SlowResponses answers)
     implements Api<ListConfigResourcesRequestData> {
   @Override
@@ -44,6 +45,11 @@ public record ListConfigResourcesApi(Cluster cluster, SlowResponses answers)
       metadata
           .nodes()
           .forEach(node -> add(response, ConfigResource.Type.BROKER, Integer.toString(node.id())));
+    }
+    if (wants(request, ConfigResource.Type.GROUP)) {
+      QueueSettings.STORED
+          .names(metadata)
+          .forEach(group -> add(response, ConfigResource.Type.GROUP, group));
     }
     List<Topic> topics = wants(request, ConfigResource.Type.TOPIC) ? metadata.topics() : List.of();
     Function<Topic, IntSupplier> step =

@@ -1,5 +1,7 @@
 package dev.keelson.kafka.configs;
 
+import java.util.Arrays;
+import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import java.util.ArrayList;
@@ -49,6 +51,22 @@ public record ShownConfig(
               false));
     }
     return shown;
+  }
+
+  static List<ShownConfig> ofGroup(Map<String, String> given) {
+    return Arrays.stream(QueueSetting.values())
+        .map(
+            setting ->
+                new ShownConfig(
+                    setting.key(),
+                    given.getOrDefault(setting.key(), setting.defaultText()),
+                    setting.defaultText(),
+                    ConfigType.valueOf(setting.type().name()),
+                    given.containsKey(setting.key())
+                        ? ConfigSource.GROUP_CONFIG
+                        : ConfigSource.DEFAULT_CONFIG,
+                    false))
+        .toList();
   }
 
   /** Those of a Kafka broker's settings that mean something here. */

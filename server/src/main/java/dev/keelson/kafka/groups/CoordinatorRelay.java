@@ -144,7 +144,6 @@ record CoordinatorRelay(Groups groups, Cluster cluster) {
       Consumer<R> done) {
     GroupReply<R> reply = GroupReply.to(done, failure);
     if (call.may(operation, ResourceType.GROUP, group)) {
-      var caller = new Caller(call.clientId(), "/" + call.client().host(), call.client().user());
       var rights = new ArrayList<Call.Right>();
       rights.add(new Call.Right(operation, ResourceType.GROUP, group));
       topicsChangedBy(request)
@@ -154,7 +153,7 @@ record CoordinatorRelay(Groups groups, Cluster cluster) {
       if (!wouldBeRetried(call, request)) {
         requester = requester.sentSince(requester.arrivedNanos());
       }
-      groups.call(group, caller, requester, request, version, reply);
+      groups.call(group, call.caller(), requester, request, version, reply);
     } else {
       reply.refuse(Errors.GROUP_AUTHORIZATION_FAILED);
     }

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.groups;
 
+import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.network.ApiRegistry;
@@ -36,5 +37,16 @@ public final class GroupApis {
     registry.register(new ListGroupsApi(loop, groups));
     registry.register(new DescribeGroupsApi(relay));
     registry.register(new DeleteGroupsApi(relay));
+  }
+
+  /** Adds the APIs for share groups, but for those that take and acknowledge jobs. */
+  public static void registerForQueues(
+      ApiRegistry registry, Groups groups, QueueDirectory directory, MetadataWaiters waiters) {
+    var relay = new CoordinatorRelay(groups, directory.cluster());
+    registry.register(new ShareGroupHeartbeatApi(relay, directory));
+    registry.register(new ShareGroupDescribeApi(directory));
+    registry.register(new DescribeShareGroupOffsetsApi(directory, waiters));
+    registry.register(new AlterShareGroupOffsetsApi(directory, waiters));
+    registry.register(new DeleteShareGroupOffsetsApi(relay, directory, waiters));
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.group.state.Caller;
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Requester;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One request, from its start to its answer. Calls may be answered in any order: the connection
  * sends the answers in the order of the requests. Only a call's first answer counts.
  *
- * <p>A call belongs to the loop on which its API runs: the connection's for Produce and Fetch, and
+ * <p>A call belongs to the loop on which its API runs: the connection's for Produce, Fetch, ShareFetch and ShareAcknowledge, and
  * otherwise the control loop. What it does to a connection on another loop goes there by message.
  */
 public final class Call extends Pipeline.Entry {
@@ -138,7 +139,12 @@ public final class Call extends Pipeline.Entry {
 
   /** Whether the API runs on the connection's own loop. */
   boolean isOnConnection() {
-    return api == ApiKeys.PRODUCE || api == ApiKeys.FETCH;
+    return api == ApiKeys.PRODUCE || isOfReader(api);
+  }
+
+  /** Whether the API is one with which a reader keeps a session on its connection's loop. */
+  static boolean isOfReader(ApiKeys api) {
+    return api == ApiKeys.FETCH || api == ApiKeys.SHARE_FETCH || api == ApiKeys.SHARE_ACKNOWLEDGE;
   }
 
   /** Always by message, even while the control loop has the connection, so that order is kept. */
@@ -194,6 +200,11 @@ public final class Call extends Pipeline.Entry {
   /** The name that the client gives itself, which proves nothing. */
   public String clientId() {
     return clientId;
+  }
+
+  /** The client, as a group's coordinator knows it. */
+  public Caller caller() {
+    return new Caller(clientId, "/" + client().host(), client().user());
   }
 
   public ClientContext client() {

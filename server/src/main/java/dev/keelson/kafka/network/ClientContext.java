@@ -117,9 +117,16 @@ public final class ClientContext {
     return type.cast(producerState);
   }
 
-  /** Sets what runs once the client has gone. Only for the connection's own loop. */
+  /** Adds to what runs once the client has gone. Only for the connection's own loop. */
   public void onClose(Runnable task) {
-    onClose = task;
+    Runnable earlier = onClose;
+    onClose =
+        earlier == null
+            ? task
+            : () -> {
+              earlier.run();
+              task.run();
+            };
   }
 
   void closed() {

@@ -155,7 +155,7 @@ public final class Dispatcher {
   private boolean start(Call call, Served<?> served, ByteBuffer frame) throws BadRequestException {
     ClientContext client = call.client();
     ApiKeys api = call.api();
-    if (api == ApiKeys.FETCH
+    if (Call.isOfReader(api)
         || api == ApiKeys.LIST_OFFSETS
         || api == ApiKeys.OFFSET_FOR_LEADER_EPOCH) {
       client.noteUse(ClientContext.Use.READS);

@@ -282,7 +282,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
         return length <= RequestBudget.SMALL_REQUEST_BYTES || budget.mayKeepReading(this, length);
       }
       budget.hasWholeRequest(this);
-      if (api != ApiKeys.PRODUCE && api != ApiKeys.FETCH) {
+      if (api != ApiKeys.PRODUCE && !Call.isOfReader(api)) {
         passToControl(api);
       } else if (mayStart(api) && startHere(api)) {
         requests.skip(length);
@@ -300,7 +300,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
    */
   private boolean mayStart(ApiKeys api) {
     return !shared.heap.keepsWaiting(this)
-        && (api == ApiKeys.FETCH
+        && (Call.isOfReader(api)
             || (hasItsTurn() && (!lastPublishRefused || shared.throttles.get().mayStart(this))));
   }
 
@@ -314,8 +314,8 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   }
 
   private boolean startHere(ApiKeys api) throws BadRequestException {
-    if (api == ApiKeys.FETCH || habit == Habit.NONE) {
-      habit = api == ApiKeys.FETCH ? Habit.FETCHES : Habit.PUBLISHES;
+    if (Call.isOfReader(api) || habit == Habit.NONE) {
+      habit = Call.isOfReader(api) ? Habit.FETCHES : Habit.PUBLISHES;
       socket.setPublisher(habit == Habit.PUBLISHES);
     }
     ByteBuffer frame = requests.peek();

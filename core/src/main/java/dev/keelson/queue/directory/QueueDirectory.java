@@ -1,0 +1,331 @@
+package dev.keelson.queue.directory;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Requester;
+import dev.keelson.cluster.metadata.QueueSetting;
+import dev.keelson.cluster.metadata.QueueSettings;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.door.FrontDoor;
+import dev.keelson.group.GroupReply;
+import dev.keelson.group.Groups;
+import dev.keelson.group.state.Caller;
+import dev.keelson.group.state.TopicIds;
+import dev.keelson.loop.Loop;
+import dev.keelson.queue.QueueCounts;
+import dev.keelson.queue.QueueOutcome;
+import dev.keelson.queue.Queues;
+import dev.keelson.schema.Feature;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData;
+import org.apache.kafka.common.message.InitializeShareGroupStateRequestData;
+import org.apache.kafka.common.message.InitializeShareGroupStateResponseData;
+import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
+import org.apache.kafka.common.message.ShareGroupDescribeResponseData;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestTopic;
+import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData.DeleteShareGroupOffsetsRequestTopic;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup;
+import org.apache.kafka.common.message.InitializeShareGroupStateRequestData.InitializeStateData;
+import org.apache.kafka.common.message.ShareGroupDescribeResponseData.DescribedGroup;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a group's queues findable. Its coordinator notes a stream before any queue is opened there,
+ * and forgets the stream only after those have been deleted.
+ */
+public final class QueueDirectory {
+  /** A request about one group, and its client. */
+  public record Ask(String group, Caller caller, Requester requester) {
+    public Ask(String group, Caller caller) {
+      this(group, caller, Requester.NONE);
+    }
+  }
+
+  /** One partition's queue. {@code counts} is null if there is none, or no leader has answered. */
+  public record Found(long partitionId, boolean isAnswered, @Nullable QueueCounts counts) {}
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final FrontDoor door;
+  private final Groups groups;
+  private final Queues queues;
+
+  /** Who awaits each opening, by the stream's ID and the group's name. */
+  private final Map<String, List<Consumer<Errors>>> openings = new HashMap<>();
+
+  public QueueDirectory(Loop loop, Cluster cluster, FrontDoor door, Groups groups, Queues queues) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.door = door;
+    this.groups = groups;
+    this.queues = queues;
+    groups.removeQueuesWith(
+        (group, caller, requester, done) -> {
+          var ask = new Ask(group, caller, requester);
+          streamsOf(ask, streams -> delete(ask, streams, done), done);
+        });
+  }
+
+  /** Any loop may call. */
+  public Queues queues() {
+    return queues;
+  }
+
+  /** Any loop may call. */
+  public Cluster cluster() {
+    return cluster;
+  }
+
+  /** Runs {@code then} if the feature level allows queues. Any loop may call. */
+  public void ifOn(Runnable then, Consumer<Errors> refused) {
+    if (cluster.metadata().isOn(Feature.QUEUES)) {
+      then.run();
+    } else {
+      ifConfirmed(then, refused);
+    }
+  }
+
+  private void ifConfirmed(Runnable then, Consumer<Errors> refused) {
+    door.confirmations()
+        .await(
+            isConfirmed -> {
+              if (isConfirmed && cluster.metadata().isOn(Feature.QUEUES)) {
+                then.run();
+              } else {
+                refused.accept(
+                    isConfirmed ? QueueErrors.FEATURE_OFF : Errors.COORDINATOR_LOAD_IN_PROGRESS);
+              }
+            });
+  }
+
+  /**
+   * Gives the group a start in each of the stream's partitions that lacks one. A partition that was
+   * added after the group began starts at its first message. Any loop may call.
+   *
+   * @param startIfUnset see {@link QueueSettings#startMillis}
+   */
+  void open(Ask ask, Topic stream, long startIfUnset, Consumer<Errors> done) {
+    Consumer<Errors> back = loop.loops().replyHere(done);
+    loop.execute(
+        () -> {
+          String key = stream.id() + ask.group;
+          List<Consumer<Errors>> waiting = openings.computeIfAbsent(key, _ -> new ArrayList<>());
+          waiting.add(back);
+          if (waiting.size() == 1) {
+            Consumer<Errors> tellAll =
+                error -> {
+                  openings.remove(key);
+                  waiting.forEach(each -> each.accept(error));
+                };
+            // A stale setting could make the queue skip jobs.
+            ifConfirmed(() -> noteAndOpen(ask, stream, startIfUnset, tellAll), tellAll);
+          }
+        });
+  }
+
+  private void noteAndOpen(Ask ask, Topic stream, long startIfUnset, Consumer<Errors> done) {
+    boolean isSet =
+        QueueSettings.givenFor(cluster.metadata(), ask.group)
+            .containsKey(QueueSetting.SHARE_AUTO_OFFSET_RESET.key());
+    long start =
+        isSet ? QueueSettings.of(cluster.metadata(), ask.group).startMillis() : startIfUnset;
+    long fromMillis = start < 0 ? start : Math.max(0, loop.wallMillis() - start);
+    var request =
+        new InitializeShareGroupStateRequestData()
+            .setGroupId(ask.group)
+            .setTopics(List.of(new InitializeStateData().setTopicId(TopicIds.idOf(stream))));
+    Consumer<InitializeShareGroupStateResponseData> openAll =
+        noted -> {
+          int firstAdded = noted.results().getFirst().partitions().getFirst().partition();
+          changeEach(
+              stream.partitionIds(),
+              (id, opened) ->
+                  queues.open(
+                      ask.group,
+                      id,
+                      stream.numberOf(id) < firstAdded ? fromMillis : Queues.EARLIEST,
+                      opened),
+              done);
+        };
+    groups.prepare(() -> call(ask, request, 0, openAll, done));
+  }
+
+  /** The group's state and members. */
+  public void describe(Ask ask, Consumer<DescribedGroup> done, Consumer<Errors> refused) {
+    var request = new ShareGroupDescribeRequestData().setGroupIds(List.of(ask.group));
+    Consumer<ShareGroupDescribeResponseData> described =
+        response -> done.accept(response.groups().getFirst());
+    ifAnyGroup(() -> call(ask, request, 1, described, refused), refused);
+  }
+
+  /** The streams in which the group has queues. */
+  public void streamsOf(Ask ask, Consumer<List<Topic>> done, Consumer<Errors> refused) {
+    var request =
+        new DescribeShareGroupOffsetsRequestData()
+            .setGroups(List.of(new DescribeShareGroupOffsetsRequestGroup().setGroupId(ask.group)));
+    Consumer<DescribeShareGroupOffsetsResponseData> listed =
+        response -> {
+          List<Topic> streams =
+              response.groups().getFirst().topics().stream()
+                  .map(each -> cluster.metadata().topic(TopicIds.inMetadata(each.topicId())))
+                  .filter(Objects::nonNull)
+                  .toList();
+          if (streams.size() == response.groups().getFirst().topics().size()) {
+            done.accept(streams);
+          } else {
+            refused.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+          }
+        };
+    ifAnyGroup(() -> call(ask, request, 0, listed, refused), refused);
+  }
+
+  /** No share group exists below the feature level, or before the groups' topic does. */
+  private void ifAnyGroup(Runnable then, Consumer<Errors> refused) {
+    if (cluster.metadata().isOn(Feature.QUEUES) && !groups.partitionIds().isEmpty()) {
+      then.run();
+    } else {
+      ifConfirmed(
+          () -> {
+            if (groups.partitionIds().isEmpty()) {
+              refused.accept(Errors.GROUP_ID_NOT_FOUND);
+            } else {
+              then.run();
+            }
+          },
+          error ->
+              refused.accept(error == QueueErrors.FEATURE_OFF ? Errors.GROUP_ID_NOT_FOUND : error));
+    }
+  }
+
+  /** Asks the partitions' leaders. The answers are in the same order. */
+  public void count(String group, List<Long> partitionIds, Consumer<List<Found>> done) {
+    Fanout.<Long, Found>each(
+        partitionIds,
+        (id, found) ->
+            queues.describe(
+                id,
+                group,
+                counts ->
+                    found.accept(
+                        new Found(
+                            id,
+                            counts != null,
+                            counts == null || counts.isEmpty() ? null : counts.getFirst()))),
+        done);
+  }
+
+  /** Moves the starts of a group that has no workers. {@code offsets} is by partition ID. */
+  public void moveStarts(
+      Ask ask, List<Topic> streams, Map<Long, Long> offsets, Consumer<Errors> done) {
+    var request = new AlterShareGroupOffsetsRequestData().setGroupId(ask.group);
+    streams.forEach(
+        each ->
+            request
+                .topics()
+                .add(new AlterShareGroupOffsetsRequestTopic().setTopicName(each.name())));
+    List<Long> ids = List.copyOf(offsets.keySet());
+    Runnable move =
+        () ->
+            changeEach(
+                ids,
+                (id, moved) ->
+                    queues.moveStart(ask.group, id, Objects.requireNonNull(offsets.get(id)), moved),
+                done);
+    Runnable note = () -> call(ask, request, 0, _ -> ifIdle(ask, ids, move, done), done);
+    ifOn(() -> groups.prepare(note), done);
+  }
+
+  /** Deletes the queues in these streams, of a group that has no workers. */
+  public void delete(Ask ask, List<Topic> streams, Consumer<Errors> done) {
+    var forget = new DeleteShareGroupOffsetsRequestData().setGroupId(ask.group);
+    streams.forEach(
+        each ->
+            forget
+                .topics()
+                .add(new DeleteShareGroupOffsetsRequestTopic().setTopicName(each.name())));
+    List<Long> ids = streams.stream().flatMap(each -> each.partitionIds().stream()).toList();
+    BiConsumer<Long, Consumer<QueueOutcome>> deleteOne =
+        (id, deleted) -> queues.delete(ask.group, id, deleted);
+    // An HTTP worker is no member, and may have opened a queue again before the stream is
+    // forgotten. Nothing could find that queue afterwards, so there is a second round.
+    Consumer<Errors> thenForget =
+        error -> {
+          if (error == Errors.NONE) {
+            call(ask, forget, 0, _ -> changeEach(ids, deleteOne, done), done);
+          } else {
+            done.accept(error);
+          }
+        };
+    describe(
+        ask,
+        group -> {
+          if (group.members().isEmpty()) {
+            ifIdle(ask, ids, () -> changeEach(ids, deleteOne, thenForget), done);
+          } else {
+            done.accept(Errors.NON_EMPTY_GROUP);
+          }
+        },
+        done);
+  }
+
+  /** Runs {@code then} if all the leaders say that no job is held, and the client still waits. */
+  private void ifIdle(Ask ask, List<Long> partitionIds, Runnable then, Consumer<Errors> refused) {
+    count(
+        ask.group,
+        partitionIds,
+        found -> {
+          if (found.stream().anyMatch(each -> each.counts != null && each.counts.held() > 0)) {
+            refused.accept(Errors.NON_EMPTY_GROUP);
+          } else if (found.stream().allMatch(Found::isAnswered)
+              && ask.requester.isWaiting().getAsBoolean()
+              && ask.requester.isAllowed().getAsBoolean()) {
+            then.run();
+          } else {
+            refused.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+          }
+        });
+  }
+
+  /** {@code done} is told the first error. Other partitions may have changed all the same. */
+  private static void changeEach(
+      List<Long> partitionIds,
+      BiConsumer<Long, Consumer<QueueOutcome>> change,
+      Consumer<Errors> done) {
+    Fanout.each(
+        partitionIds,
+        change,
+        outcomes ->
+            done.accept(
+                outcomes.stream()
+                    .map(QueueErrors::of)
+                    .filter(error -> error != Errors.NONE)
+                    .map(
+                        error ->
+                            error == Errors.NOT_LEADER_OR_FOLLOWER
+                                ? Errors.REQUEST_TIMED_OUT
+                                : error)
+                    .findFirst()
+                    .orElse(Errors.NONE)));
+  }
+
+  private <R extends ApiMessage> void call(
+      Ask ask, ApiMessage request, int version, Consumer<R> done, Consumer<Errors> refused) {
+    groups.call(
+        ask.group,
+        ask.caller,
+        ask.requester,
+        request,
+        (short) version,
+        GroupReply.of(done, refused));
+  }
+}

@@ -1,0 +1,44 @@
+package dev.keelson.queue.directory;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.QueueSetting;
+import dev.keelson.queue.Queues;
+import dev.keelson.schema.Feature;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a client's changes to a share group's settings. Any loop may call. */
+public final class QueueEdits {
+  private QueueEdits() {}
+
+  /**
+   * The command that makes the changes. A null value removes its setting.
+   *
+   * @throws IllegalArgumentException with a message for the user
+   */
+  public static Command.AlterQueueSettings commandFor(
+      Metadata metadata, String group, Map<String, @Nullable String> edits) {
+    if (group.isEmpty() || group.length() > Queues.MAX_GROUP_CHARS) {
+      throw new IllegalArgumentException("A group's name has 1 to 255 characters.");
+    } else if (!metadata.isOn(Feature.QUEUES)) {
+      // A controller of an earlier release could not read the command.
+      throw new IllegalArgumentException(QueueErrors.explain(QueueErrors.FEATURE_OFF));
+    }
+    Map<String, String> settings = new TreeMap<>();
+    List<String> removed = new ArrayList<>();
+    edits.forEach(
+        (key, value) -> {
+          QueueSetting setting = QueueSetting.named(key);
+          if (value == null) {
+            removed.add(key);
+          } else {
+            settings.put(key, setting.checked(value));
+          }
+        });
+    return new Command.AlterQueueSettings(group, settings, removed);
+  }
+}

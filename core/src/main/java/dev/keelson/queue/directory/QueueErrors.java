@@ -1,0 +1,49 @@
+package dev.keelson.queue.directory;
+
+import dev.keelson.queue.QueueOutcome;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Kafka's errors for what queues and their groups refuse, and the words that go with them. */
+public final class QueueErrors {
+  /** The cluster's feature level is too low. */
+  public static final Errors FEATURE_OFF = Errors.INVALID_REQUEST;
+
+  public static final Errors NO_ROOM = Errors.GROUP_MAX_SIZE_REACHED;
+
+  private QueueErrors() {}
+
+  public static Errors of(QueueOutcome outcome) {
+    return switch (outcome) {
+      case QueueOutcome.Done _ -> Errors.NONE;
+      case QueueOutcome.Unknown _ -> Errors.REQUEST_TIMED_OUT;
+      case QueueOutcome.Refused(var reason) ->
+          switch (reason) {
+            case NO_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
+            case NO_QUEUE, NOT_HELD, RENEWAL_IS_OFF -> Errors.INVALID_RECORD_STATE;
+            case MALFORMED -> Errors.INVALID_REQUEST;
+            case NO_ROOM -> NO_ROOM;
+            case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
+            case NAME_TOO_LONG -> Errors.INVALID_GROUP_ID;
+          };
+    };
+  }
+
+  /** For an error of the {@link QueueDirectory} or of a coordinator. Null if Kafka's words do. */
+  public static @Nullable String explain(Errors error) {
+    return switch (error) {
+      case INVALID_REQUEST ->
+          "Queues need feature level 7. Upgrade every node, and run `keelson feature raise`.";
+      case GROUP_ID_NOT_FOUND ->
+          "There is no share group of that name. If a consumer group has it, use another name.";
+      case GROUP_MAX_SIZE_REACHED ->
+          "There is no room for another member or queue. Delete groups that are no longer used.";
+      case NON_EMPTY_GROUP ->
+          "The group has members, or jobs that are held. Stop its workers first. One that was"
+              + " killed stays until its session or its lock times out.";
+      case INVALID_GROUP_ID -> "A group's name has 1 to 255 characters.";
+      case KAFKA_STORAGE_ERROR -> QueueOutcome.Reason.DISK_FULL.message();
+      default -> null;
+    };
+  }
+}

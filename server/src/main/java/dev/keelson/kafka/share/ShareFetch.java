@@ -1,0 +1,196 @@
+package dev.keelson.kafka.share;
+
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.QueueSettings;
+import dev.keelson.group.state.Caller;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Countdown;
+import dev.keelson.kafka.routing.Routing;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.queue.Take;
+import dev.keelson.queue.Taken;
+import dev.keelson.queue.directory.WorkerPoll;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.clients.consumer.internals.ShareAcquireMode;
+import org.apache.kafka.common.message.ShareFetchRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ShareFetch: its acknowledgments, and beside them its wait for jobs.
+ *
+ * <p>Java's client drops its acknowledgments for a partition once it hears of a new leader. So it
+ * is told of one only when it holds none of that partition's jobs. Until then it gets no more of
+ * them, and this node forwards what it acknowledges.
+ */
+final class ShareFetch {
+  private static final int MAX_BYTES = 4 << 20;
+  private static final int MAX_BYTES_IF_SCARCE = 64 << 10;
+  private static final long MAX_WAIT_NANOS = Nanos.seconds(60);
+
+  /** A client asks again at once, so a fetch that could not look for jobs takes this long. */
+  private static final long PAUSE_NANOS = Nanos.millis(100);
+
+  private final ShareSessions shared;
+  private final ShareSession session;
+  private final Call call;
+  private final Loop loop;
+  private final ShareFetchRequestData request;
+  private final boolean closes;
+  private final ShareFetchAnswer answer;
+  private final Countdown parts = new Countdown(this::end);
+
+  /** Where it looks for jobs, by partition ID. */
+  private final Map<Long, SharePartition> asked = new LinkedHashMap<>();
+
+  private @Nullable WorkerPoll poll;
+  private List<Taken.Jobs> taken = List.of();
+  private boolean isPolling;
+
+  ShareFetch(
+      ShareSessions shared,
+      ShareSession session,
+      Call call,
+      ShareFetchRequestData request,
+      boolean closes) {
+    this.shared = shared;
+    this.session = session;
+    this.call = call;
+    this.loop = call.loop();
+    this.request = request;
+    this.closes = closes;
+    answer = new ShareFetchAnswer(shared.routing());
+  }
+
+  void start(Map<SharePartition, Acknowledgments> acknowledgments) {
+    shared
+        .waiters()
+        .awaitTopics(
+            call,
+            () ->
+                session.partitions().stream().allMatch(session::exists)
+                    && acknowledgments.keySet().stream().allMatch(session::exists),
+            () -> {
+              parts.begin();
+              session.acknowledge(
+                  call,
+                  acknowledgments,
+                  results -> {
+                    results.forEach(answer::acknowledged);
+                    parts.end();
+                  });
+              if (!closes && request.maxRecords() > 0) {
+                lookForJobs();
+              }
+              parts.seal();
+            });
+  }
+
+  private void lookForJobs() {
+    boolean redirects = false;
+    for (SharePartition partition : session.partitions()) {
+      ShareSession.Resolved resolved = session.resolve(call, partition);
+      long id = resolved.partitionId();
+      LeaderAndEpoch other = id < 0 ? null : leaderToGoTo(id);
+      if (resolved.error() != Errors.NONE) {
+        answer.refused(partition, resolved.error());
+      } else if (other == null) {
+        asked.put(id, partition);
+      } else if (!session.holdsAnyIn(id)) {
+        answer.redirect(partition, other);
+        redirects = true;
+      }
+    }
+    if (asked.isEmpty() || shared.responses().isFull()) {
+      pauseUnless(redirects);
+      return;
+    }
+    int maxBytes = shared.responses().isHalfFull() ? MAX_BYTES_IF_SCARCE : MAX_BYTES;
+    var take =
+        new Take(
+            session.group,
+            session.holder,
+            List.copyOf(asked.keySet()),
+            request.maxRecords(),
+            request.shareAcquireMode() != ShareAcquireMode.RECORD_LIMIT.id(),
+            Math.clamp(request.maxBytes(), 1, maxBytes),
+            redirects ? 0 : waitNanos());
+    parts.begin();
+    isPolling = true;
+    var started =
+        new WorkerPoll(
+            shared.directory(),
+            loop,
+            call.caller(),
+            QueueSettings.LATEST,
+            take,
+            result -> call.attempt(() -> onResult(result)));
+    poll = started;
+    call.onRequestBehind(started::finish);
+    call.onInterrupt(
+        () -> {
+          if (isPolling) {
+            started.cancel();
+            onResult(new WorkerPoll.Result(List.of(), Map.of()));
+          }
+        });
+  }
+
+  private @Nullable LeaderAndEpoch leaderToGoTo(long partitionId) {
+    Routing routing = shared.routing();
+    return routing.leads(partitionId) || routing.standsInForLeader(partitionId)
+        ? null
+        : routing.otherLeaderOf(partitionId);
+  }
+
+  private long waitNanos() {
+    return Math.clamp(Nanos.millis(request.maxWaitMs()), 0, MAX_WAIT_NANOS);
+  }
+
+  private void pauseUnless(boolean hasNews) {
+    if (!hasNews) {
+      parts.begin();
+      loop.schedule(Math.min(PAUSE_NANOS, waitNanos()), () -> call.attempt(parts::end));
+    }
+  }
+
+  private void onResult(WorkerPoll.Result result) {
+    isPolling = false;
+    taken = result.jobs();
+    result.errors().forEach((id, error) -> answer.failed(partitionWith(id), error));
+    pauseUnless(result.errors().isEmpty());
+    parts.end();
+  }
+
+  private SharePartition partitionWith(long id) {
+    return Objects.requireNonNull(asked.get(id));
+  }
+
+  private void end() {
+    boolean isWanted =
+        taken.isEmpty()
+            || (!call.isAbandoned() && !session.isClosed() && session.mayStillRead(call));
+    for (Taken.Jobs jobs : taken) {
+      SharePartition partition = partitionWith(jobs.partitionId());
+      // The client may have lost its right, or the stream its name, during the wait.
+      if (isWanted && session.resolve(call, partition).error() == Errors.NONE) {
+        session.onSent(jobs);
+        answer.add(partition, jobs);
+      } else {
+        Objects.requireNonNull(poll).giveBack(jobs, 0);
+      }
+    }
+    call.chargeFetched(answer.recordBytes());
+    int lockMillis = taken.isEmpty() ? session.lockMillis() : taken.getFirst().lockMillis();
+    Runnable reply = () -> call.reply(answer.response(lockMillis));
+    if (closes) {
+      session.closeInOrder(reply);
+    } else {
+      reply.run();
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package dev.keelson.kafka.share;
+
+import dev.keelson.cluster.metadata.QueueSettings;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Countdown;
+import dev.keelson.kafka.routing.Routing;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.window.Holder;
+import dev.keelson.queue.QueueOutcome;
+import dev.keelson.queue.Queues;
+import dev.keelson.queue.Taken;
+import dev.keelson.queue.directory.QueueErrors;
+import dev.keelson.queue.directory.WorkerPoll;
+import dev.keelson.record.Refusal;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ShareRequestMetadata;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/** One member's share session at this node: where it asks for jobs, and which ones it holds. */
+final class ShareSession {
+  static final Refusal NO_REFUSAL = new Refusal(Errors.NONE, null);
+
+  private static final int OWN_BYTES = 2048;
+  private static final int PARTITION_BYTES = 256;
+
+  /** A partition's ID, or else why the client cannot use it. */
+  record Resolved(long partitionId, Errors error) {}
+
+  final String group;
+  final Holder holder;
+  private final ShareSessions shared;
+  private final Loop loop;
+  private final Queues queues;
+  private final String member;
+
+  /** It keeps those that cannot be used too, since a client names each only once. */
+  private final Set<SharePartition> partitions = new LinkedHashSet<>();
+
+  /** By partition ID. It outlasts the partition's place above, as the acknowledgments do. */
+  private final Map<Long, HeldJobs> held = new HashMap<>();
+
+  private int nextEpoch = ShareRequestMetadata.nextEpoch(ShareRequestMetadata.INITIAL_EPOCH);
+  private long chargedBytes;
+  private boolean isClosed;
+
+  ShareSession(ShareSessions shared, Loop loop, String group, String member) {
+    this.shared = shared;
+    this.loop = loop;
+    this.group = group;
+    this.member = member;
+    queues = shared.directory().queues();
+    holder = new Holder(loop.random().nextLong(), shared.routing().self());
+    recharge();
+  }
+
+  boolean isOf(String askedGroup, String askedMember) {
+    return !isClosed && group.equals(askedGroup) && member.equals(askedMember);
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** False if this is not the epoch that comes next. */
+  boolean advance(int epoch) {
+    boolean isNext = epoch == nextEpoch;
+    nextEpoch = isNext ? ShareRequestMetadata.nextEpoch(epoch) : nextEpoch;
+    return isNext;
+  }
+
+  Set<SharePartition> partitions() {
+    return partitions;
+  }
+
+  int lockMillis() {
+    return QueueSettings.of(shared.routing().metadata(), group).lockMillis();
+  }
+
+  /** False if the session has grown, and there is no room for that. */
+  boolean update(Collection<SharePartition> added, Collection<SharePartition> forgotten) {
+    long beforeBytes = chargedBytes;
+    partitions.addAll(added);
+    for (SharePartition each : forgotten) {
+      Topic topic = topicOf(each);
+      if (partitions.remove(each) && topic != null) {
+        giveBackIfMoved(topic.partitionId(each.number()));
+      }
+    }
+    recharge();
+    return chargedBytes <= beforeBytes + 16 * PARTITION_BYTES || !shared.room().isFull();
+  }
+
+  private void recharge() {
+    long bytes = isClosed ? 0 : OWN_BYTES + (long) PARTITION_BYTES * (partitions.size() + held.size());
+    if (bytes != chargedBytes) {
+      shared.room().charge(bytes - chargedBytes);
+      chargedBytes = bytes;
+    }
+  }
+
+  private @Nullable Topic topicOf(SharePartition partition) {
+    return shared.routing().topic(null, partition.topicId());
+  }
+
+  boolean exists(SharePartition partition) {
+    Topic topic = topicOf(partition);
+    return topic != null && topic.partitionId(partition.number()) >= 0;
+  }
+
+  Resolved resolve(Call call, SharePartition partition) {
+    Topic topic = topicOf(partition);
+    if (topic == null) {
+      return new Resolved(-1, Routing.unknownTopic(call.isMetadataConfirmed(), partition.topicId()));
+    } else if (!call.may(AclOperation.READ, ResourceType.TOPIC, topic.name())
+        || topic.settings().internal()) {
+      return new Resolved(-1, Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+    long id = topic.partitionId(partition.number());
+    return new Resolved(
+        id, id < 0 ? Routing.unknownPartition(call.isMetadataConfirmed()) : Errors.NONE);
+  }
+
+  boolean mayStillRead(Call call) {
+    return call.may(AclOperation.READ, ResourceType.GROUP, group);
+  }
+
+  void onSent(Taken.Jobs jobs) {
+    HeldJobs own = held.computeIfAbsent(jobs.partitionId(), _ -> new HeldJobs());
+    own.at(loop.nanos());
+    long untilNanos = loop.nanos() + Nanos.millis(jobs.lockMillis());
+    jobs.locked().forEach(range -> own.add(range.firstOffset(), range.lastOffset(), untilNanos));
+    recharge();
+  }
+
+  boolean holdsAnyIn(long partitionId) {
+    HeldJobs own = held.get(partitionId);
+    return own != null && !own.at(loop.nanos()).isEmpty();
+  }
+
+  /** Carries them to their partitions' leaders, wherever those are now. */
+  void acknowledge(
+      Call call,
+      Map<SharePartition, Acknowledgments> all,
+      Consumer<Map<SharePartition, Refusal>> done) {
+    Map<SharePartition, Refusal> results = new TreeMap<>();
+    var parts = new Countdown(() -> done.accept(results));
+    all.forEach(
+        (partition, some) -> {
+          Resolved resolved = resolve(call, partition);
+          if (resolved.error != Errors.NONE) {
+            results.put(partition, Refusal.of(resolved.error));
+          } else if (some.isMalformed()) {
+            results.put(partition, refusalOf(QueueOutcome.Reason.MALFORMED));
+          } else {
+            // Before the outcome, since the client sends no acknowledgment twice.
+            noteSent(resolved.partitionId, some);
+            parts.begin();
+            queues.acknowledge(
+                group,
+                resolved.partitionId,
+                holder,
+                some.ranges(),
+                outcome -> {
+                  results.put(partition, refusalOf(outcome));
+                  call.attempt(parts::end);
+                });
+          }
+        });
+    parts.seal();
+  }
+
+  private void noteSent(long partitionId, Acknowledgments sent) {
+    HeldJobs own = held.get(partitionId);
+    if (own != null) {
+      long untilNanos = loop.nanos() + Nanos.millis(lockMillis());
+      sent.ranges().forEach(range -> own.apply(range, untilNanos));
+    }
+  }
+
+  private static Refusal refusalOf(QueueOutcome.Reason reason) {
+    return new Refusal(QueueErrors.of(new QueueOutcome.Refused(reason)), reason.message());
+  }
+
+  private static Refusal refusalOf(QueueOutcome outcome) {
+    return switch (outcome) {
+      case QueueOutcome.Done _ -> NO_REFUSAL;
+      case QueueOutcome.Refused(var reason) -> refusalOf(reason);
+      case QueueOutcome.Unknown _ ->
+          new Refusal(QueueErrors.of(outcome), "The acknowledgments may or may not be saved.");
+    };
+  }
+
+  /**
+   * Java's client leaves a partition that it finds to have another leader, and drops the
+   * acknowledgments that it had for it. The jobs are not to blame, so their deliveries do not count.
+   */
+  private void giveBackIfMoved(long partitionId) {
+    HeldJobs own = held.get(partitionId);
+    if (own != null && shared.routing().otherLeaderOf(partitionId) != null) {
+      for (HeldJobs.Range range : own.at(loop.nanos())) {
+        WorkerPoll.giveBack(
+            queues, group, partitionId, holder, range.firstOffset(), range.lastOffset());
+      }
+      held.put(partitionId, new HeldJobs());
+    }
+  }
+
+  /** For a client that has asked for the end, and so has outlived its jobs. */
+  void closeInOrder(Runnable done) {
+    List.copyOf(held.keySet()).forEach(this::giveBackIfMoved);
+    close(done);
+  }
+
+  /** Releases all that the member holds. */
+  void close(Runnable done) {
+    var releases = new Countdown(done);
+    for (long partitionId : held.keySet()) {
+      releases.begin();
+      queues.release(group, partitionId, holder, _ -> releases.end());
+    }
+    isClosed = true;
+    held.clear();
+    partitions.clear();
+    recharge();
+    releases.seal();
+  }
+}
