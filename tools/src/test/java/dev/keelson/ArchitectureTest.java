@@ -61,7 +61,7 @@ class ArchitectureTest {
       mqtt mqtt.deliver mqtt.publish mqtt.state mqtt.will mqtt.position mqtt.feed mqtt.topic
       transaction
       group group.pending group.assignor group.state group.packed
-      queue
+      queue.host queue
       coordinator
       door quota access
       cluster.archive cluster.member cluster.recovery cluster.controller cluster.returned cluster.audit cluster.balance

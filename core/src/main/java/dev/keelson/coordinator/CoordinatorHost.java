@@ -34,8 +34,6 @@ public final class CoordinatorHost<C extends HostedCoordinator> {
 
   private record Running<C>(CoordinatorRuntime runtime, C coordinator) {}
 
-  private record Addressed<Q>(long partitionId, Q request) {}
-
   private final Loops loops;
   private final Partitions partitions;
   private final Cluster cluster;
@@ -116,25 +114,16 @@ public final class CoordinatorHost<C extends HostedCoordinator> {
   public <Q, R> void serve(
       Function<Loop, PeerRpc> rpcs, Protocol<Q, R> protocol, Handler<C, Q, R> handler) {
     for (Loop shard : loops.shards()) {
-      rpcs.apply(shard)
-          .respond(
-              protocol.service(),
-              bytes -> {
-                var in = new Decoder(bytes);
-                return new Addressed<>(in.bits(), protocol.readRequest().apply(in));
-              },
-              (_, asked, reply) -> {
-                Consumer<R> asker =
-                    answer ->
-                        reply.accept(
-                            protocol.writeReply().apply(answer, new Encoder()).end().written());
-                C coordinator = coordinatorOf(asked.partitionId);
-                if (coordinator == null) {
-                  asker.accept(protocol.notHere());
-                } else {
-                  handler.serve(coordinator, asked.request, asker);
-                }
-              });
+      protocol.serve(
+          rpcs.apply(shard),
+          (partitionId, request, asker) -> {
+            C coordinator = coordinatorOf(partitionId);
+            if (coordinator == null) {
+              asker.accept(protocol.notHere());
+            } else {
+              handler.serve(coordinator, request, asker);
+            }
+          });
     }
   }
 

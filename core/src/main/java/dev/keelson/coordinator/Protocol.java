@@ -1,5 +1,7 @@
 package dev.keelson.coordinator;
 
+import dev.keelson.peer.transport.PeerRpc;
+import java.util.function.Consumer;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -18,4 +20,26 @@ public record Protocol<Q, R>(
     Function<Decoder, Q> readRequest,
     BiFunction<R, Encoder, Encoder> writeReply,
     Function<Decoder, R> readReply,
-    R notHere) {}
+    R notHere) {
+  /** Answers a request for a partition, on its shard. */
+  public interface Server<Q, R> {
+    void serve(long partitionId, Q request, Consumer<R> asker);
+  }
+
+  private record Addressed<Q>(long partitionId, Q request) {}
+
+  /** Answers the {@link LeaderCalls} that reach one shard. Only for start-up. */
+  public void serve(PeerRpc rpc, Server<Q, R> server) {
+    rpc.respond(
+        service,
+        bytes -> {
+          var in = new Decoder(bytes);
+          return new Addressed<>(in.bits(), readRequest.apply(in));
+        },
+        (_, asked, reply) ->
+            server.serve(
+                asked.partitionId,
+                asked.request,
+                answer -> reply.accept(writeReply.apply(answer, new Encoder()).end().written())));
+  }
+}

@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import dev.keelson.partition.window.QueueLog;
 import dev.keelson.partition.milestone.Milestones;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -76,6 +77,8 @@ public interface LeaderHandle {
 
   /** Moves the start offset forward, on every replica. */
   void trimBefore(long offset, Consumer<Outcome> done);
+
+  QueueLog queues();
 
   /** Includes earlier leaderships of the same replica. */
   TrafficCounters traffic();

@@ -23,7 +23,8 @@ public sealed interface QueueOutcome {
     MALFORMED("Acknowledgments must be in rising order of offset, and must not overlap."),
     NO_ROOM("There is no room for another queue. Delete a group that is no longer used."),
     DISK_FULL("The partition's disks are full."),
-    NAME_TOO_LONG("A queue's group may have a name of 255 characters at most.");
+    NAME_TOO_LONG("A queue's group may have a name of 255 characters at most."),
+    FEATURE_OFF("Queues need feature level 7. Finish the upgrade, and raise the level.");
 
     private final String message;
 

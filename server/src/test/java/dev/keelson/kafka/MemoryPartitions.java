@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.partition.window.QueueLog;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
@@ -221,6 +222,11 @@ final class MemoryPartitions implements Partitions {
     private Led(long partitionId, int epoch) {
       this.partitionId = partitionId;
       this.epoch = epoch;
+    }
+
+    @Override
+    public QueueLog queues() {
+      throw new UnsupportedOperationException("queues need a real log");
     }
 
     @Override

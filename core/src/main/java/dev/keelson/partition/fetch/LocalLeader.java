@@ -1,5 +1,6 @@
 package dev.keelson.partition.fetch;
 
+import dev.keelson.partition.window.QueueLog;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
@@ -300,6 +301,11 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
           }
         },
         done);
+  }
+
+  @Override
+  public QueueLog queues() {
+    return new LeadersQueueLog(this, replica, appender, produce);
   }
 
   @Override

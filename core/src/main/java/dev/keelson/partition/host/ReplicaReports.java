@@ -2,6 +2,7 @@ package dev.keelson.partition.host;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
+import dev.keelson.partition.replica.ReplicaJumps;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
@@ -62,35 +63,7 @@ final class ReplicaReports {
         replica.raft().isLeader() && isStuck(replica),
         replica.raft().hasLostLeaderWithin(ReplicaStatus.HAND_OFF_NANOS),
         followersOf(replica),
-        jumpsOf(replica));
-  }
-
-  private static List<OffsetJump> jumpsOf(Replica replica) {
-    Assignment assignment = replica.assignment();
-    if (assignment == null) {
-      return List.of();
-    }
-    List<Cut> cuts = assignment.recovery().knownCuts();
-    Assignment.Resumption resumption = assignment.resumption();
-    if (cuts.isEmpty() && resumption.offset() == 0) {
-      return List.of();
-    }
-    LeaderEpochs epochs = replica.state().epochs();
-    long endOffset = replica.state().endOffset();
-    var jumps = new ArrayList<OffsetJump>();
-    epochs
-        .history(endOffset, cuts)
-        .recoveries()
-        .forEach(each -> jumps.add(new OffsetJump(each.keptOffset(), each.resumeOffset())));
-    if (resumption.offset() > 0 && endOffset >= resumption.offset()) {
-      jumps.add(
-          new OffsetJump(
-              epochs.endOf(resumption.epoch() - 1, endOffset).endOffset(), resumption.offset()));
-    }
-    return jumps.stream()
-        .filter(jump -> jump.fromOffset() < jump.toOffset())
-        .sorted(Comparator.comparingLong(OffsetJump::fromOffset))
-        .toList();
+        ReplicaJumps.of(replica));
   }
 
   private static boolean isStuck(Replica leader) {

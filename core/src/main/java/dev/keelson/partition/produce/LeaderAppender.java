@@ -169,6 +169,24 @@ public final class LeaderAppender {
   }
 
   /**
+   * Whether a small command may be appended now, ahead of the publishes that wait. So an overload
+   * of publishes does not stop a queue's workers.
+   */
+  public boolean canTakeCommand(int epoch) {
+    return knowsAllCommitted()
+        && epoch == replica.state().logEpoch().number()
+        && !replica.awaitsRecovery()
+        && !replica.awaitsUnsealing()
+        && !replica.isHidden()
+        && replica.raft().stuckNanos() < TAKE_WHILE_STUCK_NANOS
+        && store.roomBytes() > 0;
+  }
+
+  public boolean isOutOfSpace(int payloadBytes) {
+    return listener.isOutOfSpace(payloadBytes);
+  }
+
+  /**
    * An overload waits outside the store, or each checkpoint would write it twice more. A partition
    * may always have one entry on its way, so that none starves, and its commit brings the next.
    */

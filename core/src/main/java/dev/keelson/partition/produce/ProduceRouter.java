@@ -112,13 +112,23 @@ final class ProduceRouter implements PendingProduce.Owner {
       @Nullable IntConsumer sendBack,
       Consumer<Outcome> done) {
     askForTick();
-    long nowNanos = loop.nanos();
-    if (oldestUnanswered == null) {
-      progressAtNanos = nowNanos;
-    }
     if (!nodeHasRoom || (stalled && !budget.hasRoomForStalled(payload.remaining(), heldBytes))) {
       done.accept(new Outcome.Refused(Outcome.Reason.OVERLOADED));
       return null;
+    }
+    return admitAnyway(kind, payload, epoch, sendBack, done);
+  }
+
+  /** The caller has asked for a tick. */
+  PendingProduce admitAnyway(
+      Entry.Kind kind,
+      ByteBuffer payload,
+      int epoch,
+      @Nullable IntConsumer sendBack,
+      Consumer<Outcome> done) {
+    long nowNanos = loop.nanos();
+    if (oldestUnanswered == null) {
+      progressAtNanos = nowNanos;
     }
     var publish =
         new PendingProduce(this, arrivals++, nowNanos, kind, payload, epoch, sendBack, done);

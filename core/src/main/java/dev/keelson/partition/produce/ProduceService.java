@@ -83,6 +83,14 @@ public final class ProduceService {
     }
   }
 
+  /** Appends within this call. Only while {@link LeaderAppender#canTakeCommand}. */
+  public void appendCommandNow(
+      LeaderAppender appender, int epoch, ByteBuffer command, Consumer<Outcome> done) {
+    ProduceRouter router = router(appender.replica().partitionId());
+    router.askForTick();
+    appender.take(router.admitAnyway(Entry.Kind.COMMAND, command, epoch, null, done));
+  }
+
   /**
    * Saves a batch that another node has forwarded. If this node does not lead, the batch goes back
    * with the name of a node that may. The payload is only lent.

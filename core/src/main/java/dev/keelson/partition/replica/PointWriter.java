@@ -51,7 +51,7 @@ final class PointWriter implements CutMember {
   private static final long UNCHANGED = Long.MIN_VALUE;
 
   /** A point is due when these have changed. */
-  private record Extent(long startOffset, long endOffset, boolean isBackedUp, long sealedAt) {}
+  private record Extent(long startOffset, long endOffset, boolean isBackedUp, long sealedAt, long queueChanges) {}
 
   private record Capture(
       Extent extent,
@@ -287,7 +287,8 @@ final class PointWriter implements CutMember {
         replica.startOffset(),
         replica.state().endOffset(),
         policy.isBackedUp(),
-        replica.state().gates().sealedAt());
+        replica.state().gates().sealedAt(),
+        replica.state().queues().changes());
   }
 
   private void capture(Extent now) {
@@ -360,7 +361,8 @@ final class PointWriter implements CutMember {
               Math.min(now.startOffset, endOffset),
               endOffset,
               now.isBackedUp,
-              captured.extent.sealedAt);
+              captured.extent.sealedAt,
+              captured.extent.queueChanges);
       write(captured, extent, Chain.startingAt(archivedOffset, true));
     }
   }

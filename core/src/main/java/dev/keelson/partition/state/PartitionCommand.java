@@ -1,5 +1,6 @@
 package dev.keelson.partition.state;
 
+import dev.keelson.partition.window.WindowChange;
 import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -44,6 +45,18 @@ public interface PartitionCommand {
     }
   }
 
+  /** Changes a group's queue. It needs feature level 7. */
+  record Queued(WindowChange change) implements PartitionCommand {
+    private static @Nullable Queued read(int kind, Decoder in) {
+      return kind == 50 ? new Queued(WindowChange.read(in)) : null;
+    }
+
+    @Override
+    public ByteBuffer encode() {
+      return of(50, change.write(new Encoder()));
+    }
+  }
+
   /** Has no effect. With it, release 0.5.0 noted how far it had appended a returned stream. */
   record Appended(long returnedPartitionId, long offset) implements PartitionCommand {
     private static @Nullable Appended read(int kind, Decoder in) {
@@ -68,6 +81,7 @@ public interface PartitionCommand {
     var in = new Decoder(payload.slice(payload.position() + 1, payload.remaining() - 1));
     List<Reader> readers =
         List.of(
+            Queued::read,
             CleanupCommand::read,
             ProducerCommand::read,
             ArchiveCommand::read,

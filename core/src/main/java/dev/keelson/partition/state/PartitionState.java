@@ -47,6 +47,7 @@ public final class PartitionState implements LogPosition {
   private final CleanupSection cleanupSection = new CleanupSection(this, archiveSection);
   private final GateSection gateSection = new GateSection();
   private final MilestoneSection milestoneSection = new MilestoneSection(this);
+  private final QueueSection queueSection = new QueueSection();
 
   /** Null until the partition has a transaction. */
   private @Nullable PartitionTransactions transactions;
@@ -66,7 +67,7 @@ public final class PartitionState implements LogPosition {
   private ForgottenBelow forgetsAheadBelow = ForgottenBelow.NOBODY;
 
   private List<Section> sections() {
-    return List.of(cleanupSection, producers, archiveSection, gateSection, milestoneSection);
+    return List.of(queueSection, cleanupSection, producers, archiveSection, gateSection, milestoneSection);
   }
 
   /** Gives back the memory that only a busy partition needs, if this one has become idle. */
@@ -82,6 +83,10 @@ public final class PartitionState implements LogPosition {
 
   public ProducerSection producers() {
     return producers;
+  }
+
+  public QueueSection queues() {
+    return queueSection;
   }
 
   @Override
@@ -425,6 +430,7 @@ public final class PartitionState implements LogPosition {
     cleanupSection.restore(startOffset, offset);
     archiveSection.receive(objects);
     gateSection.unseal();
+    queueSection.cutAt(offset);
     if (transactions != null && !keepsOpenOnes) {
       forgetTransactionsBelow(offset);
     }

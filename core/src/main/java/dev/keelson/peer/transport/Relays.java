@@ -70,6 +70,7 @@ final class Relays {
           Service.CONTROLLER,
           Service.GROUPS,
           Service.MQTT,
+          Service.QUEUES,
           Service.TRANSACTIONS,
           Service.VOUCH,
           Service.RETURNED,

@@ -57,7 +57,9 @@ public enum Service {
   /** Asks a leader to move its partition's start. Only feature level 7 sends it. */
   TRIM(0),
   /** Has every node check the bucket, after one has found a loss. It takes feature level 7. */
-  LOSS_CHECK;
+  LOSS_CHECK,
+  /** Takes and acknowledgments, for a partition's leader. Only feature level 7 sends it. */
+  QUEUES(0);
 
   private final int partitionIdAt;
 

@@ -1,0 +1,183 @@
+package dev.keelson.partition.window;
+
+import dev.keelson.partition.window.WindowEdit.Run;
+import dev.keelson.partition.window.WindowEdit.State;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's jobs in one partition. Those from {@link #nextOffset} on have never been delivered.
+ * Below it only the unfinished ones are kept, so one job that hangs holds up no other.
+ */
+public final class QueueWindow {
+  /** By their first offsets. None is finished, and no two overlap. */
+  private final TreeMap<Long, Run> runs = new TreeMap<>();
+
+  private long nextOffset;
+  private long available;
+  private long held;
+  private long dying;
+  private long dead;
+  private long expired;
+
+  private QueueWindow(long nextOffset) {
+    this.nextOffset = nextOffset;
+  }
+
+  /** The window that an edit leaves, which is usually the same one, changed. Null means none. */
+  public static @Nullable QueueWindow after(WindowEdit edit, @Nullable QueueWindow window) {
+    switch (edit) {
+      case WindowEdit.Start(long offset) -> {
+        return new QueueWindow(offset);
+      }
+      case WindowEdit.Delete() -> {
+        return null;
+      }
+      case WindowEdit.Count count when window != null -> {
+        window.dead += count.dead();
+        window.expired += count.expired();
+      }
+      case Run run when window != null -> window.put(run);
+      case WindowEdit.Count _, Run _ -> {}
+    }
+    return window;
+  }
+
+  /** Replaces whatever was known of these offsets. */
+  public void put(Run run) {
+    if (run.first() < nextOffset) {
+      clear(run.first(), run.end());
+    }
+    if (run.state() != State.FINISHED) {
+      add(run);
+    }
+    nextOffset = Math.max(nextOffset, run.end());
+  }
+
+  private void clear(long from, long to) {
+    for (Map.Entry<Long, Run> last; (last = runs.lowerEntry(to)) != null; ) {
+      Run old = last.getValue();
+      if (old.end() <= from) {
+        return;
+      }
+      runs.remove(old.first());
+      count(old, -old.count());
+      if (old.end() > to) {
+        add(old.between(to, old.end()));
+      }
+      if (old.first() < from) {
+        add(old.between(old.first(), from));
+      }
+    }
+  }
+
+  private void add(Run run) {
+    runs.put(run.first(), run);
+    count(run, run.count());
+  }
+
+  private void count(Run run, long more) {
+    switch (run.state()) {
+      case AVAILABLE -> available += more;
+      case HELD -> held += more;
+      case REJECTED, EXHAUSTED -> dying += more;
+      case FINISHED -> {}
+    }
+  }
+
+  /** The partition has lost its messages from this offset on, and others may take their place. */
+  public void cutAt(long offset) {
+    clear(offset, Long.MAX_VALUE);
+    nextOffset = Math.min(nextOffset, offset);
+  }
+
+  /** All jobs below it are finished. */
+  public long startOffset() {
+    return runs.isEmpty() ? nextOffset : runs.firstKey();
+  }
+
+  public long nextOffset() {
+    return nextOffset;
+  }
+
+  /** The unfinished run that has this offset. */
+  public @Nullable Run runAt(long offset) {
+    Map.Entry<Long, Run> floor = runs.floorEntry(offset);
+    return floor == null || floor.getValue().end() <= offset ? null : floor.getValue();
+  }
+
+  /** The first run that is to be delivered again, of those that begin at this offset or later. */
+  public @Nullable Run firstAvailable(long fromOffset) {
+    if (available > 0) {
+      for (Run run : runs.tailMap(fromOffset).values()) {
+        if (run.state() == State.AVAILABLE) {
+          return run;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A copy, in rising order. */
+  public List<Run> runsThat(Predicate<Run> test) {
+    var found = new ArrayList<Run>();
+    for (Run run : runs.values()) {
+      if (test.test(run)) {
+        found.add(run);
+      }
+    }
+    return found;
+  }
+
+  /** The jobs that have been delivered, and are to be again. */
+  public long available() {
+    return available;
+  }
+
+  public long held() {
+    return held;
+  }
+
+  public long dying() {
+    return dying;
+  }
+
+  public long unfinished() {
+    return available + held + dying;
+  }
+
+  public long dead() {
+    return dead;
+  }
+
+  public long expired() {
+    return expired;
+  }
+
+  public QueueWindow copy() {
+    var copy = new QueueWindow(nextOffset);
+    copy.dead = dead;
+    copy.expired = expired;
+    runs.values().forEach(copy::add);
+    return copy;
+  }
+
+  public Encoder write(Encoder out) {
+    out.number(nextOffset).number(dead).number(expired);
+    return out.list(runs.values(), run -> run.writeFields(out)).end();
+  }
+
+  public static QueueWindow read(Decoder in) {
+    var window = new QueueWindow(in.number());
+    window.dead = in.number();
+    window.expired = in.number();
+    in.list(() -> Run.readFields(in)).forEach(window::put);
+    return in.end(window);
+  }
+}

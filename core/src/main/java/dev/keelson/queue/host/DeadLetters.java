@@ -1,0 +1,213 @@
+package dev.keelson.queue.host;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.QueueSettings;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.window.QueueWindow;
+import dev.keelson.partition.window.WindowEdit;
+import dev.keelson.partition.window.WindowEdit.Run;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives up a queue's dying jobs, a round at a time. A round waits until their dying has committed,
+ * stores their letters, and only then finishes them. After a change of leader it is made again, so
+ * a letter may be stored twice.
+ */
+final class DeadLetters {
+  private static final long RETRY_NANOS = Nanos.millis(500);
+  private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(2);
+
+  /** These jobs of that window. A window whose start has been moved is another object. */
+  private record Round(QueueWindow window, List<Run> runs) {
+    Round below(long offset) {
+      return new Round(
+          window,
+          runs.stream()
+              .filter(run -> run.first() < offset)
+              .map(run -> run.between(run.first(), Math.min(run.end(), offset)))
+              .toList());
+    }
+  }
+
+  private final String group;
+  private final Loop loop;
+  private final LeaderHandle leadership;
+  private final Partitions partitions;
+  private final Cluster cluster;
+  private final WindowEditor editor;
+  private final Runnable onStored;
+  private boolean isBusy;
+  private long retryAtNanos;
+  private @Nullable Round stored;
+  private String obstacle = "";
+
+  /** {@code onStored} asks for a call of {@link #finishStored}. */
+  DeadLetters(
+      String group,
+      Loop loop,
+      LeaderHandle leadership,
+      Partitions partitions,
+      Cluster cluster,
+      WindowEditor editor,
+      Runnable onStored) {
+    this.group = group;
+    this.loop = loop;
+    this.leadership = leadership;
+    this.partitions = partitions;
+    this.cluster = cluster;
+    this.editor = editor;
+    this.onStored = onStored;
+  }
+
+  /** Why the last round failed, or empty. */
+  String obstacle() {
+    return obstacle;
+  }
+
+  /** Begins a round if one is due. No edit may be waiting to be appended. */
+  void review() {
+    QueueWindow window = editor.window();
+    if (isBusy || window == null || window.dying() == 0 || loop.nanos() < retryAtNanos) {
+      return;
+    }
+    isBusy = true;
+    var round = new Round(window, window.runsThat(run -> run.state().isDying()));
+    editor.confirm(
+        isSaved -> {
+          if (!isSaved) {
+            fail("");
+          } else if (settings().deadLetterTopic().isEmpty()) {
+            awaitSettings(round, cluster.confirmMetadata(), loop.nanos());
+          } else {
+            read(round, settings());
+          }
+        });
+  }
+
+  private QueueSettings settings() {
+    return QueueSettings.of(cluster.metadata(), group);
+  }
+
+  /** This node may not have heard yet that the group has been given a dead-letter stream. */
+  private void awaitSettings(Round round, BooleanSupplier isConfirmed, long sinceNanos) {
+    long waitedNanos = loop.nanos() - sinceNanos;
+    if (!isConfirmed.getAsBoolean()) {
+      if (waitedNanos > CONTROLLER_PATIENCE_NANOS || leadership.isOver()) {
+        fail("the controller cannot confirm that the group has no dead-letter stream");
+      } else {
+        loop.schedule(
+            Math.max(Nanos.millis(2), waitedNanos / 2),
+            () -> awaitSettings(round, isConfirmed, sinceNanos));
+      }
+    } else if (settings().deadLetterTopic().isEmpty()) {
+      succeed(round);
+    } else {
+      read(round, settings());
+    }
+  }
+
+  private void read(Round round, QueueSettings settings) {
+    long first = round.runs.getFirst().first();
+    long start = leadership.startOffset();
+    if (!settings.copiesRecord()) {
+      store(round, settings, List.of());
+    } else if (first < start) {
+      store(round.below(start), settings, List.of()); // Retention has deleted them.
+    } else {
+      leadership.read(
+          first,
+          DeadLetterBatch.USUAL_BYTES,
+          result -> {
+            if (result instanceof ReadResult.Batches found && !found.batches().isEmpty()) {
+              long end = DeadLetterBatch.endOf(found.batches());
+              store(round.below(end), settings, found.batches());
+            } else {
+              fail("the job at offset " + first + " cannot be read now");
+            }
+          });
+    }
+  }
+
+  private void store(Round round, QueueSettings settings, List<ByteBuffer> batches) {
+    String name = settings.deadLetterTopic();
+    Topic source = cluster.metadata().topicOf(leadership.partitionId());
+    Topic target = cluster.metadata().topic(name);
+    String stream = "the dead-letter stream " + name;
+    if (source == null || leadership.isOver()) {
+      fail("");
+      return;
+    } else if (target == null) {
+      fail(stream + " does not exist");
+      return;
+    }
+    String objection = objectionTo(target, source);
+    if (objection != null) {
+      fail(stream + " " + objection);
+      return;
+    }
+    int partition = source.numberOf(leadership.partitionId());
+    var letters =
+        new DeadLetterBatch(
+            group, source.name(), partition, target.settings(), partitions.clock().latestMillis());
+    long end = letters.fill(round.runs, batches);
+    partitions.publish(
+        target.partitionId(partition % target.partitions()),
+        Partitions.NO_PRODUCER,
+        letters.build(),
+        outcome -> {
+          if (outcome instanceof Outcome.Saved) {
+            succeed(round.below(end));
+          } else if (outcome.equals(new Outcome.Refused(Outcome.Reason.DISK_FULL))) {
+            fail(stream + " has full disks");
+          } else {
+            fail(stream + " is not saving messages");
+          }
+        });
+  }
+
+  private static @Nullable String objectionTo(Topic target, Topic source) {
+    if (target.id().equals(source.id())) {
+      return "is the queue's own stream";
+    } else if (target.settings().internal() || target.settings().isReadOnly()) {
+      return "takes no publishes";
+    } else if (target.settings().compacts()) {
+      return "is compacted, and so would lose letters";
+    }
+    return null;
+  }
+
+  private void fail(String why) {
+    obstacle = why;
+    isBusy = false;
+    retryAtNanos = loop.nanos() + RETRY_NANOS;
+  }
+
+  private void succeed(Round round) {
+    obstacle = "";
+    stored = round;
+    onStored.run();
+  }
+
+  /** Finishes the jobs whose letters have been stored. Only while edits may be made. */
+  void finishStored() {
+    Round round = stored;
+    if (round == null) {
+      return;
+    }
+    stored = null;
+    isBusy = false;
+    if (round.window.equals(editor.window())) {
+      round.runs.forEach(run -> editor.edit(Run.finished(run.first(), run.end())));
+      editor.edit(new WindowEdit.Count(round.runs.stream().mapToLong(Run::count).sum(), 0));
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package dev.keelson.queue.host;
+
+import dev.keelson.cluster.metadata.QueueSettings;
+import dev.keelson.partition.PartitionReader;
+import dev.keelson.partition.PartitionReader.Isolation;
+import dev.keelson.partition.window.QueueWindow;
+import dev.keelson.partition.window.WindowEdit.Lock;
+import dev.keelson.partition.window.WindowEdit.Run;
+import dev.keelson.partition.window.WindowEdit.State;
+import dev.keelson.queue.Taken;
+import dev.keelson.queue.host.QueueRequest.LockJobs;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the jobs for a take: first those that are to be delivered again, then new ones. */
+final class JobPicker {
+  private final PartitionReader reader;
+  private final QueueRoom room;
+
+  // Two, so that a retry does not throw away what was read ahead.
+  private final JobSource fresh;
+  private final JobSource again;
+
+  /** {@code onRead} runs when a read has ended for which a take may be waiting. */
+  JobPicker(PartitionReader reader, QueueRoom room, Runnable onRead) {
+    this.reader = reader;
+    this.room = room;
+    fresh = new JobSource(reader, room, onRead);
+    again = new JobSource(reader, room, onRead);
+  }
+
+  static Isolation isolationOf(QueueSettings settings) {
+    return settings.readCommitted() ? Isolation.MESSAGES : Isolation.STORED;
+  }
+
+  /** How many offsets a take could get now. Some may turn out to be no jobs. */
+  long waiting(QueueWindow window, QueueSettings settings) {
+    long unseen = reader.endOffset(isolationOf(settings)) - window.nextOffset();
+    return window.available() + Math.max(0, Math.min(unseen, roomIn(window, settings)));
+  }
+
+  private long roomIn(QueueWindow window, QueueSettings settings) {
+    int most = room.isFull() ? QueueRoom.SURE_JOBS : Integer.MAX_VALUE;
+    return Math.min(most, settings.maxLocks()) - window.unfinished();
+  }
+
+  /** Locks jobs. Null if the first of them is being read. */
+  @Nullable QueueReply pick(LockJobs request, QueueRules rules) {
+    var offer = new Picked(request, rules);
+    boolean isReading = false;
+    for (Run next; !offer.isFull() && (next = nextRun(offer.endOffset, rules)) != null; ) {
+      if (next.deliveries() >= rules.settings().deliveryLimit()) {
+        rules.putBack(next, next.deliveries(), next.excused()); // The limit has been lowered.
+        continue;
+      }
+      JobSource source = next.first() < rules.window().nextOffset() ? again : fresh;
+      JobBatch batch = source.batchFrom(next.first(), isolationOf(rules.settings()));
+      if (batch == null) {
+        isReading = source.isReading();
+        break;
+      }
+      long job = batch.firstJobFrom(next.first());
+      if (job > next.first()) {
+        rules.editor().edit(Run.finished(next.first(), Math.min(job, next.end())));
+      } else if (!offer.add(next, batch)) {
+        break;
+      }
+    }
+    fresh.dropBelow(rules.window().nextOffset());
+    long waiting = waiting(rules.window(), rules.settings());
+    if (offer.count == 0) {
+      return isReading ? null : new QueueReply.Waiting(waiting);
+    }
+    var jobs =
+        new Taken.Jobs(
+            reader.partitionId(), offer.batches, offer.locked, rules.settings().lockMillis());
+    return new QueueReply.Offer(jobs, waiting, offer.isAlone);
+  }
+
+  private @Nullable Run nextRun(long fromOffset, QueueRules rules) {
+    QueueWindow window = rules.window();
+    Run available = window.firstAvailable(fromOffset);
+    if (available != null) {
+      return available;
+    }
+    long end = reader.endOffset(isolationOf(rules.settings()));
+    return window.nextOffset() < end && roomIn(window, rules.settings()) > 0
+        ? new Run(window.nextOffset(), end, State.AVAILABLE, 0, 0, null)
+        : null;
+  }
+
+  /** Ends a cycle. What was read ahead is kept only if {@code isBusy}, and there is room. */
+  void rest(boolean isBusy) {
+    for (JobSource source : List.of(fresh, again)) {
+      source.forgetFailure();
+      if (!isBusy || room.isFull()) {
+        source.clear();
+      }
+    }
+  }
+
+  long sizeBytes() {
+    return fresh.sizeBytes() + again.sizeBytes();
+  }
+
+  /** What one take has got so far. */
+  private final class Picked {
+    private final LockJobs request;
+    private final QueueRules rules;
+    private final Lock lock;
+    private final List<ByteBuffer> batches = new ArrayList<>();
+    private final List<Taken.Locked> locked = new ArrayList<>();
+    private long batchEndOffset;
+    private long endOffset;
+    private long bytes;
+    private long count;
+    private int maxJobs;
+    private boolean isAlone;
+
+    Picked(LockJobs request, QueueRules rules) {
+      this.request = request;
+      this.rules = rules;
+      lock = rules.newLock(request.holder());
+      maxJobs = request.maxJobs();
+    }
+
+    boolean isFull() {
+      return count >= maxJobs;
+    }
+
+    /** Locks the run's first jobs, which are in this batch. False if none fits. */
+    boolean add(Run run, JobBatch batch) {
+      maxJobs = Math.min(maxJobs, rules.mostJobsBeside(run, request.maxJobs()));
+      boolean isNewBatch = batch.endOffset != batchEndOffset;
+      if (isFull()
+          || (isNewBatch && count > 0 && bytes + batch.bytes.remaining() > request.maxBytes())) {
+        return false;
+      }
+      if (isNewBatch) {
+        batches.add(batch.bytes.duplicate());
+        batchEndOffset = batch.endOffset;
+        bytes += batch.bytes.remaining();
+      }
+      boolean fills = request.fillsBatch() && maxJobs == request.maxJobs() && run.deliveries() == 0;
+      long most = Math.min(run.count(), fills ? Long.MAX_VALUE : maxJobs - count);
+      if (run.first() >= rules.window().nextOffset()) {
+        most = Math.min(most, Math.max(1, roomIn(rules.window(), rules.settings())));
+      }
+      endOffset = batch.endOfJobsFrom(run.first(), run.first() + most);
+      count += endOffset - run.first();
+      isAlone = rules.isLastChance(run);
+      int delivery = run.deliveries() + 1;
+      rules.editor().edit(new Run(run.first(), endOffset, State.HELD, delivery, run.excused(), lock));
+      boolean continues =
+          !locked.isEmpty()
+              && locked.getLast().lastOffset() + 1 == run.first()
+              && locked.getLast().delivery() == delivery;
+      long first = continues ? locked.removeLast().firstOffset() : run.first();
+      locked.add(new Taken.Locked(first, endOffset - 1, delivery));
+      return true;
+    }
+  }
+}

@@ -1,0 +1,384 @@
+package dev.keelson.queue.host;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.QueueSettings;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.window.QueueLog.Readiness;
+import dev.keelson.partition.window.QueueWindow;
+import dev.keelson.partition.window.WindowEdit;
+import dev.keelson.partition.window.WindowEdit.Run;
+import dev.keelson.queue.QueueCounts;
+import dev.keelson.queue.QueueOutcome;
+import dev.keelson.queue.QueueOutcome.Reason;
+import dev.keelson.queue.host.QueueRequest.Change;
+import dev.keelson.queue.host.QueueRequest.LockJobs;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.schema.Feature;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's queue in a partition that this node leads. The requests of a cycle are decided
+ * together at its end, become one entry in the log, and are answered when that has committed.
+ */
+final class LedQueue {
+  /**
+   * What a partition's queues share.
+   *
+   * @param hasRoomForAnother whether the partition may have one more queue
+   */
+  record Shared(
+      Loop loop,
+      LeaderHandle leadership,
+      Partitions partitions,
+      Cluster cluster,
+      QueueRoom room,
+      BooleanSupplier hasRoomForAnother) {}
+
+  /** A take waits this long for the disk or the bucket. Then its poll tries other partitions. */
+  private static final long READ_WAIT_NANOS = Nanos.seconds(1);
+
+  private static final long KEEP_READ_NANOS = Nanos.seconds(2);
+
+  private record Asked(QueueRequest request, long sinceNanos, Consumer<QueueReply> reply) {}
+
+  private record Answer(QueueReply ifSaved, Consumer<QueueReply> reply) {}
+
+  private record Watcher(long untilNanos, Consumer<QueueReply> reply) {}
+
+  private final String group;
+  private final Shared shared;
+  private final Loop loop;
+  private final LeaderHandle leadership;
+  private final WindowEditor editor;
+  private final JobPicker picker;
+  private final DeadLetters deadLetters;
+  private final Runnable decide = this::decide;
+  private final List<Asked> inbox = new ArrayList<>();
+  private final List<Watcher> watchers = new ArrayList<>();
+  private QueueSettings settings = QueueSettings.DEFAULT;
+  private @Nullable Metadata settingsFrom;
+  private long settingsVersion;
+  private boolean isDecisionDue;
+  private boolean areLocksDue;
+  private long takenAtNanos;
+  private long chargedBytes;
+
+  /** The timestamp of the batch at an offset that was lately the window's start. */
+  private long oldestMillis = -1;
+
+  private long oldestOffset = -1;
+
+  LedQueue(String group, @Nullable QueueWindow window, Shared shared) {
+    this.group = group;
+    this.shared = shared;
+    loop = shared.loop;
+    leadership = shared.leadership;
+    editor = new WindowEditor(group, leadership, window);
+    picker = new JobPicker(leadership.reader(), shared.room, this::decideSoon);
+    deadLetters =
+        new DeadLetters(
+            group, loop, leadership, shared.partitions, shared.cluster, editor, this::decideSoon);
+    if (window != null) {
+      restartLocks(rulesFor(window));
+    }
+    charge();
+  }
+
+  /** An earlier leader's clock means nothing here, and it may have been out of reach for long. */
+  private static void restartLocks(QueueRules rules) {
+    for (Run run : rules.window().runsThat(each -> each.lock() != null)) {
+      WindowEdit.Lock old = Objects.requireNonNull(run.lock());
+      long untilNanos = rules.newLock(old.holder()).untilNanos();
+      rules.window().put(run.under(new WindowEdit.Lock(old.holder(), old.epoch(), untilNanos)));
+    }
+  }
+
+  private QueueSettings settings() {
+    Metadata metadata = shared.cluster.metadata();
+    if (!metadata.equals(settingsFrom) || !metadata.isStillAt(settingsVersion)) {
+      settingsFrom = metadata;
+      settingsVersion = metadata.version();
+      settings = QueueSettings.of(metadata, group);
+    }
+    return settings;
+  }
+
+  private QueueRules rulesFor(QueueWindow window) {
+    return new QueueRules(editor, window, settings(), leadership, shared.cluster, loop.nanos());
+  }
+
+  boolean exists() {
+    return editor.window() != null;
+  }
+
+  boolean isUnused() {
+    return !exists() && inbox.isEmpty() && watchers.isEmpty();
+  }
+
+  /** Takes a {@link LockJobs} or a {@link Change}. */
+  void submit(QueueRequest request, Consumer<QueueReply> reply) {
+    inbox.add(new Asked(request, loop.nanos(), reply));
+    decideSoon();
+  }
+
+  private void decideSoon() {
+    if (!isDecisionDue) {
+      isDecisionDue = true;
+      loop.atCycleEnd(decide);
+    }
+  }
+
+  private void decide() {
+    isDecisionDue = false;
+    List<Asked> asked = List.copyOf(inbox);
+    inbox.clear();
+    QueueReply refusal = refusal();
+    if (refusal != null) {
+      asked.forEach(each -> each.reply.accept(unlessRepeated(each.request, refusal)));
+      return;
+    }
+    tidy();
+    var answers = new ArrayList<Answer>(asked.size());
+    // Acknowledgments go first, since they make room, and may release jobs.
+    for (Asked each : asked) {
+      if (each.request instanceof Change change) {
+        answers.add(new Answer(unlessRepeated(change, carryOut(change)), each.reply));
+      }
+    }
+    for (Asked each : asked) {
+      if (each.request instanceof LockJobs request) {
+        lock(request, each, answers);
+      }
+    }
+    Consumer<Boolean> answerAll =
+        isSaved ->
+            answers.forEach(each -> each.reply.accept(isSaved ? each.ifSaved : QueueReply.NOT_HERE));
+    if (editor.hasChange()) {
+      editor.append(answerAll);
+    } else if (!answers.isEmpty()) {
+      editor.confirm(answerAll);
+    }
+    picker.rest(loop.nanos() - takenAtNanos < KEEP_READ_NANOS);
+    charge();
+    deadLetters.review();
+    notifyWatchers();
+  }
+
+  private @Nullable QueueReply refusal() {
+    Readiness readiness = leadership.queues().readiness();
+    // A queue in the log shows that the level has been raised, whatever this node has heard.
+    if (readiness == Readiness.BUSY
+        || !(exists() || shared.cluster.metadata().isOn(Feature.QUEUES))) {
+      return QueueReply.NOT_HERE;
+    }
+    return readiness == Readiness.DISK_FULL ? QueueReply.refused(Reason.DISK_FULL) : null;
+  }
+
+  /** A refusal says that nothing has changed, which an earlier attempt may have made untrue. */
+  private static QueueReply unlessRepeated(QueueRequest request, QueueReply reply) {
+    return request instanceof Change change
+            && change.isRetry()
+            && reply instanceof QueueReply.Ended(QueueOutcome.Refused _)
+        ? new QueueReply.Ended(new QueueOutcome.Unknown())
+        : reply;
+  }
+
+  private void tidy() {
+    QueueWindow window = editor.window();
+    if (window != null) {
+      QueueRules rules = rulesFor(window);
+      if (areLocksDue) {
+        areLocksDue = false;
+        rules.endLocks();
+      }
+      rules.expire();
+    }
+    deadLetters.finishStored();
+  }
+
+  private void lock(LockJobs request, Asked asked, List<Answer> answers) {
+    QueueWindow window = editor.window();
+    takenAtNanos = loop.nanos();
+    QueueReply reply =
+        window == null ? QueueReply.refused(Reason.NO_QUEUE) : picker.pick(request, rulesFor(window));
+    if (reply instanceof QueueReply.Offer) {
+      answers.add(new Answer(reply, asked.reply));
+    } else if (reply == null && loop.nanos() - asked.sinceNanos < READ_WAIT_NANOS) {
+      inbox.add(asked);
+    } else {
+      asked.reply.accept(reply == null ? new QueueReply.Waiting(1) : reply);
+    }
+  }
+
+  private QueueReply carryOut(Change change) {
+    // A first attempt can come after its retry. A late acknowledgment is just refused.
+    boolean mayBeRepeated =
+        change.isRetry() || !(change.order() instanceof QueueRequest.Acknowledge);
+    Reason refusal = mayBeRepeated && editor.hasCarriedOut(change.id()) ? null : obey(change.order());
+    if (refusal != null) {
+      return QueueReply.refused(refusal);
+    }
+    editor.noteRequest(change.id());
+    return QueueReply.DONE;
+  }
+
+  private @Nullable Reason obey(QueueRequest.Order order) {
+    QueueWindow window = editor.window();
+    switch (order) {
+      case QueueRequest.Acknowledge(var holder, var all) -> {
+        return window == null ? Reason.NOT_HELD : rulesFor(window).acknowledge(holder, all);
+      }
+      case QueueRequest.ReleaseAll(var holder, boolean wereDelivered) -> {
+        if (window != null) {
+          rulesFor(window).releaseAll(holder, wereDelivered);
+        }
+      }
+      case QueueRequest.Open(long offset, boolean replaces) -> {
+        if (window == null && (shared.room.isFull() || !shared.hasRoomForAnother.getAsBoolean())) {
+          return Reason.NO_ROOM;
+        } else if (window == null || replaces) {
+          long start = Math.clamp(offset, leadership.startOffset(), leadership.endOffset());
+          editor.edit(new WindowEdit.Start(start));
+        }
+      }
+      case QueueRequest.Delete() -> editor.edit(new WindowEdit.Delete());
+    }
+    return null;
+  }
+
+  /** Without a wait, "none" is said only after a ReadIndex. */
+  void watch(long waitNanos, Consumer<QueueReply> reply) {
+    QueueReply news = news();
+    if (news != null) {
+      reply.accept(news);
+    } else if (waitNanos > 0) {
+      watchers.add(new Watcher(loop.nanos() + waitNanos, reply));
+    } else {
+      leadership.readIndex(
+          leads ->
+              reply.accept(
+                  leads
+                      ? Objects.requireNonNullElse(news(), new QueueReply.Waiting(0))
+                      : QueueReply.NOT_HERE));
+    }
+  }
+
+  private @Nullable QueueReply news() {
+    QueueWindow window = editor.window();
+    if (window == null) {
+      return QueueReply.refused(Reason.NO_QUEUE);
+    }
+    long waiting = picker.waiting(window, settings());
+    return waiting == 0 ? null : new QueueReply.Waiting(waiting);
+  }
+
+  void notifyWatchers() {
+    QueueReply news = watchers.isEmpty() ? null : news();
+    if (news != null) {
+      watchers.forEach(each -> each.reply.accept(news));
+      watchers.clear();
+    }
+  }
+
+  void tick() {
+    notifyWatchers();
+    while (!watchers.isEmpty() && loop.nanos() >= watchers.getFirst().untilNanos) {
+      watchers.removeFirst().reply.accept(new QueueReply.Waiting(0));
+    }
+    QueueWindow window = editor.window();
+    if (window != null) {
+      areLocksDue = true;
+      deadLetters.review();
+    }
+    if (!inbox.isEmpty()
+        || picker.sizeBytes() > 0
+        || (window != null
+            && (window.unfinished() > 0 || window.startOffset() < leadership.startOffset()))) {
+      decideSoon();
+    }
+  }
+
+  /** The counts, once all that they show has committed. Null if that cannot be said. */
+  void describe(Consumer<@Nullable List<QueueCounts>> done) {
+    findOldest(
+        () -> {
+          List<QueueCounts> counts = counts();
+          editor.confirm(isSaved -> done.accept(isSaved ? counts : null));
+        });
+  }
+
+  /** Looks up the oldest job's time, unless that is known. */
+  void findOldest(Runnable done) {
+    QueueWindow window = editor.window();
+    long offset = window == null ? -1 : Math.max(window.startOffset(), leadership.startOffset());
+    if (window == null || offset >= leadership.endOffset()) {
+      oldestOffset = -1;
+      oldestMillis = -1;
+    } else if (offset != oldestOffset) {
+      leadership.read(
+          offset,
+          0,
+          result -> {
+            if (result instanceof ReadResult.Batches found && !found.batches().isEmpty()) {
+              oldestOffset = offset;
+              oldestMillis = RecordBatches.view(found.batches().getFirst()).maxTimestamp();
+            }
+            done.run();
+          });
+      return;
+    }
+    done.run();
+  }
+
+  /** One element, or none if there is no queue. */
+  List<QueueCounts> counts() {
+    QueueWindow window = editor.window();
+    if (window == null) {
+      return List.of();
+    }
+    long waiting =
+        window.available()
+            + leadership.queues().messagesBetween(window.nextOffset(), leadership.endOffset());
+    return List.of(
+        new QueueCounts(
+            group,
+            leadership.partitionId(),
+            leadership.epoch(),
+            window.startOffset(),
+            waiting,
+            window.held(),
+            window.dying(),
+            window.dead(),
+            window.expired(),
+            waiting + window.unfinished() == 0 ? -1 : oldestMillis,
+            window.dying() == 0 ? "" : deadLetters.obstacle()));
+  }
+
+  private void charge() {
+    QueueWindow window = editor.window();
+    long bytes =
+        window == null || leadership.isOver()
+            ? 0
+            : QueueRoom.bytesFor(window.unfinished()) + picker.sizeBytes();
+    shared.room.charge(bytes - chargedBytes);
+    chargedBytes = bytes;
+  }
+
+  /** The leadership is over. What has been appended is still answered when it commits. */
+  void close() {
+    charge();
+    watchers.forEach(each -> each.reply.accept(QueueReply.NOT_HERE));
+    watchers.clear();
+    decideSoon();
+  }
+}

@@ -1,0 +1,176 @@
+package dev.keelson.queue.host;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Loops;
+import dev.keelson.loop.Nanos;
+import dev.keelson.loop.PerLoop;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.window.Holder;
+import dev.keelson.peer.transport.PeerRpc;
+import dev.keelson.queue.Acknowledgment;
+import dev.keelson.queue.QueueCounts;
+import dev.keelson.queue.QueueOutcome;
+import dev.keelson.queue.QueueOutcome.Reason;
+import dev.keelson.queue.Queues;
+import dev.keelson.queue.Take;
+import dev.keelson.queue.Taken;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A node's {@link Queues}. It also serves the other nodes, for the partitions that it leads. */
+public final class QueueHost implements Queues {
+  private static final long DESCRIBE_NANOS = Nanos.seconds(3);
+
+  private final Loops loops;
+  private final Partitions partitions;
+  private final QueueRoom room;
+  private final PerLoop<QueueShard> shards;
+  private final QueueCalls calls;
+  private final PerLoop<JobLanes> lanes;
+
+  /** Only for start-up. {@code roomBytes} is the heap that all this node's queues may take. */
+  public QueueHost(
+      Loop control,
+      Function<Loop, PeerRpc> rpcs,
+      Partitions partitions,
+      Cluster cluster,
+      long roomBytes) {
+    this.partitions = partitions;
+    loops = control.loops();
+    room = new QueueRoom(roomBytes);
+    shards = loops.each(loop -> new QueueShard(loop, partitions, cluster, room));
+    calls = new QueueCalls(loops, rpcs, partitions, cluster, shards);
+    lanes = loops.each(loop -> new JobLanes(loop, calls));
+    partitions.onLeadership(
+        leadership ->
+            loops
+                .shardOf(leadership.partitionId())
+                .execute(() -> shards.get().onLeadership(leadership)));
+  }
+
+  @Override
+  public Poll take(Take take, Consumer<Taken> done) {
+    return new PostedPoll(take, done);
+  }
+
+  /** The caller's end of a poll. It may be cancelled while its answer is on the way. */
+  private final class PostedPoll implements Poll {
+    private final Loop home;
+    private final JobPoll poll;
+    private final Consumer<Taken> done;
+    private boolean isCancelled;
+
+    PostedPoll(Take take, Consumer<Taken> done) {
+      this.done = done;
+      home = loops.shardOf(take.group().hashCode());
+      poll = new JobPoll(home, calls, take, loops.replyHere(this::onAnswer));
+      List<Long> partitionIds = List.copyOf(take.partitionIds());
+      JobLanes own = lanes.of(home);
+      home.execute(() -> poll.start(own.of(take.group(), partitionIds), own::nextTurn));
+    }
+
+    private void onAnswer(Taken taken) {
+      if (isCancelled) {
+        taken.jobs().forEach(poll::giveBack);
+      } else {
+        done.accept(taken);
+      }
+    }
+
+    @Override
+    public void finish() {
+      home.execute(poll::finish);
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+      home.execute(poll::answer);
+    }
+  }
+
+  @Override
+  public void acknowledge(
+      String group,
+      long partitionId,
+      Holder holder,
+      List<Acknowledgment> acknowledgments,
+      Consumer<QueueOutcome> done) {
+    var order = new QueueRequest.Acknowledge(holder, List.copyOf(acknowledgments));
+    change(group, partitionId, order, done);
+  }
+
+  @Override
+  public void release(String group, long partitionId, Holder holder, Consumer<QueueOutcome> done) {
+    change(group, partitionId, new QueueRequest.ReleaseAll(holder, true), done);
+  }
+
+  @Override
+  public void open(String group, long partitionId, long fromMillis, Consumer<QueueOutcome> done) {
+    if (fromMillis == LATEST || fromMillis == EARLIEST) {
+      long offset = fromMillis == LATEST ? Long.MAX_VALUE : 0;
+      change(group, partitionId, new QueueRequest.Open(offset, false), done);
+      return;
+    }
+    partitions.findByTime(
+        partitionId,
+        fromMillis,
+        found ->
+            found.ifPresentOrElse(
+                offset -> change(group, partitionId, new QueueRequest.Open(offset, false), done),
+                () -> refuse(Reason.NO_LEADER, done)));
+  }
+
+  @Override
+  public void moveStart(String group, long partitionId, long offset, Consumer<QueueOutcome> done) {
+    change(group, partitionId, new QueueRequest.Open(offset, true), done);
+  }
+
+  @Override
+  public void delete(String group, long partitionId, Consumer<QueueOutcome> done) {
+    change(group, partitionId, new QueueRequest.Delete(), done);
+  }
+
+  private void change(
+      String group, long partitionId, QueueRequest.Order order, Consumer<QueueOutcome> done) {
+    if (group.length() > MAX_GROUP_CHARS) {
+      refuse(Reason.NAME_TOO_LONG, done);
+    } else {
+      calls.change(group, partitionId, order, done);
+    }
+  }
+
+  private void refuse(Reason reason, Consumer<QueueOutcome> done) {
+    loops.replyHere(done).accept(new QueueOutcome.Refused(reason));
+  }
+
+  @Override
+  public void describe(
+      long partitionId, @Nullable String group, Consumer<@Nullable List<QueueCounts>> done) {
+    calls.call(
+        partitionId,
+        _ -> new QueueRequest.Describe(group),
+        DESCRIBE_NANOS,
+        DESCRIBE_NANOS,
+        reply -> {
+          if (reply instanceof QueueReply.Described(var queues)) {
+            done.accept(queues);
+          } else {
+            done.accept(reply.equals(QueueReply.refused(Reason.FEATURE_OFF)) ? List.of() : null);
+          }
+        });
+  }
+
+  @Override
+  public List<QueueCounts> ledHere() {
+    return shards.all().stream().flatMap(shard -> shard.counts().stream()).toList();
+  }
+
+  @Override
+  public double fullness() {
+    return room.fullness();
+  }
+}
