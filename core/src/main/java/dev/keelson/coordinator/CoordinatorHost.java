@@ -9,8 +9,6 @@ import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.transport.PeerRpc;
-import dev.keelson.schema.Decoder;
-import dev.keelson.schema.Encoder;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package dev.keelson.coordinator;
 
 import dev.keelson.peer.transport.PeerRpc;
-import java.util.function.Consumer;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**

@@ -1,7 +1,7 @@
 package dev.keelson.partition;
 
-import dev.keelson.partition.window.QueueLog;
 import dev.keelson.partition.milestone.Milestones;
+import dev.keelson.partition.window.QueueLog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;

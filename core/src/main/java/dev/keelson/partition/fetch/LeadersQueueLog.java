@@ -1,12 +1,12 @@
 package dev.keelson.partition.fetch;
 
-import dev.keelson.partition.replica.ReplicaJumps;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.OffsetJump;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.replica.ReplicaJumps;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.window.QueueLog;
 import dev.keelson.partition.window.QueueWindow;

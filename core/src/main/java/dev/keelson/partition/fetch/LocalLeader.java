@@ -1,6 +1,5 @@
 package dev.keelson.partition.fetch;
 
-import dev.keelson.partition.window.QueueLog;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
@@ -18,6 +17,7 @@ import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.partition.state.EndingsRoom;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.window.QueueLog;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Progress;

@@ -51,7 +51,8 @@ final class PointWriter implements CutMember {
   private static final long UNCHANGED = Long.MIN_VALUE;
 
   /** A point is due when these have changed. */
-  private record Extent(long startOffset, long endOffset, boolean isBackedUp, long sealedAt, long queueChanges) {}
+  private record Extent(
+      long startOffset, long endOffset, boolean isBackedUp, long sealedAt, long queueChanges) {}
 
   private record Capture(
       Extent extent,

@@ -39,5 +39,4 @@ public final class ReplicaJumps {
         .sorted(Comparator.comparingLong(OffsetJump::fromOffset))
         .toList();
   }
-
 }

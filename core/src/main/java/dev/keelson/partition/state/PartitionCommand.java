@@ -1,7 +1,7 @@
 package dev.keelson.partition.state;
 
-import dev.keelson.partition.window.WindowChange;
 import dev.keelson.partition.milestone.Milestone;
+import dev.keelson.partition.window.WindowChange;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import dev.keelson.schema.TooNewException;

@@ -67,7 +67,8 @@ public final class PartitionState implements LogPosition {
   private ForgottenBelow forgetsAheadBelow = ForgottenBelow.NOBODY;
 
   private List<Section> sections() {
-    return List.of(queueSection, cleanupSection, producers, archiveSection, gateSection, milestoneSection);
+    return List.of(
+        queueSection, cleanupSection, producers, archiveSection, gateSection, milestoneSection);
   }
 
   /** Gives back the memory that only a busy partition needs, if this one has become idle. */

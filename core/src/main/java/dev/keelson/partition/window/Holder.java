@@ -7,7 +7,8 @@ import dev.keelson.schema.Encoder;
  * Whose a lock is. Only the same holder can acknowledge the job.
  *
  * @param id drawn at random by the door: for each of Kafka's share sessions, and for each take over
- *     HTTP, which must not share it with another take. So a late request of an earlier session or take matches no lock.
+ *     HTTP, which must not share it with another take. So a late request of an earlier session or
+ *     take matches no lock.
  * @param node the only node through which it can acknowledge, or {@link #ANY_NODE}. If that node
  *     dies, the locks end.
  */

@@ -55,7 +55,9 @@ public sealed interface WindowEdit {
     }
 
     public Run between(long from, long to) {
-      return from == first && to == end ? this : new Run(from, to, state, deliveries, excused, lock);
+      return from == first && to == end
+          ? this
+          : new Run(from, to, state, deliveries, excused, lock);
     }
 
     public Run under(Lock next) {

@@ -35,7 +35,8 @@ final class DeadLetterBatch {
   private final long nowMillis;
   private final List<SimpleRecord> letters = new ArrayList<>();
 
-  DeadLetterBatch(String group, String stream, int partition, TopicSettings target, long nowMillis) {
+  DeadLetterBatch(
+      String group, String stream, int partition, TopicSettings target, long nowMillis) {
     this.group = group;
     this.stream = stream;
     this.partition = partition;

@@ -152,7 +152,9 @@ final class JobPicker {
       count += endOffset - run.first();
       isAlone = rules.isLastChance(run);
       int delivery = run.deliveries() + 1;
-      rules.editor().edit(new Run(run.first(), endOffset, State.HELD, delivery, run.excused(), lock));
+      rules
+          .editor()
+          .edit(new Run(run.first(), endOffset, State.HELD, delivery, run.excused(), lock));
       boolean continues =
           !locked.isEmpty()
               && locked.getLast().lastOffset() + 1 == run.first()

@@ -126,7 +126,10 @@ final class JobPoll implements Runnable {
 
   /** Shares what is still wanted among the lanes that have jobs. */
   private void ask() {
-    if (isStopped || hasLoneJob || count >= take.maxJobs() || (count > 0 && bytes >= take.maxBytes())) {
+    if (isStopped
+        || hasLoneJob
+        || count >= take.maxJobs()
+        || (count > 0 && bytes >= take.maxBytes())) {
       return;
     }
     var ready = new ArrayList<JobLane>();
@@ -284,7 +287,8 @@ final class JobPoll implements Runnable {
     var all = new TreeMap<>(refusals);
     for (JobLane lane : lanes) {
       QueueOutcome.Refused refusal = lane.refusal();
-      if (refusal != null && jobs.stream().noneMatch(got -> got.partitionId() == lane.partitionId)) {
+      if (refusal != null
+          && jobs.stream().noneMatch(got -> got.partitionId() == lane.partitionId)) {
         all.putIfAbsent(lane.partitionId, refusal);
       }
     }

@@ -162,7 +162,8 @@ final class LedQueue {
     }
     Consumer<Boolean> answerAll =
         isSaved ->
-            answers.forEach(each -> each.reply.accept(isSaved ? each.ifSaved : QueueReply.NOT_HERE));
+            answers.forEach(
+                each -> each.reply.accept(isSaved ? each.ifSaved : QueueReply.NOT_HERE));
     if (editor.hasChange()) {
       editor.append(answerAll);
     } else if (!answers.isEmpty()) {
@@ -210,7 +211,9 @@ final class LedQueue {
     QueueWindow window = editor.window();
     takenAtNanos = loop.nanos();
     QueueReply reply =
-        window == null ? QueueReply.refused(Reason.NO_QUEUE) : picker.pick(request, rulesFor(window));
+        window == null
+            ? QueueReply.refused(Reason.NO_QUEUE)
+            : picker.pick(request, rulesFor(window));
     if (reply instanceof QueueReply.Offer) {
       answers.add(new Answer(reply, asked.reply));
     } else if (reply == null && loop.nanos() - asked.sinceNanos < READ_WAIT_NANOS) {
@@ -224,7 +227,8 @@ final class LedQueue {
     // A first attempt can come after its retry. A late acknowledgment is just refused.
     boolean mayBeRepeated =
         change.isRetry() || !(change.order() instanceof QueueRequest.Acknowledge);
-    Reason refusal = mayBeRepeated && editor.hasCarriedOut(change.id()) ? null : obey(change.order());
+    Reason refusal =
+        mayBeRepeated && editor.hasCarriedOut(change.id()) ? null : obey(change.order());
     if (refusal != null) {
       return QueueReply.refused(refusal);
     }

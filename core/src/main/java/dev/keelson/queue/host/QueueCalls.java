@@ -88,8 +88,7 @@ final class QueueCalls {
       long timeoutNanos,
       long patienceNanos,
       Consumer<QueueReply> done) {
-    var call =
-        new Call(partitionId, attempts, timeoutNanos, patienceNanos, loops.replyHere(done));
+    var call = new Call(partitionId, attempts, timeoutNanos, patienceNanos, loops.replyHere(done));
     loops.shardOf(partitionId).execute(call::begin);
   }
 

@@ -59,9 +59,7 @@ final class QueueShard {
       found.close();
     }
     LeaderHandle leadership = partitions.leadership(partitionId);
-    if (leadership == null
-        || leadership.isOver()
-        || partitionId == Cluster.CONTROLLER_PARTITION) {
+    if (leadership == null || leadership.isOver() || partitionId == Cluster.CONTROLLER_PARTITION) {
       return null;
     }
     var started = new LedPartition(loop, leadership, partitions, cluster, room);
