@@ -1,6 +1,5 @@
 package dev.keelson.kafka;
 
-import dev.keelson.partition.window.QueueLog;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
@@ -17,6 +16,7 @@ import dev.keelson.partition.Transaction;
 import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.window.QueueLog;
 import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
