@@ -62,7 +62,7 @@ class ArchitectureTest {
       transaction
       queue.directory
       group group.pending group.assignor group.state group.packed
-      queue
+      queue.host queue
       coordinator
       door quota access
       cluster.archive cluster.member cluster.recovery cluster.controller cluster.returned cluster.audit cluster.balance
