@@ -277,6 +277,23 @@ tests:
           - {labels: '{alertname="KeelsonGroupKeepsRebalancing", severity="ticket"}', value: 1}
           - {labels: '{alertname="KeelsonGroupsAreOmitted", severity="ticket"}', value: 1}
 
+  - name: jobs that are old, that expire, or whose dead letters wait are tickets
+    interval: 1m
+    input_series:
+      - {series: 'keelson_queue_oldest_job_seconds{job="keelson", instance="n1", group="stuck", stream="jobs", partition="0"}', values: 600+60x30}
+      - {series: 'keelson_queue_oldest_job_seconds{job="keelson", instance="n1", group="busy", stream="jobs", partition="0"}', values: 20x30}
+      - {series: 'keelson_queue_dying_jobs{job="keelson", instance="n1", group="stuck", stream="jobs", partition="0"}', values: 2x30}
+      - {series: 'keelson_queue_dying_jobs{job="keelson", instance="n1", group="busy", stream="jobs", partition="0"}', values: 0x23 1 0x5}
+      - {series: 'keelson_queue_expired_jobs{job="keelson", instance="n1", group="stuck", stream="jobs", partition="0"}', values: 0x20 7x10}
+      - {series: 'keelson_queue_expired_jobs{job="keelson", instance="n1", group="busy", stream="jobs", partition="0"}', values: 3x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="KeelsonJobsAreOld", severity="ticket"}', value: 1}
+          - {labels: '{alertname="KeelsonDeadLettersWait", severity="ticket"}', value: 1}
+          - {labels: '{alertname="KeelsonJobsExpire", severity="ticket"}', value: 1}
+
   - name: lag joins the coordinator's half to the leaders'
     interval: 1m
     input_series:

@@ -121,6 +121,23 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.group }} does not settle. A member may be crashing, or too slow between polls."
+      - alert: KeelsonJobsAreOld
+        expr: max by (job, group, stream) (keelson_queue_oldest_job_seconds) > 900
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A job of {{ $labels.group }} in {{ $labels.stream }} is {{ $value | humanizeDuration }} old. Add workers, or see why they fail."
+      - alert: KeelsonDeadLettersWait
+        expr: sum by (job, group) (min_over_time(keelson_queue_dying_jobs[5m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Dead letters of {{ $labels.group }} are not being stored. `keelson group describe` says why."
+      - alert: KeelsonJobsExpire
+        expr: sum by (job, group, stream) (increase(keelson_queue_expired_jobs[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Retention has deleted jobs of {{ $labels.group }} in {{ $labels.stream }} before they were done."
       - alert: KeelsonGroupsAreOmitted
         expr: keelson_groups_omitted > 0
         for: 15m

@@ -25,6 +25,11 @@ public record QueueCounts(
     long expired,
     long oldestMillis,
     String obstacle) {
+  /** 0 if no job is unfinished. */
+  public long oldestAgeMillis(long nowMillis) {
+    return oldestMillis < 0 ? 0 : Math.max(0, nowMillis - oldestMillis);
+  }
+
   /** Kafka's lag: all unfinished jobs. */
   public long lag() {
     return waiting + held + dying;

@@ -1,5 +1,9 @@
 package dev.keelson.http;
 
+import dev.keelson.http.groups.GroupTurns;
+import dev.keelson.http.queues.QueueRoutes;
+import dev.keelson.http.queues.JobRoutes;
+import dev.keelson.queue.directory.QueueDirectory;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.keelson.access.Accounts;
@@ -80,6 +84,7 @@ public final class HttpListener {
       Cluster cluster,
       Restores restores,
       Groups groups,
+      QueueDirectory queues,
       Coordinator transactions,
       FrontDoor door,
       @Nullable Accounts accounts,
@@ -150,6 +155,8 @@ public final class HttpListener {
     routes.addAll(
         new GroupRoutes(loop, cluster, node.partitions(), node.groups(), collector, scanner)
             .routes());
+    routes.addAll(new JobRoutes(node.queues(), topics, pages).routes());
+    routes.addAll(new QueueRoutes(node.queues(), node.groups(), new GroupTurns(loop)).routes());
     routes.addAll(new NodeRoutes(cluster, new CommandSubmitter(cluster), collector).routes());
     routes.addAll(new AuditRoutes(cluster.audit()).routes());
     routes.addAll(new FoundingRoutes(node.peers(), node.restores()).routes());

@@ -1,5 +1,8 @@
 package dev.keelson.node;
 
+import dev.keelson.metrics.QueueMetrics;
+import dev.keelson.queue.directory.QueueDirectory;
+import dev.keelson.queue.host.QueueHost;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.access.Accounts;
@@ -148,6 +151,12 @@ final class Listeners {
             groups,
             memory.transactionBytes());
     core.cutSteps().setCoordinators(transactions);
+    var queueHost =
+        new QueueHost(loop, core::rpcOf, core.partitions(), core.cluster(), memory.queueBytes());
+    var queues = new QueueDirectory(loop, core.cluster(), door, groups, queueHost);
+    var queueMetrics = new QueueMetrics(loop, core.cluster(), queueHost);
+    queueMetrics.register(metrics);
+    limits.add("queues", queueHost::fullness);
     var broker =
         new MqttBroker(
             new MqttBroker.Parts(
@@ -185,6 +194,7 @@ final class Listeners {
               core.replicaManager().producerWeight(),
               groups.stateBytes()
                   + transactions.usedBytes()
+                  + (long) (queueHost.fullness() * memory.queueBytes())
                   + broker.state().usedBytes()
                   + store.heapBytes()
                   + core.cluster().metadata().sizeBytes() * Room.HEAP_PER_BYTE
@@ -200,6 +210,7 @@ final class Listeners {
         core.cluster(),
         kafka.metadataWaiters(),
         kafka.routing());
+    kafka.serveQueues(groups, queues);
     kafka.serveTransactions(loop, transactions, groups, threads("keelson-match-", 1));
 
     if (signIn == null) {
@@ -233,6 +244,7 @@ final class Listeners {
                     Notice.of(settings.id(), store.uncompactableLogs(), groups.fullness()),
                     Notice.ofUnloadedGroups(settings.id(), groups.waitsForMemory()),
                     Notice.of(settings.id(), archive),
+                    queueMetrics.notices(),
                     Notice.of(settings.id(), broker.state().narrowed()),
                     Notice.ofUnresolved(unresolvedPeers.get()),
                     Stream.ofNullable(signIn)
@@ -271,6 +283,7 @@ final class Listeners {
             core.cluster(),
             core.restores(),
             groups,
+            queues,
             transactions::ask,
             door,
             accounts,

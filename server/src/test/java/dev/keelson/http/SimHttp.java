@@ -1,5 +1,9 @@
 package dev.keelson.http;
 
+import java.util.stream.Stream;
+import dev.keelson.metrics.QueueMetrics;
+import dev.keelson.queue.directory.QueueDirectory;
+import dev.keelson.queue.host.QueueHost;
 import dev.keelson.core.Core;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.fault.FaultLayer;
@@ -96,7 +100,6 @@ public final class SimHttp {
     var monitor =
         new NodeMonitor(
             node.loop(), node.store(), core.partitions(), core.replicaManager(), core.cluster());
-    monitor.reportNotices(() -> notices);
     var metrics = new Metrics();
     NodeMetrics.register(metrics, monitor);
     var groups = SimGroups.on(node, heap);
@@ -106,6 +109,12 @@ public final class SimHttp {
         new FrontDoor(node.loop(), core.partitions(), core.cluster(), node.loop(), node.loop());
     door.onPublish(monitor::published);
     QuotaMetrics.register(metrics, door.quotas());
+    var host = new QueueHost(node.loop(), core::rpcOf, core.partitions(), core.cluster(), 16 << 20);
+    var queues = new QueueDirectory(node.loop(), core.cluster(), door, groups, host);
+    var queueMetrics = new QueueMetrics(node.loop(), core.cluster(), host);
+    queueMetrics.register(metrics);
+    monitor.reportNotices(
+        () -> Stream.concat(notices.stream(), queueMetrics.notices().stream()).toList());
     var parts =
         new HttpListener.Parts(
             node.loop(),
@@ -114,6 +123,7 @@ public final class SimHttp {
             core.cluster(),
             core.restores(),
             groups,
+            queues,
             (request, done) -> coordinator.ask(request, done),
             door,
             SimSignIn.accountsOn(node),

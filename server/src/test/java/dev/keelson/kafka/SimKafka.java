@@ -1,5 +1,7 @@
 package dev.keelson.kafka;
 
+import dev.keelson.queue.directory.QueueDirectory;
+import dev.keelson.queue.host.QueueHost;
 import dev.keelson.core.Core;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.group.Groups;
@@ -51,7 +53,7 @@ public final class SimKafka {
         List.of());
   }
 
-  /** Adds the calls for groups and transactions to a listener that runs on {@code loop}. */
+  /** Adds the calls for groups, queues and transactions to a listener that runs on {@code loop}. */
   public static void serveGroups(KafkaListener listener, SimNode node, Loop loop, Groups groups) {
     Core core = node.core();
     var transactions =
@@ -65,6 +67,9 @@ public final class SimKafka {
         listener.metadataWaiters(),
         listener.routing());
     listener.serveTransactions(loop, transactions, groups, Runnable::run);
+    var host = new QueueHost(loop, core::rpcOf, core.partitions(), core.cluster(), 16 << 20);
+    var door = new FrontDoor(loop, core.partitions(), core.cluster(), Runnable::run, Runnable::run);
+    listener.serveQueues(groups, new QueueDirectory(loop, core.cluster(), door, groups, host));
   }
 
   /** Sends one request about users or rules, as a client that may do anything. */

@@ -1,5 +1,7 @@
 package dev.keelson.cli;
 
+import java.util.Map;
+import dev.keelson.http.queues.QueueView;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -28,11 +30,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
 
-@Command(name = "group", description = "List, describe, reset and delete consumer groups.")
+@Command(name = "group", description = "List, describe, reset and delete consumer groups and queues.")
 final class GroupCommand {
   private static final int STREAMS_LISTED = 3;
 
-  @Command(name = "list", description = "List consumer groups, with their members and lag.")
+  @Command(name = "list", description = "List consumer groups with their lag, and queues with their jobs.")
   void list(
       @Mixin ApiOptions api,
       @Parameters(
@@ -60,8 +62,13 @@ final class GroupCommand {
       }
       complete &= page.complete();
     }
-    api.print(all, table.toString());
-    if (!complete) {
+    var queues = QueueReports.list(api.client(), prefix, all.putArray("queues"));
+    if (queues.table().isEmpty() || groups.isEmpty()) {
+      api.print(all, queues.table().isEmpty() ? table.toString() : queues.table());
+    } else {
+      api.print(all, table + "\n\n" + queues.table());
+    }
+    if (!complete || !queues.complete()) {
       throw new CommandFailure(
           "a coordinator did not answer, so groups may be missing. See 'keelson status'.");
     }
@@ -69,11 +76,16 @@ final class GroupCommand {
 
   @Command(
       name = "describe",
-      description = "Show a group's members, and its lag in each partition.")
+      description = "Show a group's members, and its lag or its jobs in each partition.")
   void describe(
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NAME", description = "Its name.") String name)
       throws IOException {
+    JsonNode queue = QueueReports.find(api.client(), name);
+    if (queue != null) {
+      api.print(queue, QueueReports.describe(ApiClient.as(QueueView.class, queue)));
+      return;
+    }
     JsonNode answer = api.client().get(path(name));
     GroupView group = ApiClient.as(GroupView.class, answer);
     var text = new StringBuilder(summary(group).toString());
@@ -161,6 +173,35 @@ final class GroupCommand {
       @Parameters(paramLabel = "NAME", description = "Its name.") String name)
       throws IOException {
     ApiClient client = api.client();
+    JsonNode queue = QueueReports.find(client, name);
+    if (queue == null) {
+      deleteConsumers(client, confirmation, name);
+    } else {
+      confirmation.require("the group " + name + ", and its record of which jobs are done");
+      client.change("DELETE", QueueReports.path(name), queue.path("etag"), null);
+    }
+    api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
+  }
+
+  @Command(name = "set", description = "Change a queue's settings. Its group need not exist yet.")
+  void set(
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "NAME", description = "Its group's name.") String name,
+      @Parameters(
+              paramLabel = "SETTING=VALUE",
+              arity = "1..*",
+              description = "As in share.delivery.count.limit=3. No value restores the default.")
+          Map<String, String> settings)
+      throws IOException {
+    ObjectNode body = JsonNodeFactory.instance.objectNode();
+    ObjectNode edits = body.putObject("settings");
+    settings.forEach((key, value) -> edits.put(key, value.isEmpty() ? null : value));
+    api.client().send("PATCH", QueueReports.path(name), body);
+    api.print(body, "Changed " + Words.count(settings.size(), "setting") + " of " + name + ".");
+  }
+
+  private static void deleteConsumers(ApiClient client, Confirmation confirmation, String name)
+      throws IOException {
     JsonNode now = client.get(path(name));
     GroupView group = ApiClient.as(GroupView.class, now);
     if (!group.members().isEmpty()) {
@@ -175,7 +216,6 @@ final class GroupCommand {
             "committed offset");
     confirmation.require("the group " + name + " and its " + offsets);
     client.change("DELETE", path(name), now.path("etag"), null);
-    api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
   }
 
   private static ObjectNode destination(ApiOptions api, String to) {
@@ -244,7 +284,7 @@ final class GroupCommand {
     return table;
   }
 
-  private static String someOf(List<String> streams) {
+  static String someOf(List<String> streams) {
     if (streams.size() <= STREAMS_LISTED) {
       return streams.isEmpty() ? "-" : String.join(", ", streams);
     }
@@ -263,7 +303,7 @@ final class GroupCommand {
   /**
    * Clients choose these names, and must not be able to send commands to an operator's terminal.
    */
-  private static String printable(String name) {
+  static String printable(String name) {
     return name.replaceAll("\\p{Cc}", "?");
   }
 

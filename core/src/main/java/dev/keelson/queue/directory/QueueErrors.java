@@ -23,6 +23,7 @@ public final class QueueErrors {
             case NO_QUEUE, NOT_HELD, RENEWAL_IS_OFF -> Errors.INVALID_RECORD_STATE;
             case MALFORMED -> Errors.INVALID_REQUEST;
             case NO_ROOM -> NO_ROOM;
+            case FEATURE_OFF -> Errors.COORDINATOR_LOAD_IN_PROGRESS; // The leader has yet to hear.
             case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
             case NAME_TOO_LONG -> Errors.INVALID_GROUP_ID;
           };

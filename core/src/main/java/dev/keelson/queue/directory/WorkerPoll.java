@@ -55,25 +55,22 @@ public final class WorkerPoll implements Queues.Poll {
     poll = directory.queues().take(wanted, this::onTaken);
   }
 
-  /** Returns jobs that no worker has seen, so that their deliveries do not count. */
-  public static void giveBack(
-      Queues queues, String group, long partitionId, Holder holder, long first, long last) {
-    var jobs = List.of(new Acknowledgment(first, last, Acknowledgment.Kind.GIVE_BACK));
-    queues.acknowledge(group, partitionId, holder, jobs, _ -> {});
-  }
-
-  /** Returns the jobs from this offset on. */
+  /** Returns the jobs from this offset on. No worker has seen them, so they lose no delivery. */
   public void giveBack(Taken.Jobs jobs, long fromOffset) {
-    for (Taken.Locked range : jobs.locked()) {
-      if (range.lastOffset() >= fromOffset) {
-        giveBack(
-            directory.queues(),
-            wanted.group(),
-            jobs.partitionId(),
-            wanted.holder(),
-            Math.max(fromOffset, range.firstOffset()),
-            range.lastOffset());
-      }
+    List<Acknowledgment> unseen =
+        jobs.locked().stream()
+            .filter(range -> range.lastOffset() >= fromOffset)
+            .map(
+                range ->
+                    new Acknowledgment(
+                        Math.max(fromOffset, range.firstOffset()),
+                        range.lastOffset(),
+                        Acknowledgment.Kind.GIVE_BACK))
+            .toList();
+    if (!unseen.isEmpty()) {
+      directory
+          .queues()
+          .acknowledge(wanted.group(), jobs.partitionId(), wanted.holder(), unseen, _ -> {});
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.http.groups;
 
+import dev.keelson.group.state.GroupRecord.GroupType;
 import dev.keelson.http.groups.GroupReport.Answers;
 import dev.keelson.http.network.Request;
 import java.util.ArrayList;
@@ -67,6 +68,7 @@ final class GroupPager {
   private List<String> matchingNames() {
     return listed.stream()
         .flatMap(List::stream)
+        .filter(group -> !group.groupType().equals(GroupType.SHARE.kafkaName))
         .map(ListedGroup::groupId)
         .filter(name -> name.startsWith(prefix))
         .sorted()

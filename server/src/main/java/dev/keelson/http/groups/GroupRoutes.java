@@ -33,12 +33,6 @@ import java.util.function.Function;
 
 /** Listing, describing, resetting and deleting consumer groups. */
 public final class GroupRoutes {
-  /**
-   * Each request may hold several groups' members and offsets, and no budget of bytes covers those.
-   */
-  private static final int MAX_REQUESTS = 4;
-
-  private static final int MAX_WAITING_REQUESTS = 64;
 
   /** Room for the offsets of some 10,000 partitions. */
   private static final int MAX_RESET_BYTES = 256 << 10;
@@ -53,8 +47,7 @@ public final class GroupRoutes {
   private final Groups groups;
   private final StatusCollector collector;
   private final OffsetFinder finder;
-  private final Queue<Runnable> waiting = new ArrayDeque<>();
-  private int running;
+  private final GroupTurns turns;
 
   public GroupRoutes(
       Loop loop,
@@ -64,6 +57,7 @@ public final class GroupRoutes {
       StatusCollector collector,
       BatchValidator scanner) {
     this.loop = loop;
+    this.turns = new GroupTurns(loop);
     this.cluster = cluster;
     this.groups = groups;
     this.collector = collector;
@@ -83,33 +77,7 @@ public final class GroupRoutes {
   }
 
   private Consumer<Exchange> inTurn(Consumer<GroupClient> handler) {
-    return exchange -> {
-      if (waiting.size() >= MAX_WAITING_REQUESTS) {
-        throw Problem.unavailable("Too many requests about groups are waiting.");
-      }
-      waiting.add(
-          () -> {
-            exchange.whenAnswered(() -> loop.schedule(0, this::endTurn));
-            exchange.attempt(
-                () -> {
-                  exchange.requireStillAllowed();
-                  handler.accept(new GroupClient(groups, cluster, exchange));
-                });
-          });
-      startWaiting();
-    };
-  }
-
-  private void endTurn() {
-    running--;
-    startWaiting();
-  }
-
-  private void startWaiting() {
-    while (running < MAX_REQUESTS && !waiting.isEmpty()) {
-      running++;
-      waiting.remove().run();
-    }
+    return turns.inTurn(exchange -> handler.accept(new GroupClient(groups, cluster, exchange)));
   }
 
   private void list(GroupClient client) {

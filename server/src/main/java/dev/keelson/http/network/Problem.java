@@ -22,6 +22,7 @@ public final class Problem extends RuntimeException {
     SEQUENCE_GAP(409, "A sequence number was skipped"),
     SEQUENCE_REUSED(409, "The sequence number belongs to a different message"),
     SEQUENCE_USED(409, "The sequence number is used"),
+    JOB_NOT_HELD(409, "Not done: the token holds no job"),
     CONFLICT(409, "The cluster's state does not allow it"),
     OTHER_STREAM(410, "The position is not of this stream"),
     PRECONDITION_FAILED(412, "Not done: it has changed since it was read"),
@@ -129,7 +130,7 @@ public final class Problem extends RuntimeException {
     };
   }
 
-  public Problem with(String member, long value) {
+  public Problem with(String member, Object value) {
     members.put(member, value);
     return this;
   }

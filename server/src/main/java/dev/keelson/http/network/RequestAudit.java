@@ -31,9 +31,9 @@ final class RequestAudit {
     target = AuditRecord.printable(request.name(), Item.MAX_TARGET_CHARS);
   }
 
-  /** Null for a read or a publish, which are not audited. */
+  /** Null for a read, a publish or a worker's call, which are not audited. */
   static @Nullable RequestAudit of(Cluster cluster, Request request, Channel channel) {
-    if (request.route().method().equals(HttpMethod.GET) || request.route().carriesMessages()) {
+    if (request.route().method().equals(HttpMethod.GET) || request.route().runsOnShard()) {
       return null;
     }
     String address =

@@ -22,7 +22,7 @@ public final class FileRoutes {
           """
           index.html icon.svg console.css
           access.js api.js charts.js console.js dom.js format.js group.js groups.js health.js map.js
-          messages.js nodes.js overview.js pages.js partitions.js reader.js settings.js stream.js
+          messages.js nodes.js overview.js pages.js partitions.js queues.js reader.js settings.js stream.js
           streams.js timeline.js widgets.js
           """
               .strip()

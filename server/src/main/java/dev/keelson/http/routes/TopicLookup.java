@@ -24,7 +24,7 @@ public final class TopicLookup {
   }
 
   /** Passes on the topic that the request names, or answers that there is none. */
-  void find(Exchange exchange, Consumer<Topic> found) {
+  public void find(Exchange exchange, Consumer<Topic> found) {
     find(exchange, _ -> true, found);
   }
 
@@ -88,7 +88,7 @@ public final class TopicLookup {
     return topic.partitionId((int) request.parameter("partition", 0, last, 0));
   }
 
-  static void refuseInternal(Topic topic) {
+  public static void refuseInternal(Topic topic) {
     if (topic.settings().internal()) {
       throw keptByKeelson(topic);
     }
@@ -98,7 +98,7 @@ public final class TopicLookup {
     return new Problem(Problem.Kind.FORBIDDEN, "Keelson keeps " + topic.name() + " for itself.");
   }
 
-  static Problem noSuchStream(String name) {
+  public static Problem noSuchStream(String name) {
     return new Problem(Problem.Kind.NO_SUCH_STREAM, "There is no stream named '" + name + "'.");
   }
 }

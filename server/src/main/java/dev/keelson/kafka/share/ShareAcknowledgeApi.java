@@ -57,7 +57,7 @@ public record ShareAcknowledgeApi(ShareSessions sessions)
         results -> {
           Runnable reply = () -> call.reply(responseTo(results, session.lockMillis()));
           if (closes) {
-            session.closeInOrder(reply);
+            session.close(reply);
           } else {
             reply.run();
           }

@@ -188,7 +188,7 @@ final class ShareFetch {
     int lockMillis = taken.isEmpty() ? session.lockMillis() : taken.getFirst().lockMillis();
     Runnable reply = () -> call.reply(answer.response(lockMillis));
     if (closes) {
-      session.closeInOrder(reply);
+      session.close(reply);
     } else {
       reply.run();
     }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One member's share session at this node: where it asks for jobs, and which ones it holds. */
 final class ShareSession {
-  static final Refusal NO_REFUSAL = new Refusal(Errors.NONE, null);
+  private static final Refusal NO_REFUSAL = new Refusal(Errors.NONE, "");
 
   private static final int OWN_BYTES = 2048;
   private static final int PARTITION_BYTES = 256;
@@ -95,7 +95,7 @@ final class ShareSession {
     for (SharePartition each : forgotten) {
       Topic topic = topicOf(each);
       if (partitions.remove(each) && topic != null) {
-        giveBackIfMoved(topic.partitionId(each.number()));
+        releaseIfMoved(topic.partitionId(each.number()));
       }
     }
     recharge();
@@ -204,23 +204,14 @@ final class ShareSession {
 
   /**
    * Java's client leaves a partition that it finds to have another leader, and drops the
-   * acknowledgments that it had for it. The jobs are not to blame, so their deliveries do not count.
+   * acknowledgments that it had for it. So those jobs need not wait for their locks to run out. A
+   * member whose assignment has changed leaves partitions too, but still acknowledges.
    */
-  private void giveBackIfMoved(long partitionId) {
-    HeldJobs own = held.get(partitionId);
-    if (own != null && shared.routing().otherLeaderOf(partitionId) != null) {
-      for (HeldJobs.Range range : own.at(loop.nanos())) {
-        WorkerPoll.giveBack(
-            queues, group, partitionId, holder, range.firstOffset(), range.lastOffset());
-      }
-      held.put(partitionId, new HeldJobs());
+  private void releaseIfMoved(long partitionId) {
+    if (holdsAnyIn(partitionId) && shared.routing().otherLeaderOf(partitionId) != null) {
+      held.remove(partitionId);
+      queues.release(group, partitionId, holder, _ -> {});
     }
-  }
-
-  /** For a client that has asked for the end, and so has outlived its jobs. */
-  void closeInOrder(Runnable done) {
-    List.copyOf(held.keySet()).forEach(this::giveBackIfMoved);
-    close(done);
   }
 
   /** Releases all that the member holds. */

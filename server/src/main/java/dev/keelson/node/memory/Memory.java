@@ -115,6 +115,11 @@ public record Memory(long totalBytes) {
     return Math.max(MIN_PRODUCERS, roomBytes / PRODUCER_BYTES);
   }
 
+  /** Heap: the windows and locks of queues. */
+  public long queueBytes() {
+    return totalBytes / 32;
+  }
+
   /** Heap: consumer groups' members and offsets. Their requests may take half as much again. */
   public long groupBytes() {
     return totalBytes / 10;

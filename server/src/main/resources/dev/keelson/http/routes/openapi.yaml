@@ -434,6 +434,203 @@ paths:
         "504": {$ref: "#/components/responses/Unknown"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/streams/{name}/take:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: takeJobs
+      summary: Lock some of a stream's messages for one worker of a group
+      description: >
+        It also needs READ on the group. The first take makes the group's queue, at the stream's start unless
+        `share.auto.offset.reset` is set.
+      x-needs: READ on the stream
+      parameters:
+        - {name: group, in: query, required: true, schema: {type: string, maxLength: 255}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1}}
+        - {name: wait, in: query, description: Seconds to wait for a job., schema: {type: integer, minimum: 0, maximum: 60, default: 20}}
+      responses:
+        "200":
+          description: There are no jobs if the wait ended first.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  lockMillis: {type: integer, description: "How long the worker has, from now and from each renewal."}
+                  jobs:
+                    type: array
+                    items:
+                      allOf:
+                        - $ref: "#/components/schemas/Message"
+                        - properties:
+                            token: {type: string}
+                            delivery: {type: integer, description: 1 the first time.}
+                            partition: {type: integer}
+        "409": {description: "A consumer group has the name, there is no room, or the feature level is below 7.", content: *problem}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/queues/{name}/accept:
+    parameters:
+      - *group
+    post:
+      operationId: acceptJobs
+      summary: Finish jobs for good
+      description: &byToken >
+        It also needs READ on each job's stream. Any node takes any token. Each token succeeds or fails by itself,
+        and a problem names in `failedTokens` those that did not succeed.
+      x-needs: READ on the group
+      parameters: &token
+        - {name: token, in: query, schema: {type: string}}
+      requestBody: &tokens
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                tokens: {type: array, maxItems: 1000, items: {type: string}}
+      responses: &acknowledged
+        "204": {description: Done. An acceptance or a rejection is fsynced on a majority.}
+        "409": {description: "`job-not-held`: the lock has ended, or the token is wrong or has been used.", content: *problem}
+        "504": {description: It may or may not be done. Send it again., content: *problem}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/queues/{name}/release:
+    parameters:
+      - *group
+    post:
+      operationId: releaseJobs
+      summary: Have jobs delivered again, unless they have had all their deliveries
+      description: *byToken
+      x-needs: READ on the group
+      parameters: *token
+      requestBody: *tokens
+      responses: *acknowledged
+
+  /v1/queues/{name}/reject:
+    parameters:
+      - *group
+    post:
+      operationId: rejectJobs
+      summary: Give jobs up, as dead letters
+      description: *byToken
+      x-needs: READ on the group
+      parameters: *token
+      requestBody: *tokens
+      responses: *acknowledged
+
+  /v1/queues/{name}/renew:
+    parameters:
+      - *group
+    post:
+      operationId: renewJobs
+      summary: Start jobs' locks again
+      description: *byToken
+      x-needs: READ on the group
+      parameters: *token
+      requestBody: *tokens
+      responses: *acknowledged
+
+  /v1/queues:
+    get:
+      operationId: listQueues
+      summary: A page of share groups, in order of name
+      x-needs: DESCRIBE on the cluster
+      parameters:
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 100}}
+      responses:
+        "200":
+          description: The counts are from the partitions' leaders.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  queues:
+                    type: array
+                    items: &queue
+                      type: object
+                      properties:
+                        name: {type: string}
+                        members: {type: integer, description: Kafka's clients. Workers over HTTP do not join.}
+                        streams: {type: array, items: {type: string}}
+                        jobs: &jobCounts
+                          type: [object, "null"]
+                          description: Null if a leader did not answer.
+                          properties:
+                            waiting: {type: integer, description: "By offsets, so it may include markers and what compaction has removed."}
+                            held: {type: integer}
+                            dying: {type: integer, description: Their dead letters are not yet stored.}
+                            dead: {type: integer}
+                            expired: {type: integer, description: Retention deleted them undone.}
+                            oldestAgeMillis: {type: integer, description: "Of the unfinished jobs, by their timestamps."}
+                  total: {type: integer}
+                  next: {type: [string, "null"]}
+                  complete: {type: boolean, description: "False if a coordinator did not answer, so that groups may be missing."}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/queues/{name}:
+    parameters:
+      - *group
+    get:
+      operationId: describeQueue
+      summary: A share group's settings, and its jobs in each partition
+      description: Without the rule on the cluster, only the streams that the user may describe are shown.
+      x-needs: DESCRIBE on the group or DESCRIBE on the cluster
+      responses:
+        "200":
+          description: The counts are from the partitions' leaders.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - *queue
+                  - properties:
+                      etag: {type: string}
+                      settings: {type: object, additionalProperties: {type: string}}
+                      partitions:
+                        type: array
+                        items:
+                          type: object
+                          properties:
+                            stream: {type: string}
+                            partition: {type: integer}
+                            startOffset: {type: [integer, "null"], description: All jobs below it are finished.}
+                            jobs: *jobCounts
+                            obstacle: {type: [string, "null"], description: Why its dead letters wait.}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: alterQueue
+      summary: Change some settings of a share group, which need not exist yet
+      x-needs: ALTER_CONFIGS on the group
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [settings]
+              additionalProperties: false
+              properties:
+                settings:
+                  type: object
+                  description: By Kafka's names. Null restores a default.
+                  example: {share.delivery.count.limit: 3}
+                  additionalProperties: {type: [string, integer, boolean, "null"]}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteQueue
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
+      summary: Delete a share group and its queues. Its settings stay.
+      x-needs: DELETE on the group
+      responses:
+        "204": {description: Done.}
+        "409": {description: "The group has members, or jobs that are held.", content: *problem}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/status:
     get:
       operationId: clusterStatus
@@ -1348,6 +1545,7 @@ components:
             - urn:keelson:sequence-gap
             - urn:keelson:sequence-reused
             - urn:keelson:sequence-used
+            - urn:keelson:job-not-held
             - urn:keelson:conflict
             - urn:keelson:other-stream
             - urn:keelson:precondition-failed

@@ -12,12 +12,13 @@ import { groupPage } from './group.js';
 import { groupsPage } from './groups.js';
 import { nodesPage } from './nodes.js';
 import { overviewPage } from './overview.js';
+import { queuePage, queuesPage } from './queues.js';
 import { streamPage } from './stream.js';
 import { streamsPage } from './streams.js';
 import { link, tabLinks } from './widgets.js';
 
 const TONES = { healthy: 'good', degraded: 'warn', unavailable: 'bad' };
-const SECTIONS = { '': 'Overview', streams: 'Streams', groups: 'Consumer groups', nodes: 'Nodes', access: 'Access' };
+const SECTIONS = { '': 'Overview', streams: 'Streams', groups: 'Consumer groups', queues: 'Queues', nodes: 'Nodes', access: 'Access' };
 const USUAL_PERIOD_MILLIS = 2000;
 
 let section;
@@ -29,6 +30,7 @@ const periodOf = ({ periodMillis = USUAL_PERIOD_MILLIS }) => periodMillis;
 function pageFor([first, name, tab], query) {
   if (first === 'streams') return name ? streamPage(name, tab, query) : streamsPage();
   if (first === 'groups') return name ? groupPage(name) : groupsPage();
+  if (first === 'queues') return name ? queuePage(name) : queuesPage();
   if (first === 'access') return accessPage(name);
   return first === 'nodes' ? nodesPage(query) : overviewPage();
 }

@@ -1,0 +1,126 @@
+package dev.keelson.http.queues;
+
+import static org.apache.kafka.common.acl.AclOperation.ALTER_CONFIGS;
+import static org.apache.kafka.common.acl.AclOperation.DELETE;
+import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.group.GroupReply;
+import dev.keelson.group.Groups;
+import dev.keelson.http.etag.EntityTag;
+import dev.keelson.http.groups.GroupTurns;
+import dev.keelson.http.network.Exchange;
+import dev.keelson.http.network.Json;
+import dev.keelson.http.network.Permission;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Response;
+import dev.keelson.http.network.Route;
+import dev.keelson.http.routes.CommandSubmitter;
+import dev.keelson.queue.directory.QueueDirectory;
+import dev.keelson.queue.directory.QueueEdits;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Listing, describing, setting and deleting share groups. */
+public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns turns) {
+  /** A null value removes its setting. */
+  record Edits(@Nullable Map<String, @Nullable String> settings) {}
+
+  public List<Route> routes() {
+    Function<String, Permission> toDescribe =
+        name -> new Permission.Either(new Permission.OnGroup(DESCRIBE, name), QueueReader.MONITORING);
+    return List.of(
+        Route.of("GET /v1/queues", Route.onCluster(DESCRIBE), turns.inTurn(this::list))
+            .taking("prefix", "after", "limit"),
+        Route.of("GET /v1/queues/*", toDescribe, turns.inTurn(this::describe)),
+        Route.of("PATCH /v1/queues/*", Route.onGroup(ALTER_CONFIGS), this::alter),
+        Route.of("DELETE /v1/queues/*", Route.onGroup(DELETE), turns.inTurn(this::delete)));
+  }
+
+  private void list(Exchange exchange) {
+    new QueuePager(new QueueReader(directory, exchange), groups).start();
+  }
+
+  private void describe(Exchange exchange) {
+    read(exchange, view -> exchange.replyFromWorker(() -> EntityTag.json(view, tagOf(view))));
+  }
+
+  private void read(Exchange exchange, Consumer<QueueView> done) {
+    String name = QueueProblems.checkedName(exchange.request().name());
+    new QueueReader(directory, exchange)
+        .read(name, done, error -> exchange.fail(problemOf(name, error)));
+  }
+
+  private static Problem problemOf(String name, Errors error) {
+    return error == Errors.GROUP_ID_NOT_FOUND
+        ? new Problem(Problem.Kind.NO_SUCH_GROUP, "There is no group named '" + name + "'.")
+        : QueueProblems.of(error);
+  }
+
+  /** It changes whenever a start moves, or a job is given up. */
+  private static String tagOf(QueueView view) {
+    long hash = 0;
+    for (QueueView.Partition each : view.partitions()) {
+      QueueView.Jobs jobs = Objects.requireNonNullElse(each.jobs(), QueueView.Jobs.NONE);
+      hash = Hash.of(Hash.of(hash, Hash.of(each.stream())), each.partition());
+      hash = Hash.of(Hash.of(hash, Objects.requireNonNullElse(each.startOffset(), -1L)), jobs.dead());
+    }
+    return "\"" + Long.toHexString(hash) + "\"";
+  }
+
+  private void alter(Exchange exchange) {
+    String name = exchange.request().name();
+    Map<String, @Nullable String> edits = Json.read(exchange.body().bytes(), Edits.class).settings();
+    if (edits == null) {
+      throw Problem.badRequest("Give settings, as in {\"settings\":{\"share.delivery.count.limit\":3}}.");
+    }
+    Runnable submit =
+        () -> {
+          Command command;
+          try {
+            command = QueueEdits.commandFor(directory.cluster().metadata(), name, edits);
+          } catch (IllegalArgumentException e) {
+            throw Problem.badRequest(String.valueOf(e.getMessage()));
+          }
+          new CommandSubmitter(directory.cluster())
+              .carryOut(exchange, command, problemOf(name, Errors.GROUP_ID_NOT_FOUND));
+        };
+    directory.ifOn(() -> exchange.attempt(submit), error -> exchange.fail(QueueProblems.of(error)));
+  }
+
+  private void delete(Exchange exchange) {
+    String name = exchange.request().name();
+    EntityTag.requireGiven(
+        exchange.request(), directory.cluster().metadata(), "Deleting a queue", "/v1/queues/" + name);
+    GroupReply<DeleteGroupsResponseData> reply =
+        GroupReply.of(
+            _ -> exchange.reply(Response.noContent()),
+            error ->
+                exchange.fail(
+                    error == Errors.NON_EMPTY_GROUP || error == Errors.GROUP_ID_NOT_FOUND
+                        ? problemOf(name, error)
+                        : new Problem(
+                            Problem.Kind.OUTCOME_UNKNOWN,
+                            "Some of the group's queues may have been deleted. Try again.")));
+    var request = new DeleteGroupsRequestData().setGroupsNames(List.of(name));
+    read(
+        exchange,
+        view -> {
+          List<String> tags = EntityTag.requiredBy(exchange.request());
+          if (tags != null && !tags.contains(tagOf(view))) {
+            throw Problem.changedSinceRead(name);
+          }
+          var caller = QueueProblems.callerOf(exchange);
+          exchange.recordFirst(
+              () -> groups.call(name, caller, exchange.requester(), request, (short) 2, reply));
+        });
+  }
+}
