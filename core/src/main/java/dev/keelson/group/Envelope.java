@@ -1,6 +1,5 @@
 package dev.keelson.group;
 
-import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import dev.keelson.cluster.Requester;
 import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.GroupRecordKey;
@@ -23,6 +22,7 @@ import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;

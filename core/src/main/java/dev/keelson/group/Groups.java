@@ -1,7 +1,5 @@
 package dev.keelson.group;
 
-import org.apache.kafka.common.message.DeleteGroupsRequestData;
-import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Hash;
@@ -36,6 +34,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
@@ -43,6 +42,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -268,7 +268,8 @@ public final class Groups {
       Consumer<GroupReply<R>> deletion,
       GroupReply<R> reply) {
     Consumer<Errors> refuse =
-        error -> reply.refuse(error == ShareCoordinator.HAS_QUEUES ? Errors.NON_EMPTY_GROUP : error);
+        error ->
+            reply.refuse(error == ShareCoordinator.HAS_QUEUES ? Errors.NON_EMPTY_GROUP : error);
     Consumer<Errors> removed =
         error -> {
           if (error == Errors.NONE) {

@@ -150,7 +150,8 @@ final class ShareGroup {
     readers = null;
     int epoch = members.savedSummary().generation() + 1;
     state.put(
-        GroupRecordKey.summary(members.group()), Summary.ofSharers(phase, epoch, state.nowMillis()));
+        GroupRecordKey.summary(members.group()),
+        Summary.ofSharers(phase, epoch, state.nowMillis()));
   }
 
   void remove(List<GroupMember> gone) {

@@ -1,9 +1,5 @@
 package dev.keelson.http;
 
-import dev.keelson.http.groups.GroupTurns;
-import dev.keelson.http.queues.QueueRoutes;
-import dev.keelson.http.queues.JobRoutes;
-import dev.keelson.queue.directory.QueueDirectory;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.keelson.access.Accounts;
@@ -15,6 +11,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.http.accounts.FleetRoutes;
 import dev.keelson.http.accounts.UserRoutes;
 import dev.keelson.http.groups.GroupRoutes;
+import dev.keelson.http.groups.GroupTurns;
 import dev.keelson.http.merges.MergeRoutes;
 import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
@@ -23,6 +20,8 @@ import dev.keelson.http.network.HttpConnection;
 import dev.keelson.http.network.HttpWorkers;
 import dev.keelson.http.network.Route;
 import dev.keelson.http.network.Router;
+import dev.keelson.http.queues.JobRoutes;
+import dev.keelson.http.queues.QueueRoutes;
 import dev.keelson.http.restore.RestoreRoutes;
 import dev.keelson.http.routes.AuditRoutes;
 import dev.keelson.http.routes.CommandSubmitter;
@@ -48,6 +47,7 @@ import dev.keelson.loop.WaitingLine;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.Poller;
 import dev.keelson.socket.ShardSeats;

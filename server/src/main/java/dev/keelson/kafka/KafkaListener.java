@@ -1,10 +1,5 @@
 package dev.keelson.kafka;
 
-import dev.keelson.kafka.share.ShareAcknowledgeApi;
-import dev.keelson.kafka.share.ShareFetchApi;
-import dev.keelson.kafka.share.ShareSessions;
-import dev.keelson.kafka.groups.GroupApis;
-import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.group.Groups;
@@ -26,6 +21,7 @@ import dev.keelson.kafka.configs.ListConfigResourcesApi;
 import dev.keelson.kafka.fetch.FetchApi;
 import dev.keelson.kafka.fetch.ListOffsetsApi;
 import dev.keelson.kafka.fetch.OffsetForLeaderEpochApi;
+import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.ApiRegistry;
 import dev.keelson.kafka.network.ApiVersionsApi;
@@ -50,12 +46,16 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.security.AccountWorker;
 import dev.keelson.kafka.security.AlterClientQuotasApi;
 import dev.keelson.kafka.security.DescribeClientQuotasApi;
+import dev.keelson.kafka.share.ShareAcknowledgeApi;
+import dev.keelson.kafka.share.ShareFetchApi;
+import dev.keelson.kafka.share.ShareSessions;
 import dev.keelson.kafka.transactions.TransactionApis;
 import dev.keelson.kafka.transactions.TransactionRelay;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Partitions;
+import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.CloseLog;
 import dev.keelson.socket.Poller;
@@ -133,12 +133,7 @@ public final class KafkaListener implements ApiRegistry {
     sessionRoom = account.lastingShare(limitBytes + limitBytes / 4);
     register(
         new FetchApi(
-            loop,
-            partitions,
-            routing,
-            metadataWaiters,
-            connections.responseBudget(),
-            sessionRoom));
+            loop, partitions, routing, metadataWaiters, connections.responseBudget(), sessionRoom));
     register(new ListOffsetsApi(loop, routing, validator));
     register(new OffsetForLeaderEpochApi(routing));
     register(new DeleteRecordsApi(cluster, routing));

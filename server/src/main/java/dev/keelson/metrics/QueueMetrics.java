@@ -7,7 +7,7 @@ import dev.keelson.queue.QueueCounts;
 import dev.keelson.queue.Queues;
 import dev.keelson.status.NodeStatus.Notice;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 
 /** What an operator sees of queues unasked. Each partition's leader reports that partition's. */
 public record QueueMetrics(Loop loop, Cluster cluster, Queues queues) {
@@ -28,19 +28,20 @@ public record QueueMetrics(Loop loop, Cluster cluster, Queues queues) {
         metrics,
         "oldest_job_seconds",
         "The age of the oldest unfinished job, by its timestamp, or 0.",
-        counts -> counts.oldestAgeMillis(loop.wallMillis()) / 1000.0);
+        counts -> counts.oldestAgeMillis(loop.wallMillis()) / 1000);
   }
 
-  private void add(Metrics metrics, String name, String help, ToDoubleFunction<QueueCounts> value) {
+  private void add(Metrics metrics, String name, String help, ToLongFunction<QueueCounts> value) {
     metrics.<Named>manyGauges(
         "queue_" + name,
         help,
         this::ledHere,
         (out, each) ->
             out.label("group", each.counts.group())
-                .label("partition", Integer.toString(each.stream.numberOf(each.counts.partitionId())))
+                .label(
+                    "partition", Integer.toString(each.stream.numberOf(each.counts.partitionId())))
                 .label("stream", each.stream.name())
-                .value(value.applyAsDouble(each.counts)));
+                .value(value.applyAsLong(each.counts)));
   }
 
   private List<Named> ledHere() {

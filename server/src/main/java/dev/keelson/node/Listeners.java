@@ -1,8 +1,5 @@
 package dev.keelson.node;
 
-import dev.keelson.metrics.QueueMetrics;
-import dev.keelson.queue.directory.QueueDirectory;
-import dev.keelson.queue.host.QueueHost;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.access.Accounts;
@@ -33,6 +30,7 @@ import dev.keelson.metrics.ArchiveMetrics;
 import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
+import dev.keelson.metrics.QueueMetrics;
 import dev.keelson.metrics.QuotaMetrics;
 import dev.keelson.mqtt.MqttBroker;
 import dev.keelson.mqtt.listener.MqttListener;
@@ -44,6 +42,8 @@ import dev.keelson.node.net.ConnectionBudget;
 import dev.keelson.node.net.EventLoop;
 import dev.keelson.node.net.Wire;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.queue.directory.QueueDirectory;
+import dev.keelson.queue.host.QueueHost;
 import dev.keelson.security.CertificateWatcher;
 import dev.keelson.security.DeviceTrust;
 import dev.keelson.security.SignIn;

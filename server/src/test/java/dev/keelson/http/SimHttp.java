@@ -1,9 +1,5 @@
 package dev.keelson.http;
 
-import java.util.stream.Stream;
-import dev.keelson.metrics.QueueMetrics;
-import dev.keelson.queue.directory.QueueDirectory;
-import dev.keelson.queue.host.QueueHost;
 import dev.keelson.core.Core;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.fault.FaultLayer;
@@ -15,7 +11,10 @@ import dev.keelson.loop.MemoryAccount;
 import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
+import dev.keelson.metrics.QueueMetrics;
 import dev.keelson.metrics.QuotaMetrics;
+import dev.keelson.queue.directory.QueueDirectory;
+import dev.keelson.queue.host.QueueHost;
 import dev.keelson.security.SimSignIn;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The real HTTP listener, on every node of a simulation. The loop stands in for the workers. */

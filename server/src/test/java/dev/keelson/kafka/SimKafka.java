@@ -1,7 +1,5 @@
 package dev.keelson.kafka;
 
-import dev.keelson.queue.directory.QueueDirectory;
-import dev.keelson.queue.host.QueueHost;
 import dev.keelson.core.Core;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.group.Groups;
@@ -13,6 +11,8 @@ import dev.keelson.kafka.security.AccountWorker;
 import dev.keelson.kafka.security.SaslAuthorizer;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
+import dev.keelson.queue.directory.QueueDirectory;
+import dev.keelson.queue.host.QueueHost;
 import dev.keelson.security.SimSignIn;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;

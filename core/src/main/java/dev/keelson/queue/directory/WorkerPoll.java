@@ -3,7 +3,6 @@ package dev.keelson.queue.directory;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.state.Caller;
 import dev.keelson.loop.Loop;
-import dev.keelson.partition.window.Holder;
 import dev.keelson.queue.Acknowledgment;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
@@ -17,7 +16,9 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's wait for jobs, which opens the queues that it needs. It belongs to the worker's loop. */
+/**
+ * A worker's wait for jobs, which opens the queues that it needs. It belongs to the worker's loop.
+ */
 public final class WorkerPoll implements Queues.Poll {
   /** {@code errors} has the partitions that could not be asked, by ID. */
   public record Result(List<Taken.Jobs> jobs, Map<Long, Errors> errors) {}

@@ -95,7 +95,9 @@ final class JobAcknowledger {
             group,
             first.partitionId(),
             first.asHolder(),
-            set.stream().map(token -> new Acknowledgment(token.offset(), token.offset(), kind)).toList(),
+            set.stream()
+                .map(token -> new Acknowledgment(token.offset(), token.offset(), kind))
+                .toList(),
             outcome -> {
               if (outcome.equals(NOT_HELD) && set.size() > 1) {
                 Fanout.<List<Token>, Boolean>each(
@@ -108,7 +110,9 @@ final class JobAcknowledger {
             });
   }
 
-  /** Of several failures it reports one after which the client should try again, if there is one. */
+  /**
+   * Of several failures it reports one after which the client should try again, if there is one.
+   */
   private void answer() {
     if (failures.isEmpty()) {
       exchange.reply(Response.noContent());
@@ -118,7 +122,8 @@ final class JobAcknowledger {
     for (QueueOutcome outcome : failures.values()) {
       worst = worst instanceof QueueOutcome.Unknown || outcome.equals(NOT_HELD) ? worst : outcome;
     }
-    throw problemOf(worst).with("failedTokens", failures.keySet().stream().map(Token::text).toList());
+    throw problemOf(worst)
+        .with("failedTokens", failures.keySet().stream().map(Token::text).toList());
   }
 
   private static Problem problemOf(QueueOutcome outcome) {

@@ -36,7 +36,8 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
 
   public List<Route> routes() {
     Function<String, Permission> toDescribe =
-        name -> new Permission.Either(new Permission.OnGroup(DESCRIBE, name), QueueReader.MONITORING);
+        name ->
+            new Permission.Either(new Permission.OnGroup(DESCRIBE, name), QueueReader.MONITORING);
     return List.of(
         Route.of("GET /v1/queues", Route.onCluster(DESCRIBE), turns.inTurn(this::list))
             .taking("prefix", "after", "limit"),
@@ -71,16 +72,19 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
     for (QueueView.Partition each : view.partitions()) {
       QueueView.Jobs jobs = Objects.requireNonNullElse(each.jobs(), QueueView.Jobs.NONE);
       hash = Hash.of(Hash.of(hash, Hash.of(each.stream())), each.partition());
-      hash = Hash.of(Hash.of(hash, Objects.requireNonNullElse(each.startOffset(), -1L)), jobs.dead());
+      hash =
+          Hash.of(Hash.of(hash, Objects.requireNonNullElse(each.startOffset(), -1L)), jobs.dead());
     }
     return "\"" + Long.toHexString(hash) + "\"";
   }
 
   private void alter(Exchange exchange) {
     String name = exchange.request().name();
-    Map<String, @Nullable String> edits = Json.read(exchange.body().bytes(), Edits.class).settings();
+    Map<String, @Nullable String> edits =
+        Json.read(exchange.body().bytes(), Edits.class).settings();
     if (edits == null) {
-      throw Problem.badRequest("Give settings, as in {\"settings\":{\"share.delivery.count.limit\":3}}.");
+      throw Problem.badRequest(
+          "Give settings, as in {\"settings\":{\"share.delivery.count.limit\":3}}.");
     }
     Runnable submit =
         () -> {
@@ -99,7 +103,10 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
   private void delete(Exchange exchange) {
     String name = exchange.request().name();
     EntityTag.requireGiven(
-        exchange.request(), directory.cluster().metadata(), "Deleting a queue", "/v1/queues/" + name);
+        exchange.request(),
+        directory.cluster().metadata(),
+        "Deleting a queue",
+        "/v1/queues/" + name);
     GroupReply<DeleteGroupsResponseData> reply =
         GroupReply.of(
             _ -> exchange.reply(Response.noContent()),

@@ -1,23 +1,23 @@
 package dev.keelson.kafka.configs;
 
-import java.util.Arrays;
-import java.util.TreeMap;
-import java.util.Map;
-import dev.keelson.cluster.metadata.QueueSetting;
-import dev.keelson.queue.directory.QueueEdits;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.TopicRefusals;
+import dev.keelson.queue.directory.QueueEdits;
 import dev.keelson.record.Refusal;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.acl.AclOperation;
@@ -172,8 +172,8 @@ public final class ConfigEditor {
   }
 
   /**
-   * Nothing but a topic or a group has settings that can be changed. Deleting one succeeds, since it is not
-   * set: {@code kafka-reassign-partitions --verify} deletes every broker's throttles.
+   * Nothing but a topic or a group has settings that can be changed. Deleting one succeeds, since
+   * it is not set: {@code kafka-reassign-partitions --verify} deletes every broker's throttles.
    */
   private static @Nullable Refusal checkOther(Call call, Target target) {
     Refusal refusal =

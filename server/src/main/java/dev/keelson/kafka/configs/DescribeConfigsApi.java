@@ -1,11 +1,11 @@
 package dev.keelson.kafka.configs;
 
-import dev.keelson.cluster.metadata.QueueSettings;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.kafka.network.Api;

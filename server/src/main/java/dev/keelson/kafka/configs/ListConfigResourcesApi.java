@@ -1,8 +1,8 @@
 package dev.keelson.kafka.configs;
 
-import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;

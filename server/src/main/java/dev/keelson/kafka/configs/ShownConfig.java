@@ -1,10 +1,10 @@
 package dev.keelson.kafka.configs;
 
-import java.util.Arrays;
 import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

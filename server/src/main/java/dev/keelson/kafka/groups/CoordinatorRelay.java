@@ -7,7 +7,6 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Requester;
 import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
-import dev.keelson.group.state.Caller;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;

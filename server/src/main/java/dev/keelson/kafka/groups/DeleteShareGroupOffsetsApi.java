@@ -53,7 +53,8 @@ record DeleteShareGroupOffsetsApi(
   private void delete(Call call, DeleteShareGroupOffsetsRequestData request) {
     var response = new DeleteShareGroupOffsetsResponseData();
     List<Topic> streams = new ArrayList<>();
-    for (String name : request.topics().stream().map(each -> each.topicName()).distinct().toList()) {
+    for (String name :
+        request.topics().stream().map(each -> each.topicName()).distinct().toList()) {
       Topic topic = directory.cluster().metadata().topic(name);
       Refusal refusal = TopicRefusals.onChanging(call, AclOperation.READ, name, topic);
       var shown = new DeleteShareGroupOffsetsResponseTopic().setTopicName(name);

@@ -24,7 +24,9 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 
-/** Shows share groups' starts and lag, as their partitions' leaders have them. One group at a time. */
+/**
+ * Shows share groups' starts and lag, as their partitions' leaders have them. One group at a time.
+ */
 record DescribeShareGroupOffsetsApi(QueueDirectory directory, MetadataWaiters waiters)
     implements Api<DescribeShareGroupOffsetsRequestData> {
   private static final int WEIGHT_PER_PARTITION = 300;
@@ -62,7 +64,12 @@ record DescribeShareGroupOffsetsApi(QueueDirectory directory, MetadataWaiters wa
     directory.streamsOf(
         new QueueDirectory.Ask(asked.groupId(), call.caller()),
         streams ->
-            fill(call, asked.topics() == null ? all(call, streams) : asked.topics(), true, result, next),
+            fill(
+                call,
+                asked.topics() == null ? all(call, streams) : asked.topics(),
+                true,
+                result,
+                next),
         error -> {
           if (error == Errors.GROUP_ID_NOT_FOUND) {
             // As in Kafka, such a group has no starts.
@@ -81,7 +88,8 @@ record DescribeShareGroupOffsetsApi(QueueDirectory directory, MetadataWaiters wa
 
   private static List<DescribeShareGroupOffsetsRequestTopic> all(Call call, List<Topic> streams) {
     return streams.stream()
-        .filter(topic -> call.rights().allow(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name()))
+        .filter(
+            topic -> call.rights().allow(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name()))
         .map(
             topic ->
                 new DescribeShareGroupOffsetsRequestTopic()

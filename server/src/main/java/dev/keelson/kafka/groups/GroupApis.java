@@ -1,6 +1,5 @@
 package dev.keelson.kafka.groups;
 
-import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.network.ApiRegistry;
@@ -8,6 +7,7 @@ import dev.keelson.kafka.routing.AbsentReplicas;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.Loop;
+import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.transaction.Transactions;
 
 /** Registers the APIs for consumer groups. */

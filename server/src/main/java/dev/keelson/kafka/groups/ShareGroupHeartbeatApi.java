@@ -22,7 +22,8 @@ record ShareGroupHeartbeatApi(CoordinatorRelay relay, QueueDirectory directory)
     implements Api<ShareGroupHeartbeatRequestData> {
   @Override
   public Signature<ShareGroupHeartbeatRequestData> signature() {
-    return new Signature<>(ApiKeys.SHARE_GROUP_HEARTBEAT, 1, 1, ShareGroupHeartbeatRequestData::new);
+    return new Signature<>(
+        ApiKeys.SHARE_GROUP_HEARTBEAT, 1, 1, ShareGroupHeartbeatRequestData::new);
   }
 
   @Override

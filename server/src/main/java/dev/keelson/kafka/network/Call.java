@@ -1,11 +1,11 @@
 package dev.keelson.kafka.network;
 
-import dev.keelson.group.state.Caller;
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Requester;
 import dev.keelson.door.ClientSession;
 import dev.keelson.door.Confirmations;
+import dev.keelson.group.state.Caller;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * One request, from its start to its answer. Calls may be answered in any order: the connection
  * sends the answers in the order of the requests. Only a call's first answer counts.
  *
- * <p>A call belongs to the loop on which its API runs: the connection's for Produce, Fetch, ShareFetch and ShareAcknowledge, and
- * otherwise the control loop. What it does to a connection on another loop goes there by message.
+ * <p>A call belongs to the loop on which its API runs: the connection's for Produce, Fetch,
+ * ShareFetch and ShareAcknowledge, and otherwise the control loop. What it does to a connection on
+ * another loop goes there by message.
  */
 public final class Call extends Pipeline.Entry {
   /** Time for a connection to read to the end of a socket that its client has closed. */

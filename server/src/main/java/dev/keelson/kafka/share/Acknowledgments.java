@@ -5,7 +5,9 @@ import dev.keelson.queue.Acknowledgment.Kind;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What one request says of one partition's jobs. Kafka gives a type for a range, or each offset. */
+/**
+ * What one request says of one partition's jobs. Kafka gives a type for a range, or each offset.
+ */
 final class Acknowledgments {
   /** By Kafka's numbers. */
   private static final List<Kind> KINDS =

@@ -34,7 +34,8 @@ final class HeldJobs {
       Range cut = found.getValue();
       byFirstOffset.remove(cut.firstOffset);
       if (cut.lastOffset > lastOffset) {
-        byFirstOffset.put(lastOffset + 1, new Range(lastOffset + 1, cut.lastOffset, cut.untilNanos));
+        byFirstOffset.put(
+            lastOffset + 1, new Range(lastOffset + 1, cut.lastOffset, cut.untilNanos));
       }
       if (cut.firstOffset < firstOffset) {
         byFirstOffset.put(

@@ -2,7 +2,6 @@ package dev.keelson.kafka.share;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.QueueSettings;
-import dev.keelson.group.state.Caller;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.Routing;

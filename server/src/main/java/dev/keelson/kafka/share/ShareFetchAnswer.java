@@ -39,7 +39,9 @@ final class ShareFetchAnswer {
   }
 
   void acknowledged(SharePartition partition, Refusal result) {
-    of(partition).setAcknowledgeErrorCode(result.code()).setAcknowledgeErrorMessage(result.message());
+    of(partition)
+        .setAcknowledgeErrorCode(result.code())
+        .setAcknowledgeErrorMessage(result.message());
   }
 
   void refused(SharePartition partition, Errors error) {

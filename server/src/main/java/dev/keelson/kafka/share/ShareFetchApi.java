@@ -11,7 +11,9 @@ import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Checks a request for jobs, and brings its session up to date. {@link ShareFetch} does the rest. */
+/**
+ * Checks a request for jobs, and brings its session up to date. {@link ShareFetch} does the rest.
+ */
 public record ShareFetchApi(ShareSessions sessions) implements Api<ShareFetchRequestData> {
   /** More than a client has between a stream's deletion and its next look at the metadata. */
   private static final int MAX_UNKNOWN_PARTITIONS = 1_000;
@@ -47,7 +49,8 @@ public record ShareFetchApi(ShareSessions sessions) implements Api<ShareFetchReq
     } else if (request.isRenewAck()
         && (request.maxBytes() | request.minBytes() | request.maxRecords() | request.maxWaitMs())
             != 0) {
-      refuser.refuse(Errors.INVALID_REQUEST, "A fetch that renews must have no limits and no wait.");
+      refuser.refuse(
+          Errors.INVALID_REQUEST, "A fetch that renews must have no limits and no wait.");
     } else {
       sessions.enter(
           call,
@@ -56,7 +59,8 @@ public record ShareFetchApi(ShareSessions sessions) implements Api<ShareFetchReq
             if (session.update(added, forgottenIn(request))
                 && session.partitions().stream().filter(each -> !session.exists(each)).count()
                     <= MAX_UNKNOWN_PARTITIONS) {
-              new ShareFetch(sessions, session, call, request, head.closes()).start(acknowledgments);
+              new ShareFetch(sessions, session, call, request, head.closes())
+                  .start(acknowledgments);
             } else {
               session.close(() -> {});
               refuser.refuse(

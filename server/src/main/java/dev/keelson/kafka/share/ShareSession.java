@@ -12,12 +12,10 @@ import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
 import dev.keelson.queue.Taken;
 import dev.keelson.queue.directory.QueueErrors;
-import dev.keelson.queue.directory.WorkerPoll;
 import dev.keelson.record.Refusal;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -103,7 +101,8 @@ final class ShareSession {
   }
 
   private void recharge() {
-    long bytes = isClosed ? 0 : OWN_BYTES + (long) PARTITION_BYTES * (partitions.size() + held.size());
+    long bytes =
+        isClosed ? 0 : OWN_BYTES + (long) PARTITION_BYTES * (partitions.size() + held.size());
     if (bytes != chargedBytes) {
       shared.room().charge(bytes - chargedBytes);
       chargedBytes = bytes;
@@ -122,7 +121,8 @@ final class ShareSession {
   Resolved resolve(Call call, SharePartition partition) {
     Topic topic = topicOf(partition);
     if (topic == null) {
-      return new Resolved(-1, Routing.unknownTopic(call.isMetadataConfirmed(), partition.topicId()));
+      return new Resolved(
+          -1, Routing.unknownTopic(call.isMetadataConfirmed(), partition.topicId()));
     } else if (!call.may(AclOperation.READ, ResourceType.TOPIC, topic.name())
         || topic.settings().internal()) {
       return new Resolved(-1, Errors.TOPIC_AUTHORIZATION_FAILED);
