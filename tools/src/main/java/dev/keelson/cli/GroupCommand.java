@@ -1,7 +1,5 @@
 package dev.keelson.cli;
 
-import java.util.Map;
-import dev.keelson.http.queues.QueueView;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -15,12 +13,14 @@ import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.groups.GroupList;
 import dev.keelson.http.groups.GroupView;
 import dev.keelson.http.groups.ResetResult;
+import dev.keelson.http.queues.QueueView;
 import dev.keelson.status.Words;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +30,15 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
 
-@Command(name = "group", description = "List, describe, reset and delete consumer groups and queues.")
+@Command(
+    name = "group",
+    description = "List, describe, reset and delete consumer groups and queues.")
 final class GroupCommand {
   private static final int STREAMS_LISTED = 3;
 
-  @Command(name = "list", description = "List consumer groups with their lag, and queues with their jobs.")
+  @Command(
+      name = "list",
+      description = "List consumer groups with their lag, and queues with their jobs.")
   void list(
       @Mixin ApiOptions api,
       @Parameters(

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@code keelson group} shows of share groups. */
 final class QueueReports {
-  private static final List<String> COUNTS = List.of("WAITING", "HELD", "DEAD", "EXPIRED", "OLDEST");
+  private static final List<String> COUNTS =
+      List.of("WAITING", "HELD", "DEAD", "EXPIRED", "OLDEST");
 
   /** {@code table} is empty if there are no queues. */
   record Listing(String table, boolean complete) {}
