@@ -36,7 +36,7 @@ public final class SettingSources implements IDefaultValueProvider {
           fill-rate gigabytes launcher rounds steps json-events
           audience authority by days device devices fleet issued-before issuer name-claim name-from
           renew serial starts-before token-id token-keys restore as
-          allow-few-replicas total under user version wait warmup watch window write yes
+          pids slow-disk allow-few-replicas total under user version wait warmup watch window write yes
           """
               .strip()
               .split("\\s+"));

@@ -148,18 +148,6 @@ class ConsumerProtocolIT {
     publishAndAwait("static-too");
   }
 
-  @Test
-  void shareConsumerFailsAtOnce() {
-    Map<String, Object> settings = Map.of("bootstrap.servers", servers, "group.id", "queue");
-    var consumer = new KafkaShareConsumer<>(settings, TEXT, TEXT);
-    consumer.subscribe(List.of("scans"));
-
-    assertThatThrownBy(() -> await("a failure", () -> consumer.poll(Duration.ZERO).count() > 0))
-        .isInstanceOf(UnsupportedVersionException.class)
-        .hasMessageContaining("share group");
-    consumer.close(Duration.ZERO);
-  }
-
   /** Waits until the readers share the topic's six partitions, and have read some new messages. */
   private void settle(String name, GroupType type, Reader... members) throws Exception {
     publishAndAwait(name);

@@ -26,6 +26,12 @@ final class KafkaProcesses {
             controller.quorum.voters=1@127.0.0.1:%2$d
             log.dirs=%s
             offsets.topic.replication.factor=1
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
+            share.coordinator.state.topic.replication.factor=1
+            share.coordinator.state.topic.min.isr=1
+            group.share.min.record.lock.duration.ms=1000
+            group.share.min.heartbeat.interval.ms=500
             """
                 .formatted(port, controllerPort, folder.resolve("kafka")));
     Program.run(

@@ -1,4 +1,4 @@
-/** Consumer groups at scale, with Kafka's own clients: {@code keelson bench groups}. */
+/** Groups under load, with Kafka's own clients: {@code keelson bench groups} and {@code queues}. */
 @NullMarked
 package dev.keelson.bench.groups;
 

@@ -48,6 +48,7 @@ import picocli.CommandLine.Parameters;
       BenchEchoCommand.class,
       BenchCrowdCommand.class,
       BenchGroupsCommand.class,
+      BenchQueuesCommand.class,
       BenchDoorsCommand.class,
       BenchCompactionCommand.class,
       BenchScaleCommand.class,

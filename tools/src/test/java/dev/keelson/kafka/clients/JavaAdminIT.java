@@ -148,24 +148,6 @@ class JavaAdminIT {
                     < 5_000);
   }
 
-  @Test
-  void shareGroupsFailAtOnceAndSayWhy() {
-    var sharing = new HashMap<>(client);
-    sharing.put("group.id", "workers");
-    try (var worker = new KafkaShareConsumer<String, String>(sharing)) {
-      worker.subscribe(List.of("jobs"));
-
-      assertThatThrownBy(
-              () -> {
-                while (true) {
-                  worker.poll(Duration.ofMillis(100));
-                }
-              })
-          .isInstanceOf(UnsupportedVersionException.class)
-          .hasMessageContaining("share");
-    }
-  }
-
   private static ConfigResource resource(String topic) {
     return new ConfigResource(ConfigResource.Type.TOPIC, topic);
   }
