@@ -61,7 +61,8 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("NullAway.Init")
 class ShareConsumerIT {
   private static final boolean IS_KAFKA = "kafka".equals(System.getProperty("queues.on"));
-  private static final Map<String, Object> EXPLICIT = Map.of("share.acknowledgement.mode", "explicit");
+  private static final Map<String, Object> EXPLICIT =
+      Map.of("share.acknowledgement.mode", "explicit");
 
   private final List<KafkaShareConsumer<String, String>> workers = new ArrayList<>();
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
@@ -85,7 +86,8 @@ class ShareConsumerIT {
     }
     topics = new TopicsOf(servers);
     started.push(topics);
-    TopicsOf.await(() -> !topics.admin.describeCluster().nodes().get().isEmpty(), started::toString);
+    TopicsOf.await(
+        () -> !topics.admin.describeCluster().nodes().get().isEmpty(), started::toString);
   }
 
   @BeforeEach
@@ -126,7 +128,9 @@ class ShareConsumerIT {
   @Test
   void aNewGroupStartsAtTheEndUnlessItIsSetOtherwise() throws Exception {
     publish("old");
-    alter(new AlterConfigOp(new ConfigEntry("share.auto.offset.reset", ""), AlterConfigOp.OpType.DELETE));
+    alter(
+        new AlterConfigOp(
+            new ConfigEntry("share.auto.offset.reset", ""), AlterConfigOp.OpType.DELETE));
     var worker = worker(Map.of());
     List<ConsumerRecord<String, String>> got = new ArrayList<>();
     while (got.isEmpty()) {
@@ -384,7 +388,8 @@ class ShareConsumerIT {
   /** In one batch. */
   private void publish(String... values) throws Exception {
     try (var producer = topics.producer(Map.of("linger.ms", 60_000))) {
-      var sent = IntStream.range(0, values.length)
+      var sent =
+          IntStream.range(0, values.length)
               .mapToObj(i -> producer.send(TopicsOf.parse(name, "k=" + values[i])))
               .toList();
       producer.flush();

@@ -114,7 +114,9 @@ public final class QueuesBench {
     isPublishing = false;
     publisher.join();
     long deadlineNanos = System.nanoTime() + DRAIN_LIMIT.toNanos();
-    while (accepted.get() < published && System.nanoTime() < deadlineNanos && failure.get() == null) {
+    while (accepted.get() < published
+        && System.nanoTime() < deadlineNanos
+        && failure.get() == null) {
       Thread.sleep(100);
     }
     isWorking = false;
@@ -178,9 +180,12 @@ public final class QueuesBench {
   private void publish() {
     Map<String, Object> settings =
         Map.of(
-            "bootstrap.servers", servers,
-            "batch.size", 61 + plan.batch * (JOB_BYTES + 12),
-            "max.request.size", 1 << 20);
+            "bootstrap.servers",
+            servers,
+            "batch.size",
+            61 + plan.batch * (JOB_BYTES + 12),
+            "max.request.size",
+            1 << 20);
     var random = new SplittableRandom();
     long ahead = (long) POLLS_AHEAD * plan.workers * plan.batch;
     long startNanos = System.nanoTime();
@@ -258,7 +263,8 @@ public final class QueuesBench {
     int added = 0;
     for (ConsumerRecord<byte[], byte[]> job : jobs) {
       int number = ByteBuffer.wrap(job.value()).getInt();
-      int before = acceptedBits.getAndAccumulate(number / Integer.SIZE, 1 << number, (a, b) -> a | b);
+      int before =
+          acceptedBits.getAndAccumulate(number / Integer.SIZE, 1 << number, (a, b) -> a | b);
       added += (before & (1 << number)) == 0 ? 1 : 0;
     }
     accepted.addAndGet(added);
