@@ -77,8 +77,7 @@ final class ShareCoordinator {
   }
 
   boolean has(String id) {
-    Summary summary = table.summaries().get(id);
-    return summary != null && summary.type() == GroupType.SHARE;
+    return table.shareGroups().contains(id);
   }
 
   void activate(String id) {
@@ -108,7 +107,7 @@ final class ShareCoordinator {
   boolean takes(Envelope envelope, GroupReply<ApiMessage> reply) {
     String id = groupOf(envelope.request());
     if (id == null) {
-      return keepsOut(envelope.request(), reply);
+      return !table.shareGroups().isEmpty() && keepsOut(envelope.request(), reply);
     } else if (id.isEmpty() || (table.summaries().containsKey(id) && !has(id))) {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
     } else {

@@ -37,6 +37,9 @@ public class RequestFuzzTest extends PortFuzzing {
   /** The calls that a {@link FuzzedTransactor} makes. */
   private static final byte TRANSACTOR = 5;
 
+  /** The calls that a {@link FuzzedWorker} makes. */
+  private static final byte WORKER = 6;
+
   private static final int LONG_LIST_ITEMS = 2_000;
 
   private static final int MUTANTS_EACH = 10;
@@ -52,6 +55,12 @@ public class RequestFuzzTest extends PortFuzzing {
       var member = new FuzzedMember();
       long allocatedBefore = allocatedBytes();
       member.play(Arrays.copyOfRange(input, 1, input.length));
+      return allocatedBytes() - allocatedBefore;
+    }
+    if (input[0] == WORKER) {
+      var worker = new FuzzedWorker();
+      long allocatedBefore = allocatedBytes();
+      worker.play(Arrays.copyOfRange(input, 1, input.length));
       return allocatedBytes() - allocatedBefore;
     }
     if (input[0] == TRANSACTOR) {
@@ -145,6 +154,7 @@ public class RequestFuzzTest extends PortFuzzing {
       }
     }
     FuzzedTransactor.seeds().forEach(calls -> seeds.add(seed(TRANSACTOR, calls)));
+    seeds.add(seed(WORKER, FuzzedWorker.seed()));
     return seeds;
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.clients;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.clients.consumer.AcknowledgeType.ACCEPT;
@@ -54,7 +55,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * What docs/queues.md says of Kafka's share consumer, admin client and tools. With {@code
- * -Dqueues.on=kafka} the same tests run against Kafka's own broker.
+ * -Dqueues.on=kafka} the same tests run against Kafka's own broker, from {@code bin/kafka-classpath}.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -225,6 +226,7 @@ class ShareConsumerIT {
 
   @Test
   void deadLettersHaveKafkasHeaders() throws Exception {
+    assumeTrue(!IS_KAFKA || hasDeadLetters(), "Kafka has dead letters from 4.4 on");
     String letters = "dlq." + name;
     create(letters, Map.of("errors.deadletterqueue.group.enable", "true"));
     set("errors.deadletterqueue.topic.name", letters);
@@ -343,6 +345,11 @@ class ShareConsumerIT {
         .contains("share.auto.offset.reset=earliest");
     assertThat(shareTool("--delete-offsets" + both)).contains("Successful");
     assertThat(shareTool("--delete" + group)).contains("was successful");
+  }
+
+  private boolean hasDeadLetters() throws Exception {
+    var shown = topics.admin.describeConfigs(List.of(resource())).all().get().get(resource());
+    return requireNonNull(shown).get("errors.deadletterqueue.topic.name") != null;
   }
 
   private String shareTool(String options) throws Exception {

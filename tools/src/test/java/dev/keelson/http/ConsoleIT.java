@@ -116,6 +116,25 @@ class ConsoleIT {
   }
 
   @Test
+  void aQueueShowsItsJobsAndIsDeleted() throws IOException {
+    String group = ApiClient.escape(MARKUP);
+    String token =
+        API.send("POST", "/v1/streams/scans/take?group=" + group, null).at("/jobs/0/token").asText();
+    API.send("POST", "/v1/queues/" + group + "/reject?token=" + token, null);
+
+    tab.open(HOME, "queues");
+    assertThat(page.locator("#queue-rows")).containsText(MARKUP);
+    assertThat(page.locator("#queue-rows")).containsText("2,999");
+    page.locator("#queue-rows a").click();
+    assertThat(page.locator("#job-rows")).containsText("scans/2");
+    tab.photograph("queue");
+    tab.press("Delete group");
+    page.locator("dialog input").fill(MARKUP);
+    page.locator("dialog input").press("Enter");
+    assertThat(page.locator("#queues")).containsText("There are no queues yet");
+  }
+
+  @Test
   void theButtonSlowsADiskAndThePageTellsWhatFollows() {
     tab.open(HOME, "");
     Locator second = page.getByLabel("Node 2");

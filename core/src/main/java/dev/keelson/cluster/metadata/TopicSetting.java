@@ -119,9 +119,8 @@ public enum TopicSetting {
   LOCAL_RETENTION_BYTES(LONG, -2L, atLeast(-2)),
   LOCAL_RETENTION_MS(LONG, -2L, atLeast(-2)),
 
-  // These matter only with Kafka's own tiering, a throttled rate or share groups, none of which can
-  // be
-  // turned on. So those that are off gain nothing, and there is never a reason to set them. Nothing
+  // These matter only with Kafka's own tiering or a throttled rate, neither of which can be turned on.
+  // So those that are off gain nothing, and there is never a reason to set them. Nothing
   // was measured. No journal entry is about this switch; the nearest is
   // journal/kafka-topic-settings.md.
   REMOTE_LOG_DELETE_ON_DISABLE(BOOLEAN, false),
@@ -129,6 +128,10 @@ public enum TopicSetting {
   REMOTE_COPY_LAG_MS(LONG, 0L, atLeast(-1)),
   LEADER_REPLICATION_THROTTLED_REPLICAS(LIST, ""),
   FOLLOWER_REPLICATION_THROTTLED_REPLICAS(LIST, ""),
+
+  // This lets share groups write dead letters to the stream. It is off since they need no right to
+  // write. Turn it on for a stream that is made for them. There is no gain in speed. See
+  // journal/queues-doors.md.
   ERRORS_DEADLETTERQUEUE_GROUP_ENABLE(BOOLEAN, false);
 
   static final int MAX_ZSTD_LEVEL = 19;

@@ -1,5 +1,7 @@
 package dev.keelson.group.state;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.group.state.GroupRecord.Kind;
 import dev.keelson.group.state.GroupRecord.Membership;
@@ -63,6 +65,7 @@ public final class GroupRecordTable {
 
   private final OffsetPages offsets = new OffsetPages(this::chargeUnsaved);
   private final NavigableMap<String, Summary> summaries = new TreeMap<>();
+  private final Set<String> shareGroups = new HashSet<>();
   private final OffsetPages pending =
       new OffsetPages((group, bytes) -> chargePending(group, bytes, 0));
   private final Map<Open, Integer> pendingCounts = new LinkedHashMap<>();
@@ -110,8 +113,12 @@ public final class GroupRecordTable {
     if (record instanceof Summary summary) {
       latestMillis = Math.max(latestMillis, summary.sinceMillis());
       summaries.put(key.group(), summary);
+      if (summary.type() == GroupRecord.GroupType.SHARE) {
+        shareGroups.add(key.group());
+      }
     } else if (key.kind() == Kind.SUMMARY) {
       summaries.remove(key.group());
+      shareGroups.remove(key.group());
     }
     groupCount = summaries.size();
   }
@@ -325,6 +332,11 @@ public final class GroupRecordTable {
   /** Every group's summary, by name. */
   public NavigableMap<String, Summary> summaries() {
     return summaries;
+  }
+
+  /** A share group keeps its type until it is deleted. */
+  public Set<String> shareGroups() {
+    return shareGroups;
   }
 
   /** Visits each transaction that has pending offsets, once for each of its groups. */

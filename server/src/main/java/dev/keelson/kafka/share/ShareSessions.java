@@ -1,5 +1,6 @@
 package dev.keelson.kafka.share;
 
+import dev.keelson.queue.directory.QueueErrors;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.network.Call;
@@ -71,7 +72,9 @@ public record ShareSessions(
     } else if (!call.may(AclOperation.READ, ResourceType.GROUP, group)) {
       refuser.refuse(Errors.GROUP_AUTHORIZATION_FAILED, null);
     } else if (head.opens()) {
-      open(call, group, member, then, refuser);
+      directory.ifOn(
+          () -> call.attempt(() -> open(call, group, member, then, refuser)),
+          error -> refuser.refuse(error, QueueErrors.explain(error)));
     } else {
       ShareSession session = slotOf(call).session;
       if (session == null || !session.isOf(group, member)) {
@@ -86,6 +89,10 @@ public record ShareSessions(
 
   private void open(
       Call call, String group, String member, Consumer<ShareSession> then, Refuser refuser) {
+    if (call.isAbandoned()) {
+      call.finishSilently(); // Nothing would ever close the session.
+      return;
+    }
     Slot slot = slotOf(call);
     slot.close();
     if (room.isFull()) {

@@ -1,0 +1,238 @@
+package dev.keelson.http.queues;
+
+import java.util.ArrayList;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.cluster.Command;
+import dev.keelson.http.ReceivedResponse;
+import dev.keelson.http.SimHttp;
+import dev.keelson.http.SimHttpClient;
+import dev.keelson.http.network.HttpAuthorizer;
+import dev.keelson.http.network.Json;
+import dev.keelson.http.network.Permission;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Workers and operators over HTTP, on simulated nodes. */
+class QueueRoutesTest {
+  private static final String TAKE = "POST /v1/streams/jobs/take?group=dispatch";
+  private static final String QUEUE = "/v1/queues/dispatch";
+
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("jobs");
+  private final SimHttp http = new SimHttp(cluster);
+  private final SimHttpClient client = http.connect(cluster.followersOf("jobs").getFirst());
+
+  @Test
+  void aWorkerTakesFromTheStartAndAnyNodeTakesItsToken() {
+    publish("a", "b", "c");
+    ReceivedResponse first = client.call(TAKE, "");
+    assertThat(texts(first)).containsExactly("a#1");
+    assertThat(first.text("/lockMillis")).isEqualTo("30000");
+    assertThat(first.text("/jobs/0/offset")).isEqualTo("0");
+
+    for (SimNode node : cluster.nodes()) {
+      assertThat(finish(http.connect(node), "renew", tokenOf(first)).status()).isEqualTo(204);
+    }
+    assertThat(finish(client, "accept", tokenOf(first)).status()).isEqualTo(204);
+    assertThat(finish(client, "release", tokenOf(client.call(TAKE, ""))).status()).isEqualTo(204);
+    assertThat(texts(client.call(TAKE + "&limit=9", ""))).containsExactly("b#2", "c#1");
+    assertThat(texts(client.call(TAKE + "&wait=0", ""))).isEmpty();
+  }
+
+  @Test
+  void aLongPollEndsWhenAJobComesAndOneThatIsAbandonedTakesNothing() {
+    SimHttpClient gone = http.connect(cluster.node(1)).send(SimHttpClient.request(TAKE, ""));
+    cluster.runFor(seconds(2));
+    client.send(SimHttpClient.request(TAKE, ""));
+    cluster.runFor(seconds(1));
+    gone.hangUp();
+    long startNanos = cluster.nanos();
+    publish("a");
+
+    assertThat(texts(client.answer())).containsExactly("a#1");
+    assertThat(cluster.nanos() - startNanos).isLessThan(millis(100));
+  }
+
+  @Test
+  void aWrongLateOrUsedTokenChangesNothing() {
+    set("share.record.lock.duration.ms", "1000");
+    publish("a");
+    String late = tokenOf(client.call(TAKE, ""));
+    String current = tokenOf(client.call(TAKE, ""));
+
+    assertThat(finish(client, "accept", "nonsense").status()).isEqualTo(400);
+    assertThat(client.call("POST " + QUEUE + "/accept", "").status()).isEqualTo(400);
+    assertThat(client.call("POST /v1/queues/other/accept?token=" + current, "").status())
+        .isEqualTo(409);
+    for (String wrong : List.of(late, "999999-0-1", "0-0-1", current.replace("-0-", "-1-"))) {
+      assertThat(finish(client, "reject", wrong).text("/type")).isEqualTo("urn:keelson:job-not-held");
+    }
+    assertThat(finish(client, "accept", current).status()).isEqualTo(204);
+    assertThat(finish(client, "release", current).status()).isEqualTo(409);
+    assertThat(client.get(QUEUE).json().path("jobs").toString())
+        .contains("\"waiting\":0,\"held\":0,\"dying\":0,\"dead\":0");
+  }
+
+  @Test
+  void ofManyTokensOnlyTheBadOneFails() {
+    publish("a", "b", "c");
+    List<String> tokens = client.call(TAKE + "&limit=3", "").json().findValuesAsText("token");
+    finish(client, "release", tokens.get(1));
+
+    String body = new String(Json.write(Map.of("tokens", tokens)), StandardCharsets.UTF_8);
+    ReceivedResponse answer = client.call("POST " + QUEUE + "/accept", body);
+    assertThat(answer.status()).isEqualTo(409);
+    assertThat(answer.json().path("failedTokens")).map(JsonNode::asText).containsExactly(tokens.get(1));
+    cluster.runFor(seconds(31));
+    assertThat(texts(client.call(TAKE + "&limit=3", ""))).containsExactly("b#2");
+  }
+
+  @Test
+  void aSlowDiskFailsNoAcknowledgment() {
+    publish("a");
+    String token = tokenOf(client.call(TAKE, ""));
+    SimNode old = cluster.leaderOf("jobs");
+    old.disk().freeze();
+    for (int i = 0; i < 100; i++) {
+      assertThat(finish(client, "renew", token).status()).isEqualTo(204);
+      cluster.runFor(millis(50));
+    }
+
+    assertThat(cluster.leaderOf("jobs")).isNotEqualTo(old);
+    assertThat(finish(http.connect(old), "accept", token).status()).isEqualTo(204);
+  }
+
+  @Test
+  void jobsThatDoNotFitInThePageLoseNoDelivery() {
+    publish("x".repeat(700_000), "y".repeat(700_000), "z".repeat(700_000));
+    List<String> all = new ArrayList<>();
+    while (all.size() < 3) {
+      all.addAll(texts(client.call(TAKE + "&limit=3", "")));
+    }
+    assertThat(all).map(text -> text.substring(699_999)).containsExactly("x#1", "y#1", "z#1");
+  }
+
+  @Test
+  void deadLettersWaitForTheirStreamAndEveryViewSaysSo() {
+    set("errors.deadletterqueue.topic.name", "dlq.jobs");
+    publish("bad", "held", "waiting");
+    finish(client, "reject", tokenOf(client.call(TAKE, "")));
+    client.call(TAKE, "");
+    cluster.runFor(seconds(10));
+
+    ReceivedResponse view = client.get(QUEUE);
+    assertThat(view.json().path("jobs").toString()).contains("\"waiting\":1,\"held\":1,\"dying\":1");
+    assertThat(view.json().at("/jobs/oldestAgeMillis").asLong()).isPositive();
+    assertThat(view.text("/partitions/0/obstacle")).contains("dlq.jobs does not exist");
+    assertThat(client.get("/v1/status").text("/reason")).contains("dead letters of the group dispatch");
+    String labels = "{group=\"dispatch\",partition=\"0\",stream=\"jobs\"}";
+    assertThat(http.metric(cluster.leaderOf("jobs"), "queue_dying_jobs" + labels)).isEqualTo(1);
+
+    String settings = "{\"settings\":{\"errors.deadletterqueue.group.enable\":\"true\"}}";
+    assertThat(client.call("PUT /v1/streams/dlq.jobs", settings).status()).isEqualTo(201);
+    cluster.runFor(seconds(10));
+    assertThat(client.get("/v1/queues").text("/queues/0/jobs/dead")).isEqualTo("1");
+    assertThat(client.get("/v1/status").text("/health")).isEqualTo("healthy");
+    assertThat(client.get("/v1/groups").text("/total")).isEqualTo("0");
+  }
+
+  @Test
+  void aGroupIsDeletedOnlyWhenNothingIsHeldAndThenStartsAgain() {
+    publish("a");
+    String token = tokenOf(client.call(TAKE, ""));
+    assertThat(client.call("DELETE " + QUEUE, "", "If-Match: *").status()).isEqualTo(409);
+    String before = client.get(QUEUE).text("/etag");
+    finish(client, "accept", token);
+
+    assertThat(client.send(SimHttpClient.bareRequest("DELETE " + QUEUE, "")).answer().status())
+        .isEqualTo(428);
+    assertThat(client.call("DELETE " + QUEUE, "", "If-Match: " + before).status()).isEqualTo(412);
+    assertThat(client.call("DELETE " + QUEUE, "", "If-Match: *").status()).isEqualTo(204);
+    assertThat(client.get(QUEUE).status()).isEqualTo(404);
+    assertThat(texts(client.call(TAKE, ""))).containsExactly("a#1");
+  }
+
+  @Test
+  void aPartitionThatIsAddedIsReadFromItsStart() {
+    set("share.auto.offset.reset", "latest");
+    publish("old");
+    assertThat(texts(client.call(TAKE + "&wait=0", ""))).isEmpty();
+    cluster.submit(
+        new Command.AddPartitions(requireNonNull(cluster.metadata().topic("jobs")).id(), 2));
+    cluster.runFor(seconds(1));
+    client.call("POST /v1/streams/jobs/messages?partition=1", "new");
+
+    assertThat(texts(client.call(TAKE, ""))).containsExactly("new#1");
+  }
+
+  @Test
+  void badRequestsAreRefusedClearly() {
+    assertThat(client.call("POST /v1/streams/jobs/take", "").text("/detail")).contains("group");
+    assertThat(client.call(TAKE + "&limit=1001", "").status()).isEqualTo(400);
+    assertThat(client.call("POST /v1/streams/none/take?group=g", "").status()).isEqualTo(404);
+    assertThat(patch("share.delivery.count.limit", "1").text("/detail")).contains("at least 2");
+    assertThat(patch("share.colour", "red").text("/detail")).contains("share.isolation.level");
+    assertThat(patch("errors.deadletterqueue.topic.name", "jobs").text("/detail")).contains("dlq.");
+
+    client.call("POST /v1/groups/dispatch/reset", "{\"to\":\"earliest\",\"stream\":\"jobs\"}");
+    ReceivedResponse taken = client.call(TAKE, "");
+    assertThat(taken.status()).isEqualTo(409);
+    assertThat(taken.text("/detail")).contains("consumer group");
+  }
+
+  @Test
+  void aWorkerNeedsRightsOnTheGroupAndOnTheStream() {
+    publish("a");
+    assertThat(allowed(p -> p instanceof Permission.OnStream).call(TAKE, "").status()).isEqualTo(403);
+    String token = tokenOf(client.call(TAKE, ""));
+
+    assertThat(finish(allowed(p -> p instanceof Permission.OnGroup), "accept", token).status())
+        .isEqualTo(403);
+    assertThat(finish(client, "accept", token).status()).isEqualTo(204);
+  }
+
+  private SimHttpClient allowed(Predicate<Permission> may) {
+    return http.connect(
+        cluster.node(1), (_, _, done) -> done.accept(new HttpAuthorizer.Admitted("eve", may)));
+  }
+
+  private void publish(String... values) {
+    for (String value : values) {
+      cluster.await("a message", cluster.publish("jobs", value)::isSaved);
+    }
+  }
+
+  private ReceivedResponse patch(String key, String value) {
+    return client.call("PATCH " + QUEUE, "{\"settings\":{\"%s\":\"%s\"}}".formatted(key, value));
+  }
+
+  private void set(String key, String value) {
+    assertThat(patch(key, value).status()).isEqualTo(204);
+  }
+
+  private static ReceivedResponse finish(SimHttpClient worker, String verb, String token) {
+    return worker.call("POST " + QUEUE + "/" + verb + "?token=" + token, "");
+  }
+
+  private static String tokenOf(ReceivedResponse taken) {
+    assertThat(taken.json().path("jobs")).as(taken.body()).hasSize(1);
+    return taken.text("/jobs/0/token");
+  }
+
+  /** Each as VALUE#DELIVERY. */
+  private static List<String> texts(ReceivedResponse taken) {
+    assertThat(taken.status()).as(taken.body()).isEqualTo(200);
+    return taken.json().path("jobs").valueStream()
+        .map(job -> job.path("value").asText() + "#" + job.path("delivery"))
+        .toList();
+  }
+}

@@ -1,0 +1,451 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.kafka.ShareRequests.ACCEPT;
+import static dev.keelson.kafka.ShareRequests.GROUP;
+import static dev.keelson.kafka.ShareRequests.REJECT;
+import static dev.keelson.kafka.ShareRequests.RELEASE;
+import static dev.keelson.kafka.ShareRequests.acknowledge;
+import static dev.keelson.kafka.ShareRequests.beat;
+import static dev.keelson.kafka.ShareRequests.fetch;
+import static dev.keelson.kafka.ShareRequests.fetchAndAcknowledge;
+import static dev.keelson.kafka.ShareRequests.join;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Quota;
+import dev.keelson.group.Groups;
+import dev.keelson.group.SimGroups;
+import dev.keelson.kafka.network.ClientContext;
+import dev.keelson.kafka.network.KafkaAuthorizer;
+import dev.keelson.kafka.routing.Routing;
+import dev.keelson.loop.MemoryAccount;
+import dev.keelson.schema.Feature;
+import dev.keelson.schema.Release;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.ShareFetchRequestData;
+import org.apache.kafka.common.message.ShareFetchResponseData;
+import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.ShareFetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
+
+/** Share groups through Kafka's requests, on simulated nodes. */
+class ShareApisTest implements KafkaAuthorizer {
+  private final Map<SimNode, KafkaListener> listeners = new HashMap<>();
+  private final Set<String> forbidden = new HashSet<>();
+  private Simulation cluster = serve(Simulation.ofNodes(3).withStream("jobs"));
+
+  @Override
+  public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {
+    return true;
+  }
+
+  @Override
+  public boolean allows(ClientContext client, AclOperation what, ResourceType type, String name) {
+    return !forbidden.contains(name);
+  }
+
+  @Test
+  void everyPartitionHasTwoReadersAndEveryMemberAPartition() {
+    grow(5);
+    Client client = new Client(cluster.node(1));
+    List<Integer> epochs = new ArrayList<>();
+    for (int members = 1; members <= 13; members++) {
+      epochs.add(client.heartbeat(join("m" + epochs.size(), "jobs", "missing")).memberEpoch());
+      int[] readers = new int[5];
+      for (int i = 0; i < members; i++) {
+        List<Integer> own = partitionsIn(client.heartbeat(beat("m" + i, epochs.get(i))));
+        assertThat(own).isNotEmpty().doesNotHaveDuplicates();
+        own.forEach(partition -> readers[partition]++);
+      }
+      int fewest = Math.min(members, 2);
+      assertThat(readers).doesNotContain(fewest - 1).containsOnly(members > 10 ? new int[] {2, 3} : new int[] {fewest});
+    }
+  }
+
+  @Test
+  void membersOutliveTheirCoordinatorAndASilentOneIsRemoved() {
+    Client first = new Client(cluster.node(1));
+    int epoch = first.heartbeat(join("stays", "jobs")).memberEpoch();
+    int silent = first.heartbeat(join("silent", "jobs")).memberEpoch();
+    assertThat(first.heartbeat(join("stays", "jobs")).memberEpoch()).isEqualTo(epoch);
+    var topic = requireNonNull(cluster.metadata().topic(Groups.TOPIC));
+    SimNode coordinator =
+        cluster.leaderOf(topic.partitionId(Math.floorMod(GROUP.hashCode(), topic.partitions())));
+    coordinator.crash();
+    cluster.runFor(seconds(3));
+
+    Client client = new Client(cluster.node(coordinator.id() % 3 + 1));
+    for (int i = 0; i < 5; i++) {
+      assertThat(partitionsIn(client.heartbeat(beat("stays", epoch)))).containsExactly(0);
+      cluster.runFor(seconds(10));
+    }
+    assertThat(client.heartbeat(beat("silent", silent)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+    assertThat(client.heartbeat(beat("stays", epoch + 1)).errorCode())
+        .isEqualTo(Errors.FENCED_MEMBER_EPOCH.code());
+  }
+
+  @Test
+  void consumersCannotUseAShareGroupsName() {
+    Client client = new Client(cluster.node(1));
+    client.heartbeat(join("m", "jobs"));
+    client.heartbeat(beat("m", -1));
+
+    var consumer = new ConsumerGroupHeartbeatRequestData().setGroupId(GROUP).setMemberId("c");
+    consumer.setRebalanceTimeoutMs(1000).setTopicPartitions(List.of());
+    assertThat(client.ask(consumer.setSubscribedTopicNames(List.of("jobs"))).errorCounts())
+        .containsOnlyKeys(Errors.GROUP_ID_NOT_FOUND);
+  }
+
+  @Test
+  void sessionsGoByTheirEpochs() {
+    Client client = worker(cluster.leaderOf("jobs"));
+    assertThat(client.errorOf(fetch("m", 5, id()))).isEqualTo(Errors.INVALID_SHARE_SESSION_EPOCH);
+    assertThat(client.errorOf(fetch("other", 1, id()))).isEqualTo(Errors.SHARE_SESSION_NOT_FOUND);
+    assertThat(client.errorOf(acknowledge("m", 0, id(), 0, 0, ACCEPT)))
+        .isEqualTo(Errors.INVALID_SHARE_SESSION_EPOCH);
+    assertThat(client.errorOf(fetchAndAcknowledge("m", 0, id(), 0, 0, ACCEPT)))
+        .isEqualTo(Errors.INVALID_REQUEST);
+    assertThat(client.errorOf(fetch("m", 1, id()).setIsRenewAck(true)))
+        .isEqualTo(Errors.INVALID_REQUEST);
+    assertThat(client.errorOf(fetch("m", 1, id()))).isEqualTo(Errors.NONE);
+    assertThat(client.errorOf(fetch("m", -1, id()))).isEqualTo(Errors.NONE);
+    assertThat(client.errorOf(fetch("m", 2, id()))).isEqualTo(Errors.SHARE_SESSION_NOT_FOUND);
+  }
+
+  @Test
+  void theFirstVersionsWorkAndMalformedAcknowledgmentsChangeNothing() {
+    Client client = worker(cluster.leaderOf("jobs"));
+    client.version = 1;
+    publish(3);
+    assertThat(client.take()).containsExactly("0#1", "1#1", "2#1");
+
+    assertThat(client.finish(0, 2, ACCEPT, ACCEPT)).isEqualTo(Errors.INVALID_REQUEST);
+    assertThat(client.finish(2, 0, ACCEPT)).isEqualTo(Errors.INVALID_REQUEST);
+    assertThat(client.finish(0, 0, (byte) 5)).isEqualTo(Errors.INVALID_REQUEST);
+    assertThat(client.finish(0, 3, ACCEPT)).isEqualTo(Errors.INVALID_RECORD_STATE);
+    assertThat(client.finish(0, 2, ACCEPT, RELEASE, REJECT)).isEqualTo(Errors.NONE);
+    assertThat(client.take()).containsExactly("1#2");
+  }
+
+  @Test
+  void aDisconnectionReleasesJobsAndCountsAsADelivery() {
+    Client client = worker(cluster.leaderOf("jobs"));
+    publish(1);
+    assertThat(client.take()).containsExactly("0#1");
+    client.hangUp();
+
+    assertThat(new Client(cluster.leaderOf("jobs")).take()).containsExactly("0#2");
+  }
+
+  @Test
+  void aWorkerThatHangsUpWhileItWaitsUsesNoDelivery() {
+    Client client = worker(cluster.leaderOf("jobs"));
+    SimKafka.send(client.node, client.channel, (short) 2, fetch("m", 1, id()).setMaxWaitMs(9_000));
+    cluster.runFor(millis(100));
+    client.hangUp();
+    publish(1);
+
+    assertThat(new Client(cluster.leaderOf("jobs")).take()).containsExactly("0#1");
+  }
+
+  /** Kafka 4.4.0 ends the new session. */
+  @Test
+  void theEndOfAnOldConnectionLeavesTheMembersNewSessionAlone() {
+    Client old = worker(cluster.leaderOf("jobs"));
+    Client current = worker(cluster.leaderOf("jobs"));
+    publish(1);
+    assertThat(current.take()).containsExactly("0#1");
+    old.hangUp();
+
+    assertThat(current.finish(0, 0, ACCEPT)).isEqualTo(Errors.NONE);
+  }
+
+  /** In Kafka 4.4.0 a late initialization can erase progress. */
+  @Test
+  void openingAStreamAgainForAnAddedPartitionKeepsProgressAndSkipsNothing() {
+    Client client = worker(cluster.leaderOf("jobs"));
+    publish(2);
+    client.take();
+    assertThat(client.finish(0, 1, ACCEPT, RELEASE)).isEqualTo(Errors.NONE);
+    grow(2);
+    publishTo(1, 1);
+
+    Client added = new Client(cluster.leaderOf(partitionId(1)));
+    assertThat(jobsIn(added.fetched(fetch("m", 0, id(), 1).setMaxWaitMs(5_000))))
+        .containsExactly("0#1");
+    assertThat(client.take()).containsExactly("1#2");
+  }
+
+  /** In Kafka 4.4.0 a session's later partitions can starve. */
+  @Test
+  void aBusyPartitionStarvesNoOtherOfTheSession() {
+    cluster = serve(Simulation.ofNodes(1).withStream("jobs", 1));
+    grow(3);
+    Client client = new Client(cluster.node(1));
+    client.fetched(fetch("m", client.epoch++, id(), 0, 1, 2));
+    for (int partition = 0; partition < 3; partition++) {
+      publishTo(partition, 5);
+    }
+
+    List<Integer> served = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      client.fetched(fetch("m", client.epoch++, id()).setMaxRecords(1))
+          .forEach(partition -> served.add(partition.partitionIndex()));
+    }
+    assertThat(served).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @Test
+  void afterAHandOffAClientIsSentOnOnlyWhenItHoldsNothing() {
+    SimNode old = cluster.leaderOf("jobs");
+    Client client = worker(old);
+    publish(2);
+    assertThat(client.take()).hasSize(2);
+    SimNode successor = handOffFrom(old);
+    publish(1);
+
+    assertThat(client.finish(0, 0, ACCEPT)).isEqualTo(Errors.NONE);
+    assertThat(client.fetched(fetch("m", client.epoch++, id()))).isEmpty();
+    PartitionData last =
+        client.fetched(fetchAndAcknowledge("m", client.epoch++, id(), 1, 1, ACCEPT)).getFirst();
+    assertThat(last.acknowledgeErrorCode()).isZero();
+    assertThat(last.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(last.currentLeader().leaderId()).isEqualTo(successor.id());
+    assertThat(new Client(successor).take()).containsExactly("2#1");
+  }
+
+  @Test
+  void jobsWhoseAcknowledgmentsAClientDropsAtAHandOffComeAgainAtOnceAndUncounted() {
+    SimNode old = cluster.leaderOf("jobs");
+    Client client = worker(old);
+    publish(1);
+    assertThat(client.take()).containsExactly("0#1");
+    SimNode successor = handOffFrom(old);
+
+    var forgotten = new ShareFetchRequestData.ForgottenTopic().setTopicId(id());
+    client.fetched(
+        fetch("m", client.epoch++, id())
+            .setForgottenTopicsData(List.of(forgotten.setPartitions(List.of(0)))));
+    assertThat(new Client(successor).take()).containsExactly("0#1");
+  }
+
+  /** A client names a partition once. Kafka 4.4.0's can stick if leadership then comes back. */
+  @Test
+  void aSessionKeepsAPartitionThatWasLedElsewhere() {
+    SimNode old = cluster.leaderOf("jobs");
+    Client client = worker(old);
+    handOffFrom(old);
+    assertThat(client.take()).isEmpty();
+    old.disk().thaw();
+    assertThat(cluster.runUntil(() -> old.leadership(partitionId(0)) != null, seconds(120))).isTrue();
+    publish(1);
+
+    assertThat(client.take()).containsExactly("0#1");
+  }
+
+  @Test
+  void aStreamThatIsMadeAgainIsAnotherQueue() {
+    Client client = worker(cluster.leaderOf("jobs"));
+    publish(1);
+    client.take();
+    Uuid oldId = id();
+    cluster.submit(new Command.DeleteTopics(List.of(requireNonNull(Routing.idIn(oldId)))));
+    cluster.forgetName("jobs");
+    cluster.runFor(seconds(2));
+    cluster.withStream("jobs");
+
+    assertThat(client.ask(acknowledge("m", client.epoch++, oldId, 0, 0, ACCEPT)).errorCounts())
+        .containsKey(Errors.UNKNOWN_TOPIC_ID);
+    Client fresh = worker(cluster.leaderOf("jobs"));
+    publish(1);
+    assertThat(fresh.take()).singleElement().asString().endsWith("#1");
+  }
+
+  @Test
+  void rightsAreNeededOnTheGroupAndTheStreamAndAreCheckedAfterAWait() {
+    Client client = worker(cluster.leaderOf("jobs"));
+    forbidden.add(GROUP);
+    assertThat(client.errorOf(fetch("m", 1, id()))).isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED);
+    assertThat(client.errorOf(join("m", "jobs"))).isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED);
+    forbidden.clear();
+
+    cluster.after(millis(100), () -> forbidden.add("jobs"));
+    cluster.after(millis(200), () -> cluster.publish("jobs", "secret"));
+    assertThat(client.take()).isEmpty();
+    assertThat(client.fetched(fetch("m", client.epoch++, id())).getFirst().errorCode())
+        .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+    assertThat(client.errorOf(join("m", "jobs"))).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    forbidden.clear();
+    assertThat(client.take()).containsExactly("0#1");
+  }
+
+  @Test
+  void jobsCountAgainstTheQuotaOfBytesRead() {
+    Client client = worker(cluster.leaderOf("jobs"));
+    cluster.submit(
+        new Command.AlterQuotas(Quota.DEFAULT_USER, Map.of(Quota.CONSUMER_BYTE_RATE, 1000.0), List.of()));
+    cluster.await("a message", cluster.publish("jobs", "x".repeat(20_000))::isSaved);
+    cluster.runFor(seconds(1));
+
+    assertThat(client.ask(fetch("m", client.epoch++, id())).throttleTimeMs()).isGreaterThan(5_000);
+  }
+
+  @Test
+  void belowTheFeatureLevelAllIsRefusedWithTheReason() {
+    cluster =
+        serve(
+            Simulation.setup(3)
+                .releases(_ -> Release.ofThisBuild("simulated").limitedTo(Feature.BASE_LEVEL))
+                .start()
+                .withStream("jobs"));
+    Client client = new Client(cluster.leaderOf("jobs"));
+
+    assertThat(client.heartbeat(join("m", "jobs")).errorMessage()).contains("feature raise");
+    assertThat(client.ask(fetch("m", 0, id(), 0)).toString()).contains("feature raise");
+    assertThat(client.ask(new ShareGroupDescribeRequestData().setGroupIds(List.of(GROUP))).errorCounts())
+        .containsOnlyKeys(Errors.GROUP_ID_NOT_FOUND);
+  }
+
+  private Simulation serve(Simulation nodes) {
+    nodes.onEachProcess(
+        node -> {
+          KafkaListener listener = SimKafka.listenerOn(node);
+          SimKafka.serveGroups(
+              listener, node, node.loop(), SimGroups.on(node, MemoryAccount.unlimited()));
+          listener.authorizeWith(this);
+          listeners.put(node, listener);
+        });
+    return nodes;
+  }
+
+  private SimNode handOffFrom(SimNode old) {
+    old.disk().freeze();
+    cluster.runFor(seconds(8));
+    assertThat(cluster.leaderOf("jobs")).isNotEqualTo(old);
+    return cluster.leaderOf("jobs");
+  }
+
+  private Uuid id() {
+    return Routing.idOf(requireNonNull(cluster.metadata().topic("jobs")));
+  }
+
+  private long partitionId(int number) {
+    return requireNonNull(cluster.metadata().topic("jobs")).partitionId(number);
+  }
+
+  private void grow(int total) {
+    cluster.submit(new Command.AddPartitions(requireNonNull(Routing.idIn(id())), total));
+    cluster.runFor(seconds(1));
+  }
+
+  private void publish(int count) {
+    publishTo(0, count);
+  }
+
+  private void publishTo(int partition, int count) {
+    var producer = cluster.producer(partitionId(partition));
+    for (int i = 0; i < count; i++) {
+      producer.send("job");
+      cluster.await("a message", () -> producer.unsaved() == 0);
+    }
+  }
+
+  /** One whose session is open, and whose group's queue begins here. */
+  private Client worker(SimNode node) {
+    var client = new Client(node);
+    assertThat(client.take()).isEmpty();
+    return client;
+  }
+
+  private static List<Integer> partitionsIn(ShareGroupHeartbeatResponseData response) {
+    assertThat(response.errorCode()).isZero();
+    return response.assignment().topicPartitions().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .toList();
+  }
+
+  /** Each as OFFSET#DELIVERY. */
+  private static List<String> jobsIn(List<PartitionData> partitions) {
+    return partitions.stream()
+        .flatMap(partition -> partition.acquiredRecords().stream())
+        .flatMap(
+            range ->
+                LongStream.rangeClosed(range.firstOffset(), range.lastOffset())
+                    .mapToObj(offset -> offset + "#" + range.deliveryCount()))
+        .toList();
+  }
+
+  /** A connection of the member "m". */
+  private final class Client {
+    final SimNode node;
+    final EmbeddedChannel channel = new EmbeddedChannel();
+    int epoch;
+    int version = Short.MAX_VALUE;
+
+    Client(SimNode node) {
+      this.node = node;
+      node.loop().execute(() -> requireNonNull(listeners.get(node)).serve(channel));
+      SimKafka.ask(node, channel, (short) 3, new FindCoordinatorRequestData().setKey(GROUP));
+    }
+
+    AbstractResponse ask(ApiMessage request) {
+      return SimKafka.ask(
+          node, channel, (short) Math.min(version, request.highestSupportedVersion()), request);
+    }
+
+    Errors errorOf(ApiMessage request) {
+      return ask(request).errorCounts().keySet().stream()
+          .filter(error -> error != Errors.NONE)
+          .findAny()
+          .orElse(Errors.NONE);
+    }
+
+    ShareGroupHeartbeatResponseData heartbeat(ShareGroupHeartbeatRequestData request) {
+      return (ShareGroupHeartbeatResponseData) ask(request).data();
+    }
+
+    List<PartitionData> fetched(ShareFetchRequestData request) {
+      var response = (ShareFetchResponseData) ask(request).data();
+      assertThat(response.errorCode()).isZero();
+      return response.responses().stream().flatMap(topic -> topic.partitions().stream()).toList();
+    }
+
+    List<String> take() {
+      return jobsIn(fetched(epoch == 0 ? fetch("m", epoch++, id(), 0) : fetch("m", epoch++, id())));
+    }
+
+    Errors finish(long first, long last, Byte... types) {
+      return errorOf(acknowledge("m", epoch++, id(), first, last, types));
+    }
+
+    void hangUp() {
+      node.loop().execute(channel::finishAndReleaseAll);
+      cluster.runFor(millis(100));
+    }
+  }
+}

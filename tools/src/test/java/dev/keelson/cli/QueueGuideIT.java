@@ -1,0 +1,61 @@
+package dev.keelson.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.local.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the worker and the commands of docs/queues.md. */
+@Timeout(180)
+class QueueGuideIT {
+  @AutoClose private final LocalCluster cluster = LocalCluster.ofNodes(3).start();
+
+  @Test
+  void theWorkerDoesGoodJobsAndABadOneEndsAsADeadLetter(@TempDir Path folder) throws Exception {
+    keelson("stream create jobs --partitions 2");
+    inGuide("(?m)^    keelson (.*)").forEach(this::keelson);
+    keelson("group set dispatch share.record.lock.duration.ms=2000");
+    List.of("load", "bad", "deliver").forEach(job -> keelson("publish jobs " + job));
+    Files.writeString(folder.resolve("work"), "#!/bin/sh\ntee -a seen | grep -qv bad\n");
+    Files.setPosixFilePermissions(folder.resolve("work"), PosixFilePermissions.fromString("rwx------"));
+    String script =
+        inGuide("(?s)```sh\n(.*?)```").getFirst()
+            .replace("localhost:8080", cluster.node(2).http().toString());
+
+    Process worker = new ProcessBuilder("bash", "-c", script).directory(folder.toFile()).start();
+    try {
+      while (!keelson("group list").matches("(?s).*dispatch +0 +0 +1 +0 +- +jobs.*")) {
+        assertThat(worker.isAlive()).isTrue();
+        Thread.sleep(500);
+      }
+    } finally {
+      List<ProcessHandle> children = worker.descendants().toList();
+      worker.destroyForcibly().waitFor();
+      children.forEach(ProcessHandle::destroyForcibly);
+    }
+
+    assertThat(Files.readAllLines(folder.resolve("seen")))
+        .containsExactlyInAnyOrder("load", "deliver", "bad", "bad", "bad");
+    assertThat(keelson("group describe dispatch"))
+        .contains("0 waiting, 0 held, 1 dead, 0 expired", "jobs/1", "dlq.jobs");
+    assertThat(keelson("group delete dispatch --yes")).contains("Deleted dispatch");
+    assertThat(keelson("group list")).doesNotContain("dispatch");
+  }
+
+  private static List<String> inGuide(String regex) throws Exception {
+    String text = Files.readString(Path.of("docs", "queues.md"));
+    return Pattern.compile(regex).matcher(text).results().map(found -> found.group(1)).toList();
+  }
+
+  private String keelson(String words) {
+    return Ran.keelson((words + " --server " + cluster.node(1).http()).split(" ")).output();
+  }
+}
