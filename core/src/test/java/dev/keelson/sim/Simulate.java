@@ -2,6 +2,7 @@ package dev.keelson.sim;
 
 import dev.keelson.sim.checks.Invariant;
 import dev.keelson.sim.checks.Liveness;
+import dev.keelson.sim.queues.QueueWorkload;
 import dev.keelson.sim.transactions.TransactionWorkload;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -61,6 +62,12 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--transactions", description = "Have the clients use transactions instead.")
   boolean transactions;
 
+  // This reaches the code for queues. It is off since it takes the place of the ordinary runs. Turn
+  // it on after changing queues, hand-offs or a partition's state. The gain was not measured. See
+  // journal/queues.md.
+  @Option(names = "--queues", description = "Have the clients be a queue's workers instead.")
+  boolean queues;
+
   // This reaches the code for tiering, also with --recoveries or --crowds. It is off since ordinary
   // runs cover
   // nodes that have no bucket. Turn it on after changing the archive, retention or snapshots. The
@@ -102,6 +109,10 @@ public final class Simulate implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (queues && (restores || crowds || longFaults || recoveries || transactions)) {
+      System.err.println("--queues goes only with --archive and --spares");
+      return 2;
+    }
     if (spares && (restores || crowds || longFaults)) {
       System.err.println("--spares goes only with --archive, --transactions and --recoveries");
       return 2;
@@ -110,6 +121,9 @@ public final class Simulate implements Callable<Integer> {
   }
 
   private SeededRun.Summary run(long seed, @Nullable Consumer<String> trace) {
+    if (queues) {
+      return QueueRun.run(seed, trace, archive, spares, QueueWorkload.Plant.NONE);
+    }
     if (spares) {
       return runWithSpares(seed, trace);
     }
@@ -235,7 +249,7 @@ public final class Simulate implements Callable<Integer> {
         failure instanceof Invariant.Violation ? failure.getMessage() : failure.toString();
     System.out.printf(
         "FAILED, replay with bin/simulate%s%s%s --seed %d: %s%n",
-        spares ? " --spares" : "",
+        (spares ? " --spares" : "") + (queues ? " --queues" : ""),
         transactions
             ? " --transactions"
             : crowds

@@ -38,34 +38,11 @@ final class TransactionRun {
       boolean hasArchive,
       TransactionWorkload.Plant plant,
       boolean hasBadNodes) {
-    RunSettings settings = RunSettings.draw(new Dice(new SplittableRandom(~seed)), hasBadNodes);
-    boolean deletes = hasArchive && seed % 2 == 0;
-    Setup setup = settings.setup(seed).archive(hasArchive).trace(trace);
-    Simulation simulation =
-        (deletes ? setup.archive(bucket -> bucket.graceNanos = seconds(600)) : setup)
-            .startUnformed();
-    simulation.trace.add("", () -> "seed " + seed + ": " + settings);
-    simulation.isolation = Isolation.STORED;
-    var nemesis = new Nemesis(simulation, settings);
-    Optional<BucketFaults> bucket =
-        hasArchive ? Optional.of(new BucketFaults(simulation)) : Optional.empty();
-    var workload = new TransactionWorkload(simulation.awaitReady(), plant);
-    simulation.runFor(millis(500));
-    Optional<MistakenDeletions> deletions =
-        deletes ? Optional.of(new MistakenDeletions(simulation)) : Optional.empty();
-    nemesis.start();
-    simulation.runFor(settings.chaosNanos());
-    simulation.await("the last fault to be complete", () -> !nemesis.isBusy());
-    nemesis.stop();
-    bucket.ifPresent(BucketFaults::stop);
-    deletions.ifPresent(MistakenDeletions::stop);
-    simulation.network().heal();
-    simulation.nodes().forEach(nemesis::heal);
-    simulation.runFor(seconds(1));
-    if (!nemesis.rollbacks.majorityMayBeLost()
-        && deletions.stream().allMatch(each -> each.undoIn(simulation))) {
-      workload.finish();
-    }
-    return SeededRun.Summary.of(simulation, nemesis.inflicted(), Liveness.Tally.NONE, false);
+    return WorkloadRun.run(
+        seed,
+        trace,
+        hasArchive,
+        hasBadNodes,
+        simulation -> new TransactionWorkload(simulation, plant)::finish);
   }
 }

@@ -128,6 +128,21 @@ public enum Invariant {
    */
   STEPS_COMMIT_ONCE,
 
+  /**
+   * Each saved job is accepted, or has a dead letter, or is deleted by retention. The dead and the
+   * expired are counted.
+   */
+  EVERY_JOB_ENDS,
+
+  /** Once an acceptance is answered, the group is never given that job again. */
+  ACCEPTED_STAYS_ACCEPTED,
+
+  /** Even for a job that kills each worker that takes it. */
+  DELIVERIES_ARE_BOUNDED,
+
+  /** A slow disk, a hand-off or a spare fails no token's acknowledgment, and uses no delivery. */
+  HAND_OFF_COSTS_NO_JOB,
+
   /** A cluster with nothing to do sends only heartbeats. */
   QUIET;
 

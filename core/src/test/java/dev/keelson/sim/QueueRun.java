@@ -1,0 +1,60 @@
+package dev.keelson.sim;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+
+import dev.keelson.sim.checks.Liveness;
+import dev.keelson.sim.queues.QueueWorkload;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A random run whose clients are a queue's workers. Every fourth seed has only slow disks, one at a
+ * time, with the hand-offs and spares that follow. Those must cost a worker nothing.
+ */
+final class QueueRun {
+  private QueueRun() {}
+
+  /** Throws if an invariant breaks. */
+  static SeededRun.Summary run(
+      long seed,
+      @Nullable Consumer<String> trace,
+      boolean hasArchive,
+      boolean hasBadNodes,
+      QueueWorkload.Plant plant) {
+    if (seed % 4 == 0) {
+      return withSlowDisks(seed, trace, hasArchive, plant);
+    }
+    return WorkloadRun.run(
+        seed,
+        trace,
+        hasArchive,
+        hasBadNodes,
+        simulation -> new QueueWorkload(simulation, plant, false)::finish);
+  }
+
+  private static SeededRun.Summary withSlowDisks(
+      long seed, @Nullable Consumer<String> trace, boolean hasArchive, QueueWorkload.Plant plant) {
+    var dice = new Dice(new SplittableRandom(~seed));
+    Simulation simulation =
+        Simulation.setup(dice.between(3, 6)).seed(seed).archive(hasArchive).trace(trace).start();
+    var workload = new QueueWorkload(simulation, plant, true);
+    int faults = dice.between(1, 3);
+    for (int i = 0; i < faults; i++) {
+      simulation.runFor(seconds(2));
+      SimNode node = dice.pick(simulation.nodes());
+      if (dice.chance(0.5)) {
+        node.disk().freeze();
+      } else {
+        node.disk().setSyncNanos(dice.scaled(millis(50), seconds(2)));
+      }
+      simulation.runFor(dice.scaled(millis(500), seconds(20)));
+      node.disk().setSyncNanos(millis(1));
+      node.disk().thaw();
+      simulation.runFor(dice.scaled(seconds(3), seconds(25)));
+    }
+    workload.finish();
+    return SeededRun.Summary.of(simulation, faults, Liveness.Tally.NONE, false);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.keelson.sim;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.sim.queues.QueueWorkload.Plant;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Execution(ExecutionMode.CONCURRENT)
+@Tag("long")
+class QueueRunTest {
+  static LongStream firstSeeds() {
+    return LongStream.rangeClosed(1, 12);
+  }
+
+  @ParameterizedTest
+  @MethodSource("firstSeeds")
+  void seedPasses(long seed) {
+    assertThatCode(() -> QueueRun.run(seed, null, seed % 3 == 0, false, Plant.NONE))
+        .as("bin/simulate --queues%s --seed %d", seed % 3 == 0 ? " --archive" : "", seed)
+        .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LOSES_A_JOB, EVERY_JOB_ENDS, 1",
+    "LOSES_A_LETTER, EVERY_JOB_ENDS, 1",
+    "FORGETS_AN_ACCEPTANCE, ACCEPTED_STAYS_ACCEPTED, 1",
+    "COUNTS_NO_DEATH, DELIVERIES_ARE_BOUNDED, 1",
+    "FAILS_IN_A_HAND_OFF, HAND_OFF_COSTS_NO_JOB, 0"
+  })
+  void theChecksFindAPlantedFault(Plant plant, String invariant, int kindOfRun) {
+    assertThatThrownBy(
+            () ->
+                firstSeeds()
+                    .forEach(n -> QueueRun.run(4 * n + kindOfRun, null, false, false, plant)))
+        .hasMessageContaining(invariant);
+  }
+}
