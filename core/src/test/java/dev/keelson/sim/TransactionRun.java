@@ -1,16 +1,6 @@
 package dev.keelson.sim;
 
-import static dev.keelson.loop.Nanos.millis;
-import static dev.keelson.loop.Nanos.seconds;
-
-import dev.keelson.partition.PartitionReader.Isolation;
-import dev.keelson.sim.checks.Liveness;
-import dev.keelson.sim.faults.BucketFaults;
-import dev.keelson.sim.faults.MistakenDeletions;
-import dev.keelson.sim.faults.Nemesis;
 import dev.keelson.sim.transactions.TransactionWorkload;
-import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -73,6 +73,7 @@ final class JobPicker {
     if (offer.count == 0) {
       return isReading ? null : new QueueReply.Waiting(waiting);
     }
+    offer.endBatch();
     var jobs =
         new Taken.Jobs(
             reader.partitionId(), offer.batches, offer.locked, rules.settings().lockMillis());
@@ -112,7 +113,11 @@ final class JobPicker {
     private final Lock lock;
     private final List<ByteBuffer> batches = new ArrayList<>();
     private final List<Taken.Locked> locked = new ArrayList<>();
-    private long batchEndOffset;
+
+    /** The batch of the latest jobs, which is not yet among the batches, and its first job. */
+    private @Nullable JobBatch lastBatch;
+
+    private long firstInBatch;
     private long endOffset;
     private long bytes;
     private long count;
@@ -130,17 +135,24 @@ final class JobPicker {
       return count >= maxJobs;
     }
 
+    void endBatch() {
+      if (lastBatch != null) {
+        batches.add(lastBatch.between(firstInBatch, endOffset));
+      }
+    }
+
     /** Locks the run's first jobs, which are in this batch. False if none fits. */
     boolean add(Run run, JobBatch batch) {
       maxJobs = Math.min(maxJobs, rules.mostJobsBeside(run, request.maxJobs()));
-      boolean isNewBatch = batch.endOffset != batchEndOffset;
+      boolean isNewBatch = lastBatch == null || batch.endOffset != lastBatch.endOffset;
       if (isFull()
           || (isNewBatch && count > 0 && bytes + batch.bytes.remaining() > request.maxBytes())) {
         return false;
       }
       if (isNewBatch) {
-        batches.add(batch.bytes.duplicate());
-        batchEndOffset = batch.endOffset;
+        endBatch();
+        lastBatch = batch;
+        firstInBatch = run.first();
         bytes += batch.bytes.remaining();
       }
       boolean fills = request.fillsBatch() && maxJobs == request.maxJobs() && run.deliveries() == 0;

@@ -80,7 +80,12 @@ final class QueueShard {
     led.values().removeIf(LedPartition::tick);
     if (++ticks % TICKS_PER_COUNT == 0 || led.isEmpty()) {
       var all = new ArrayList<QueueCounts>();
-      led.values().forEach(partition -> partition.addCounts(all));
+      led.forEach(
+          (partitionId, partition) -> {
+            if (!cluster.metadata().isHidden(partitionId)) {
+              partition.addCounts(all);
+            }
+          });
       counts = all;
     }
     tickLater();

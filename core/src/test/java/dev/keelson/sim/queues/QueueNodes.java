@@ -57,7 +57,8 @@ public final class QueueNodes {
           processes.remove(node.previousProcessId());
           processes.put(
               node.processId(),
-              new QueueHost(node.loop(), core::rpcOf, core.partitions(), core.cluster(), roomBytes));
+              new QueueHost(
+                  node.loop(), core::rpcOf, core.partitions(), core.cluster(), roomBytes));
         });
   }
 
@@ -137,7 +138,8 @@ public final class QueueNodes {
           node + " to hear of " + setting,
           () ->
               !node.isRunning()
-                  || text.equals(QueueSettings.givenFor(node.metadata(), group).get(setting.key())));
+                  || text.equals(
+                      QueueSettings.givenFor(node.metadata(), group).get(setting.key())));
     }
   }
 
