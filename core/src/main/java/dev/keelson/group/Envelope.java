@@ -22,6 +22,7 @@ import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -264,6 +265,10 @@ record Envelope(
   /** Whether this is a heartbeat that asks the coordinator to remember nothing. */
   boolean isPlainHeartbeat() {
     return request instanceof HeartbeatRequestData
+        || (request instanceof ShareGroupHeartbeatRequestData share
+            && share.memberEpoch() > 0
+            && share.subscribedTopicNames() == null
+            && share.rackId() == null)
         || (request instanceof ConsumerGroupHeartbeatRequestData beat
             && beat.memberEpoch() > 0
             && beat.rebalanceTimeoutMs() < 0

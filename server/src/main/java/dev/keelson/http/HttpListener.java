@@ -11,6 +11,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.http.accounts.FleetRoutes;
 import dev.keelson.http.accounts.UserRoutes;
 import dev.keelson.http.groups.GroupRoutes;
+import dev.keelson.http.groups.GroupTurns;
 import dev.keelson.http.merges.MergeRoutes;
 import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
@@ -19,6 +20,8 @@ import dev.keelson.http.network.HttpConnection;
 import dev.keelson.http.network.HttpWorkers;
 import dev.keelson.http.network.Route;
 import dev.keelson.http.network.Router;
+import dev.keelson.http.queues.JobRoutes;
+import dev.keelson.http.queues.QueueRoutes;
 import dev.keelson.http.restore.RestoreRoutes;
 import dev.keelson.http.routes.AuditRoutes;
 import dev.keelson.http.routes.CommandSubmitter;
@@ -44,6 +47,7 @@ import dev.keelson.loop.WaitingLine;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.Poller;
 import dev.keelson.socket.ShardSeats;
@@ -80,6 +84,7 @@ public final class HttpListener {
       Cluster cluster,
       Restores restores,
       Groups groups,
+      QueueDirectory queues,
       Coordinator transactions,
       FrontDoor door,
       @Nullable Accounts accounts,
@@ -150,6 +155,8 @@ public final class HttpListener {
     routes.addAll(
         new GroupRoutes(loop, cluster, node.partitions(), node.groups(), collector, scanner)
             .routes());
+    routes.addAll(new JobRoutes(node.queues(), topics, pages).routes());
+    routes.addAll(new QueueRoutes(node.queues(), node.groups(), new GroupTurns(loop)).routes());
     routes.addAll(new NodeRoutes(cluster, new CommandSubmitter(cluster), collector).routes());
     routes.addAll(new AuditRoutes(cluster.audit()).routes());
     routes.addAll(new FoundingRoutes(node.peers(), node.restores()).routes());

@@ -21,6 +21,7 @@ import dev.keelson.kafka.configs.ListConfigResourcesApi;
 import dev.keelson.kafka.fetch.FetchApi;
 import dev.keelson.kafka.fetch.ListOffsetsApi;
 import dev.keelson.kafka.fetch.OffsetForLeaderEpochApi;
+import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.ApiRegistry;
 import dev.keelson.kafka.network.ApiVersionsApi;
@@ -45,12 +46,16 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.security.AccountWorker;
 import dev.keelson.kafka.security.AlterClientQuotasApi;
 import dev.keelson.kafka.security.DescribeClientQuotasApi;
+import dev.keelson.kafka.share.ShareAcknowledgeApi;
+import dev.keelson.kafka.share.ShareFetchApi;
+import dev.keelson.kafka.share.ShareSessions;
 import dev.keelson.kafka.transactions.TransactionApis;
 import dev.keelson.kafka.transactions.TransactionRelay;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Partitions;
+import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.CloseLog;
 import dev.keelson.socket.Poller;
@@ -77,6 +82,7 @@ public final class KafkaListener implements ApiRegistry {
   private final ProduceApi produce;
   private final InitProducerIdApi producerIds;
   private final UpdateFeaturesApi features;
+  private final MemoryAccount.Share sessionRoom;
   private boolean wasReady;
 
   /**
@@ -124,14 +130,10 @@ public final class KafkaListener implements ApiRegistry {
     var producers = new ProducerConnections();
     producerIds = new InitProducerIdApi(loop, partitions, producers);
     register(producerIds);
+    sessionRoom = account.lastingShare(limitBytes + limitBytes / 4);
     register(
         new FetchApi(
-            loop,
-            partitions,
-            routing,
-            metadataWaiters,
-            connections.responseBudget(),
-            account.lastingShare(limitBytes + limitBytes / 4)));
+            loop, partitions, routing, metadataWaiters, connections.responseBudget(), sessionRoom));
     register(new ListOffsetsApi(loop, routing, validator));
     register(new OffsetForLeaderEpochApi(routing));
     register(new DeleteRecordsApi(cluster, routing));
@@ -182,6 +184,21 @@ public final class KafkaListener implements ApiRegistry {
         metadataWaiters,
         producerIds,
         matcher);
+  }
+
+  /** Offers share groups to clients. */
+  public void serveQueues(Groups groups, QueueDirectory directory) {
+    GroupApis.registerForQueues(this, groups, directory, metadataWaiters);
+    var sessions =
+        new ShareSessions(
+            directory,
+            partitions,
+            routing,
+            metadataWaiters,
+            connections.responseBudget(),
+            sessionRoom);
+    register(new ShareFetchApi(sessions));
+    register(new ShareAcknowledgeApi(sessions));
   }
 
   @Override

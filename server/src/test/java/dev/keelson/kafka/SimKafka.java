@@ -11,6 +11,8 @@ import dev.keelson.kafka.security.AccountWorker;
 import dev.keelson.kafka.security.SaslAuthorizer;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
+import dev.keelson.queue.directory.QueueDirectory;
+import dev.keelson.queue.host.QueueHost;
 import dev.keelson.security.SimSignIn;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -51,7 +53,7 @@ public final class SimKafka {
         List.of());
   }
 
-  /** Adds the calls for groups and transactions to a listener that runs on {@code loop}. */
+  /** Adds the calls for groups, queues and transactions to a listener that runs on {@code loop}. */
   public static void serveGroups(KafkaListener listener, SimNode node, Loop loop, Groups groups) {
     Core core = node.core();
     var transactions =
@@ -65,6 +67,9 @@ public final class SimKafka {
         listener.metadataWaiters(),
         listener.routing());
     listener.serveTransactions(loop, transactions, groups, Runnable::run);
+    var host = new QueueHost(loop, core::rpcOf, core.partitions(), core.cluster(), 16 << 20);
+    var door = new FrontDoor(loop, core.partitions(), core.cluster(), Runnable::run, Runnable::run);
+    listener.serveQueues(groups, new QueueDirectory(loop, core.cluster(), door, groups, host));
   }
 
   /** Sends one request about users or rules, as a client that may do anything. */

@@ -7,7 +7,6 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Requester;
 import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
-import dev.keelson.group.state.Caller;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
@@ -144,7 +143,6 @@ record CoordinatorRelay(Groups groups, Cluster cluster) {
       Consumer<R> done) {
     GroupReply<R> reply = GroupReply.to(done, failure);
     if (call.may(operation, ResourceType.GROUP, group)) {
-      var caller = new Caller(call.clientId(), "/" + call.client().host(), call.client().user());
       var rights = new ArrayList<Call.Right>();
       rights.add(new Call.Right(operation, ResourceType.GROUP, group));
       topicsChangedBy(request)
@@ -154,7 +152,7 @@ record CoordinatorRelay(Groups groups, Cluster cluster) {
       if (!wouldBeRetried(call, request)) {
         requester = requester.sentSince(requester.arrivedNanos());
       }
-      groups.call(group, caller, requester, request, version, reply);
+      groups.call(group, call.caller(), requester, request, version, reply);
     } else {
       reply.refuse(Errors.GROUP_AUTHORIZATION_FAILED);
     }
