@@ -73,6 +73,7 @@ public final class PartitionState implements LogPosition {
 
   /** Gives back the memory that only a busy partition needs, if this one has become idle. */
   public void shrinkIfIdle(long nowMillis) {
+    queueSection.forgetOldRequests(nowMillis);
     if (nowMillis - batches.committedAtMillis() > IDLE_MILLIS) {
       batches.shrink();
     }

@@ -5,17 +5,19 @@ import dev.keelson.partition.window.WindowChange;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The windows of the groups that use a partition as a queue. */
 public final class QueueSection implements Section {
   private static final int WINDOWS = 35;
 
-  /** A retry comes within a second or so. One that is no longer recognized is told "unknown". */
-  private static final int MAX_REQUESTS = 4_096;
+  /** A request that is retried after it has been forgotten is told "unknown". */
+  private static final int REQUESTS_PER_GENERATION = 4_096;
+
+  private static final long GENERATION_MILLIS = 15_000;
 
   /** Null until the partition has had a queue. */
   private @Nullable Queues queues;
@@ -27,21 +29,24 @@ public final class QueueSection implements Section {
     final ArrayDeque<WindowChange> uncommitted = new ArrayDeque<>();
     long changes;
 
-    /** A ring of the latest committed requests, which grows until it has its full size. */
-    long[] requests = new long[8];
-
-    long requestCount;
+    // The latest committed requests, in two generations. So their memory follows the load.
+    LongArrayList requests = new LongArrayList();
+    LongArrayList olderRequests = new LongArrayList();
+    long agedAtMillis;
 
     void commitNext() {
       WindowChange change = uncommitted.removeFirst();
       change.applyTo(windows);
       changes++;
-      for (long request : change.requests()) {
-        if (requestCount == requests.length && requests.length < MAX_REQUESTS) {
-          requests = Arrays.copyOf(requests, 2 * requests.length);
-        }
-        requests[(int) (requestCount++ % requests.length)] = request;
+      requests.addAll(change.requests());
+      if (requests.size() >= REQUESTS_PER_GENERATION) {
+        age();
       }
+    }
+
+    void age() {
+      olderRequests = requests;
+      requests = new LongArrayList();
     }
 
     void write(Encoder out) {
@@ -81,7 +86,8 @@ public final class QueueSection implements Section {
   /** See {@link dev.keelson.partition.window.QueueLog#hasCarriedOut}. */
   public boolean hasCarriedOut(long request) {
     return queues != null
-        && (Arrays.stream(queues.requests).limit(queues.requestCount).anyMatch(id -> id == request)
+        && (queues.requests.containsLong(request)
+            || queues.olderRequests.containsLong(request)
             || queues.uncommitted.stream().anyMatch(each -> each.requests().contains(request)));
   }
 
@@ -92,6 +98,13 @@ public final class QueueSection implements Section {
     }
     Queues own = queues();
     return new Change(() -> own.uncommitted.addLast(change), own::commitNext);
+  }
+
+  void forgetOldRequests(long nowMillis) {
+    if (queues != null && nowMillis - queues.agedAtMillis > GENERATION_MILLIS) {
+      queues.agedAtMillis = nowMillis;
+      queues.age();
+    }
   }
 
   void cutAt(long offset) {

@@ -21,8 +21,8 @@ public interface QueueLog {
   Map<String, QueueWindow> copyWindows();
 
   /**
-   * Whether the log, committed or not, has a change that names this request. Only the latest few
-   * thousand are remembered, and none from before a snapshot.
+   * Whether the log, committed or not, has a change that names this request. Only the last few
+   * thousand of the last 15 seconds are sure to be remembered, and none from before a snapshot.
    */
   boolean hasCarriedOut(long request);
 

@@ -7,14 +7,12 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.Records;
-import org.apache.kafka.common.utils.internals.Crc32C;
 import org.jspecify.annotations.Nullable;
 
 /** A record batch, and which of its offsets are jobs. */
 final class JobBatch {
   private static final long[] NONE = {};
-  private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+  private static final int MIN_UNPACKED_BYTES = 4 << 10;
   private static final int MIN_CUT_BYTES = 1 << 10;
 
   final ByteBuffer bytes;
@@ -24,8 +22,7 @@ final class JobBatch {
   /** Null if every offset is one. A marker has none, and compaction leaves holes. */
   private final long @Nullable [] jobs;
 
-  /** Where each record begins, and at last the batch's end. Null until a part has been cut out. */
-  private int @Nullable [] positions;
+  private @Nullable BatchCutter cutter;
 
   /** The bytes must stay as they are. */
   JobBatch(ByteBuffer bytes) {
@@ -55,45 +52,23 @@ final class JobBatch {
   }
 
   /**
-   * A batch that has the jobs from one offset to below the other. If they are a small part of this
-   * one, and it is not compressed, the others are left out, as compaction would leave them out.
+   * A batch that has the jobs from one offset to below the other. A small part of a large batch is
+   * cut out, or else each worker would be sent all of it.
    */
   ByteBuffer between(long from, long to) {
-    boolean isSmallPart = jobs == null && 2 * (to - from) <= endOffset - firstOffset;
-    if (!isSmallPart
-        || bytes.remaining() < MIN_CUT_BYTES
-        || RecordBatches.view(bytes).isCompressed()) {
+    boolean isCompressed = RecordBatches.view(bytes).isCompressed();
+    if (jobs != null
+        || (isCompressed ? 8 : 2) * (to - from) > endOffset - firstOffset
+        || bytes.remaining() < (isCompressed ? MIN_UNPACKED_BYTES : MIN_CUT_BYTES)) {
       return bytes.duplicate();
     }
-    int[] at = positions == null ? findPositions() : positions;
-    positions = at;
-    if (at.length == 0) {
-      return bytes.duplicate();
-    }
-    int start = at[(int) (from - firstOffset)];
-    int length = at[(int) (to - firstOffset)] - start;
-    ByteBuffer part = ByteBuffer.allocate(HEADER_BYTES + length);
-    part.put(0, bytes, bytes.position(), HEADER_BYTES);
-    part.put(HEADER_BYTES, bytes, bytes.position() + start, length);
-    part.putInt(Records.SIZE_OFFSET, part.limit() - Records.LOG_OVERHEAD);
-    part.putInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET, (int) (to - from));
-    int checkedFrom = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
-    long checksum = Crc32C.compute(part, checkedFrom, part.limit() - checkedFrom);
-    return part.putInt(DefaultRecordBatch.CRC_OFFSET, (int) checksum);
+    cutter = cutter == null ? BatchCutter.of(bytes) : cutter;
+    return cutter.cut((int) (from - firstOffset), (int) (to - firstOffset));
   }
 
-  /** Empty if the batch cannot be read. */
-  private int[] findPositions() {
-    int[] found = new int[(int) (endOffset - firstOffset) + 1];
-    found[0] = HEADER_BYTES;
-    try (RecordReader records = RecordReader.ofStored(bytes)) {
-      for (int i = 1; records.next(); i++) {
-        found[i] = found[i - 1] + records.recordBytes();
-      }
-      return found;
-    } catch (IOException _) {
-      return new int[0];
-    }
+  /** The heap that it takes besides its bytes. */
+  long extraBytes() {
+    return cutter == null ? 0 : cutter.sizeBytes();
   }
 
   /** The first job at this offset or later, or else the batch's end. */

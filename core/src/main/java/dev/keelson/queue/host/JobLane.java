@@ -97,9 +97,10 @@ final class JobLane {
   }
 
   private void sendWatch() {
+    long waitNanos = refusal == null ? WATCH_NANOS : 0; // A refusal must not outlast its cause.
     calls.call(
         partitionId,
-        _ -> new QueueRequest.Watch(group, WATCH_NANOS),
+        _ -> new QueueRequest.Watch(group, waitNanos),
         WATCH_NANOS + TIMEOUT_NANOS,
         PATIENCE_NANOS,
         reply -> {

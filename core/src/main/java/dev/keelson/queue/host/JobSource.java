@@ -88,7 +88,8 @@ final class JobSource {
     return isReading;
   }
 
+  /** Only the first batch is being cut. */
   long sizeBytes() {
-    return sizeBytes;
+    return sizeBytes + (batches.isEmpty() ? 0 : batches.getFirst().extraBytes());
   }
 }

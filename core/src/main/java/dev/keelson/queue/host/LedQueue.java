@@ -122,7 +122,7 @@ final class LedQueue {
   }
 
   boolean isUnused() {
-    return !exists() && inbox.isEmpty() && watchers.isEmpty();
+    return !exists() && inbox.isEmpty() && watchers.isEmpty() && editor.isSettled();
   }
 
   /** Takes a {@link LockJobs} or a {@link Change}. */
@@ -305,6 +305,7 @@ final class LedQueue {
       deadLetters.review();
     }
     if (!inbox.isEmpty()
+        || editor.isInDoubt()
         || picker.sizeBytes() > 0
         || (window != null
             && (window.unfinished() > 0 || window.startOffset() < leadership.startOffset()))) {

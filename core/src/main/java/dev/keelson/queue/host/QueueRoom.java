@@ -15,10 +15,10 @@ final class QueueRoom {
   /** This bounds a partition's snapshot. */
   static final int MAX_QUEUES_OF_PARTITION = 100;
 
-  private static final int QUEUE_BYTES = 16 << 10;
+  private static final int QUEUE_BYTES = 20 << 10;
 
   /** As if each were a run of its own, which workers can bring about. */
-  private static final int JOB_BYTES = 256;
+  private static final int JOB_BYTES = 512;
 
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();

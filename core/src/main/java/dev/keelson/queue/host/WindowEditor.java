@@ -23,6 +23,9 @@ final class WindowEditor {
   private @Nullable QueueWindow window;
   private long appends;
 
+  /** Whether the wait for the last change was given up. Only a later commit settles that. */
+  private boolean isInDoubt;
+
   /** Those who wait for the last change, or null if that has had its answer. */
   private @Nullable List<Consumer<Boolean>> onLastCommit;
 
@@ -83,18 +86,32 @@ final class WindowEditor {
         .append(
             change,
             isSaved -> {
-              onLastCommit = count == appends ? null : onLastCommit;
+              if (count == appends) {
+                onLastCommit = null;
+                isInDoubt = !isSaved;
+              }
               waiting.forEach(each -> each.accept(isSaved));
             });
   }
 
   boolean hasChange() {
-    return !edits.isEmpty() || !requests.isEmpty();
+    return !edits.isEmpty() || !requests.isEmpty() || isInDoubt();
+  }
+
+  /** Whether all that was appended has committed. */
+  boolean isSettled() {
+    return !isInDoubt && onLastCommit == null;
+  }
+
+  boolean isInDoubt() {
+    return isInDoubt && onLastCommit == null;
   }
 
   /** As {@link #append}, for answers that needed no edit. */
   void confirm(Consumer<Boolean> done) {
-    if (onLastCommit == null) {
+    if (isInDoubt()) {
+      done.accept(false);
+    } else if (onLastCommit == null) {
       leadership.readIndex(done);
     } else {
       onLastCommit.add(

@@ -15,11 +15,13 @@ import static dev.keelson.queue.host.QueueRig.JOBS;
 import static dev.keelson.queue.host.QueueRig.numbered;
 import static dev.keelson.queue.host.QueueRig.refused;
 import static dev.keelson.queue.host.QueueRig.texts;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.Partitions;
 import dev.keelson.partition.window.Holder;
 import dev.keelson.queue.Acknowledgment;
 import dev.keelson.queue.QueueCounts;
@@ -33,8 +35,13 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.queues.QueueNodes;
 import dev.keelson.sim.queues.QueueNodes.Job;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 /** Taking and acknowledging jobs, with no fault. */
@@ -213,6 +220,28 @@ class QueuesTest {
   }
 
   @Test
+  void aSmallTakeIsCutFromACompressedBatchToo() {
+    SimpleRecord[] records =
+        Stream.of(numbered(5_000))
+            .map(text -> new SimpleRecord(text.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    ByteBuffer batch = MemoryRecords.withRecords(Compression.gzip().build(), records).buffer();
+    rig.via.request(
+        (core, reply) ->
+            core.partitions()
+                .publish(rig.partition(), Partitions.NO_PRODUCER, batch, reply::accept),
+        new Object(),
+        _ -> {});
+    rig.takeOne();
+    Holder token = rig.newToken();
+
+    Taken few = rig.ask(rig.request(token, 2, 0));
+
+    assertThat(texts(QueueNodes.jobsIn(few, token))).containsExactly("job 1", "job 2");
+    assertThat(few.jobs().getFirst().batches().getFirst().remaining()).isLessThan(200);
+  }
+
+  @Test
   void aGroupBeginsWhereItIsOpened() {
     rig.publish("old");
     rig.cluster.runFor(seconds(5));
@@ -258,7 +287,7 @@ class QueuesTest {
 
   @Test
   void aFullRoomTurnsAwayOnlyNewQueues() {
-    rig = new QueueRig(Simulation.ofNodes(3).withStream(JOBS), 30 << 10).open(Queues.EARLIEST);
+    rig = new QueueRig(Simulation.ofNodes(3).withStream(JOBS), 35 << 10).open(Queues.EARLIEST);
     assertThat(rig.open("second", rig.partition(), Queues.EARLIEST)).isEqualTo(DONE);
     rig.publish(numbered(100));
 
