@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 
 /**
  * Bounds the write-ahead log, and so the time that a start takes. A checkpoint collects snapshots,
- * applies retention, records the store at one position, syncs the segments that this refers to, and
- * only then lets log files and dropped segments go.
+ * applies retention, records the store at one position, flushes what the snapshots cover, syncs the
+ * segments that it refers to, and only then lets log files and dropped segments go.
  *
  * <p>It belongs to the control loop, and each shard does its part in a {@link ShardCheckpoint}.
  */
@@ -29,7 +29,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   private static final long MAX_IDLE_NANOS = Nanos.seconds(3_600);
 
   /**
-   * Segments are written back at this multiple of the write-ahead log's rate: just fast enough for
+   * Segments are written back at this multiple of the rate at which they grow: just fast enough for
    * a checkpoint to end before the next is due. A volume with a cap on throughput must carry this
    * pace and the log together, or the log's syncs wait.
    */
@@ -45,8 +45,8 @@ public final class Checkpointer implements SegmentSyncer.Pace {
 
   /**
    * A checkpoint costs its drafts and a sync for each segment that has grown. The next waits until
-   * the log has grown by this multiple of that cost, up to a limit that bounds the time a start
-   * takes.
+   * the log has grown by this multiple of that cost, and for half a flush interval, up to a limit
+   * that bounds the time a start takes.
    */
   private static final int DISTANCE_PER_COST = 16;
 
@@ -71,6 +71,18 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   private record Pending(
       long position, WalFrame.Place replayFrom, List<Segment> discarded, List<Runnable> waiters) {}
 
+  /** Whoever moves entries to segments, as {@link #beginIfDue} needs it. */
+  public interface Flusher {
+    /** Flushes the entries that the logs' images have and their snapshots cover, and no others. */
+    void flushCaptured(Runnable done);
+
+    /** Flushes and the release of memory may go on. */
+    void resume();
+
+    /** A checkpoint has ended, and the next may be due. */
+    void flushIfNeeded();
+  }
+
   private final Loop loop;
   private final StoreSettings settings;
   private final DiskWorkers workers;
@@ -91,6 +103,9 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   private volatile long earlierCutNanos;
 
   private volatile long committedPosition;
+
+  /** What has lately been left of an entry's bytes in its segment. */
+  private volatile double packedShare = 1;
 
   /** About the size of both drafts of a whole checkpoint. */
   private volatile long wholeBytes;
@@ -201,7 +216,14 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   /** Records what a flush has written, for the next checkpoint to sync. */
-  public void written(List<Segment.Growth> growths) {
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the control loop writes it.
+  public void written(List<Segment.Growth> growths, long entryBytes) {
+    if (entryBytes > 0) {
+      long fileBytes =
+          growths.stream().mapToLong(each -> each.segment().bytes() - each.fromBytes()).sum();
+      double weight = entryBytes / (double) (entryBytes + settings.checkpointBytes() / 4);
+      packedShare += weight * (Math.min(1, fileBytes / (double) entryBytes) - packedShare);
+    }
     syncer.written(growths);
   }
 
@@ -211,30 +233,41 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   /**
-   * The pace for syncing segments: a little above the rate at which the write-ahead log has grown
-   * since the last checkpoint but one. It rises while a checkpoint keeps the next one waiting.
+   * The pace for syncing segments: a little above the rate at which they have grown since the last
+   * checkpoint but one. It rises while a checkpoint keeps the next one waiting.
    */
   @Override
   public long bytesPerSecond() {
     double lateness = running ? Math.max(1, (wal.end() - cutPosition) / (double) distanceBytes) : 1;
-    long pace = (long) (TIMES_LOG_RATE * lateness * logBytesPerSecond());
+    long pace = (long) (TIMES_LOG_RATE * lateness * segmentBytesPerSecond());
     return isFallingBehind() ? Long.MAX_VALUE : Math.max(SLOWEST_BYTES_PER_SECOND, pace);
   }
 
-  private double logBytesPerSecond() {
-    return (wal.end() - earlierCutPosition) / Math.max(1, (loop.nanos() - earlierCutNanos) / 1e9);
+  private double segmentBytesPerSecond() {
+    return packedShare * logBytesIn(Nanos.seconds(1));
+  }
+
+  /** What the log grows by in that time at its recent rate, or less. */
+  private double logBytesIn(long nanos) {
+    long elapsedNanos = Math.max(nanos, loop.nanos() - earlierCutNanos);
+    return (double) (wal.end() - earlierCutPosition) * (double) nanos / (double) elapsedNanos;
   }
 
   @Override
   public long pieceBytes() {
     return isSaturated()
-        ? wal.window().sentBytes()
-        : Math.max(Disk.OPERATION_BYTES, (long) (LOG_SECONDS_PER_PIECE * logBytesPerSecond()));
+        ? (long) (packedShare * (double) wal.window().sentBytes())
+        : Math.max(Disk.OPERATION_BYTES, (long) (LOG_SECONDS_PER_PIECE * segmentBytesPerSecond()));
   }
 
   @Override
   public boolean isSaturated() {
     return wal.window().isSaturated(loop.nanos());
+  }
+
+  @Override
+  public double packedShare() {
+    return packedShare;
   }
 
   @Override
@@ -248,24 +281,20 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   private boolean isFallingBehind() {
-    // The longest distances belong to rates at which a late checkpoint would soon hold appends
-    // back.
-    long lateBytes =
-        Math.min(2 * distanceBytes, MAX_DISTANCE_FACTOR / 2 * settings.checkpointBytes());
-    return (running && wal.end() - cutPosition > lateBytes)
+    return (running && wal.end() - cutPosition > 2 * distanceBytes)
         || roomBytes() < settings.memoryBytes() + settings.checkpointBytes();
   }
 
   /**
-   * Called at the end of each flush. Until {@code resume} runs, the caller must neither flush, so
+   * Called at the end of each flush. Until it may resume, the caller must neither flush unasked, so
    * that every snapshot covers its log's segments, nor release memory, which the draft is written
-   * from. If a checkpoint begins, {@code whenOver} runs once it is durable.
+   * from.
    */
-  public void beginIfDue(Runnable resume, Runnable whenOver) {
+  public void beginIfDue(Flusher flusher) {
     if (running) {
-      resume.run();
+      flusher.resume();
     } else if (isDue()) {
-      begin(resume, whenOver);
+      begin(flusher);
     } else {
       boolean checkRetention = isTimeForRetention();
       retentionCheckedNanos = checkRetention ? loop.nanos() : retentionCheckedNanos;
@@ -274,15 +303,15 @@ public final class Checkpointer implements SegmentSyncer.Pace {
               (shard, reply) -> shards.get(shard.index()).hasFilesToFree(checkRetention, reply),
               found -> {
                 if (found.contains(true)) {
-                  begin(resume, whenOver);
+                  begin(flusher);
                 } else {
-                  resume.run();
+                  flusher.resume();
                 }
               });
     }
   }
 
-  private void begin(Runnable resume, Runnable whenOver) {
+  private void begin(Flusher flusher) {
     running = true;
     loop.loops()
         .<ShardCheckpoint.Size>askShards(
@@ -298,9 +327,9 @@ public final class Checkpointer implements SegmentSyncer.Pace {
                   isWhole ? wholeBytes : CheckpointFiles.estimateBytes(notes, changedBytes);
               running = space.claimForCheckpoint(draftBytes, CheckpointFiles.NEW_FILES);
               if (running) {
-                cut(isWhole, notes, resume, whenOver);
+                cut(isWhole, notes, flusher);
               } else {
-                resume.run();
+                flusher.resume();
               }
             });
   }
@@ -330,7 +359,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   }
 
   /** Records the node's own part at one position, and collects the shards' parts as of there. */
-  private void cut(boolean isWhole, Map<String, byte[]> notes, Runnable resume, Runnable whenOver) {
+  private void cut(boolean isWhole, Map<String, byte[]> notes, Flusher flusher) {
     WalFrame.Place replayFrom = wal.durable();
     int incarnation = node.incarnation();
     node.forgetChanges();
@@ -344,11 +373,14 @@ public final class Checkpointer implements SegmentSyncer.Pace {
                 part -> {
                   parts.add(part);
                   if (parts.size() == shards.size()) {
-                    Checkpoint checkpoint = checkpointOf(incarnation, replayFrom, notes, parts);
                     List<Segment> discarded =
                         parts.stream().flatMap(each -> each.discarded().stream()).toList();
                     var pending = new Pending(cutPosition, replayFrom, discarded, served);
-                    draft(checkpoint, isWhole, pending, resume, whenOver);
+                    flusher.flushCaptured(
+                        () -> {
+                          var checkpoint = checkpointOf(incarnation, replayFrom, notes, parts);
+                          draft(checkpoint, isWhole, pending, flusher);
+                        });
                   }
                 });
     earlierCutPosition = cutPosition;
@@ -376,8 +408,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
         parts.stream().flatMap(part -> part.logs().changed().stream()).toList());
   }
 
-  private void draft(
-      Checkpoint checkpoint, boolean isWhole, Pending pending, Runnable resume, Runnable whenOver) {
+  private void draft(Checkpoint checkpoint, boolean isWhole, Pending pending, Flusher flusher) {
     workers
         .flush
         .getFirst()
@@ -387,25 +418,25 @@ public final class Checkpointer implements SegmentSyncer.Pace {
               syncer.syncAllBut(
                   pending.discarded(),
                   files.drafts(),
-                  synced -> loop.execute(() -> commit(pending, draftBytes, synced, whenOver)));
-              resume.run();
+                  synced -> loop.execute(() -> commit(pending, draftBytes, synced, flusher)));
+              flusher.resume();
             });
   }
 
-  private void commit(Pending pending, long draftBytes, int syncedSegments, Runnable whenOver) {
+  private void commit(Pending pending, long draftBytes, int syncedSegments, Flusher flusher) {
     lastSyncedSegments = syncedSegments;
     long costBytes = draftBytes + (long) syncedSegments * settings.chunkBytes() / SYNCS_PER_CHUNK;
     wal.whenDurable(
-        () -> workers.maintenance.run(files::commit, () -> finish(pending, costBytes, whenOver)));
+        () -> workers.maintenance.run(files::commit, () -> finish(pending, costBytes, flusher)));
   }
 
-  private void finish(Pending pending, long costBytes, Runnable whenOver) {
+  private void finish(Pending pending, long costBytes, Flusher flusher) {
     running = false;
     if (!files.isIntact()) {
       // These changes may have nothing to apply to, so only a whole checkpoint can free anything.
       syncer.forgetProgress();
       request(() -> release(pending));
-      whenOver.run();
+      flusher.flushIfNeeded();
       return;
     }
     isAwaited = !waiters.isEmpty();
@@ -414,7 +445,9 @@ public final class Checkpointer implements SegmentSyncer.Pace {
     syncer.forgetProgress();
     distanceBytes =
         Math.clamp(
-            DISTANCE_PER_COST * costBytes,
+            Math.max(
+                DISTANCE_PER_COST * costBytes,
+                (long) logBytesIn(settings.flushIntervalNanos() / 2)),
             settings.checkpointBytes(),
             MAX_DISTANCE_FACTOR * settings.checkpointBytes());
     longestDistanceBytes =
@@ -424,7 +457,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
             pending.replayFrom().file(),
             space.isFull() ? settings.checkpointBytes() : longestDistanceBytes * 3 / 2);
     release(pending);
-    whenOver.run();
+    flusher.flushIfNeeded();
   }
 
   private void release(Pending pending) {

@@ -37,6 +37,21 @@ public final class LogState {
       Bodies tail,
       Ages learnedAges) {
     Image withoutTail() {
+      return with(segments, Bodies.NONE);
+    }
+
+    /** The same log, once the first entries of the tail have gone to {@code segment}. */
+    Image flushedTo(Segment segment) {
+      long flushedIndex = segments.isEmpty() ? base.index() : segments.getLast().lastIndex();
+      var grown = new ArrayList<>(segments);
+      if (segment.firstIndex() <= flushedIndex) {
+        grown.removeLast();
+      }
+      grown.add(segment);
+      return with(grown, tail.skip((int) (segment.lastIndex() - flushedIndex)));
+    }
+
+    private Image with(List<Segment> segments, Bodies tail) {
       return new Image(
           id,
           generation,
@@ -46,7 +61,7 @@ public final class LogState {
           terms,
           retained,
           segments,
-          Bodies.NONE,
+          tail,
           learnedAges);
     }
   }

@@ -68,6 +68,11 @@ class SegmentSyncerTest implements SegmentSyncer.Pace {
   }
 
   @Override
+  public double packedShare() {
+    return 1;
+  }
+
+  @Override
   public long durablePosition() {
     return 0;
   }
