@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** A record batch, and which of its offsets are jobs. */
 final class JobBatch {
   private static final long[] NONE = {};
+  private static final int MIN_UNPACKED_BYTES = 4 << 10;
+  private static final int MIN_CUT_BYTES = 1 << 10;
 
   final ByteBuffer bytes;
   final long endOffset;
@@ -19,6 +21,8 @@ final class JobBatch {
 
   /** Null if every offset is one. A marker has none, and compaction leaves holes. */
   private final long @Nullable [] jobs;
+
+  private @Nullable BatchCutter cutter;
 
   /** The bytes must stay as they are. */
   JobBatch(ByteBuffer bytes) {
@@ -45,6 +49,26 @@ final class JobBatch {
     } catch (IOException _) {
       return null;
     }
+  }
+
+  /**
+   * A batch that has the jobs from one offset to below the other. A small part of a large batch is
+   * cut out, or else each worker would be sent all of it.
+   */
+  ByteBuffer between(long from, long to) {
+    boolean isCompressed = RecordBatches.view(bytes).isCompressed();
+    if (jobs != null
+        || (isCompressed ? 8 : 2) * (to - from) > endOffset - firstOffset
+        || bytes.remaining() < (isCompressed ? MIN_UNPACKED_BYTES : MIN_CUT_BYTES)) {
+      return bytes.duplicate();
+    }
+    cutter = cutter == null ? BatchCutter.of(bytes) : cutter;
+    return cutter.cut((int) (from - firstOffset), (int) (to - firstOffset));
+  }
+
+  /** The heap that it takes besides its bytes. */
+  long extraBytes() {
+    return cutter == null ? 0 : cutter.sizeBytes();
   }
 
   /** The first job at this offset or later, or else the batch's end. */
