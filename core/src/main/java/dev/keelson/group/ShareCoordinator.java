@@ -2,7 +2,6 @@ package dev.keelson.group;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.group.state.GroupRecord.GroupType;
 import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Summary;

@@ -26,7 +26,6 @@ import dev.keelson.schema.Feature;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,10 +40,10 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.ShareFetchRequestData;
 import org.apache.kafka.common.message.ShareFetchResponseData;
+import org.apache.kafka.common.message.ShareFetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
 import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ShareGroupHeartbeatResponseData;
-import org.apache.kafka.common.message.ShareFetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -82,7 +81,9 @@ class ShareApisTest implements KafkaAuthorizer {
         own.forEach(partition -> readers[partition]++);
       }
       int fewest = Math.min(members, 2);
-      assertThat(readers).doesNotContain(fewest - 1).containsOnly(members > 10 ? new int[] {2, 3} : new int[] {fewest});
+      assertThat(readers)
+          .doesNotContain(fewest - 1)
+          .containsOnly(members > 10 ? new int[] {2, 3} : new int[] {fewest});
     }
   }
 
@@ -214,7 +215,8 @@ class ShareApisTest implements KafkaAuthorizer {
 
     List<Integer> served = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
-      client.fetched(fetch("m", client.epoch++, id()).setMaxRecords(1))
+      client
+          .fetched(fetch("m", client.epoch++, id()).setMaxRecords(1))
           .forEach(partition -> served.add(partition.partitionIndex()));
     }
     assertThat(served).containsExactlyInAnyOrder(0, 1, 2);
@@ -262,7 +264,8 @@ class ShareApisTest implements KafkaAuthorizer {
     handOffFrom(old);
     assertThat(client.take()).isEmpty();
     old.disk().thaw();
-    assertThat(cluster.runUntil(() -> old.leadership(partitionId(0)) != null, seconds(120))).isTrue();
+    assertThat(cluster.runUntil(() -> old.leadership(partitionId(0)) != null, seconds(120)))
+        .isTrue();
     publish(1);
 
     assertThat(client.take()).containsExactly("0#1");
@@ -308,7 +311,8 @@ class ShareApisTest implements KafkaAuthorizer {
   void jobsCountAgainstTheQuotaOfBytesRead() {
     Client client = worker(cluster.leaderOf("jobs"));
     cluster.submit(
-        new Command.AlterQuotas(Quota.DEFAULT_USER, Map.of(Quota.CONSUMER_BYTE_RATE, 1000.0), List.of()));
+        new Command.AlterQuotas(
+            Quota.DEFAULT_USER, Map.of(Quota.CONSUMER_BYTE_RATE, 1000.0), List.of()));
     cluster.await("a message", cluster.publish("jobs", "x".repeat(20_000))::isSaved);
     cluster.runFor(seconds(1));
 
@@ -327,7 +331,10 @@ class ShareApisTest implements KafkaAuthorizer {
 
     assertThat(client.heartbeat(join("m", "jobs")).errorMessage()).contains("feature raise");
     assertThat(client.ask(fetch("m", 0, id(), 0)).toString()).contains("feature raise");
-    assertThat(client.ask(new ShareGroupDescribeRequestData().setGroupIds(List.of(GROUP))).errorCounts())
+    assertThat(
+            client
+                .ask(new ShareGroupDescribeRequestData().setGroupIds(List.of(GROUP)))
+                .errorCounts())
         .containsOnlyKeys(Errors.GROUP_ID_NOT_FOUND);
   }
 

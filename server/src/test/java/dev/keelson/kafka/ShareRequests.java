@@ -32,7 +32,9 @@ final class ShareRequests {
     var fetch = new ShareFetchRequestData().setGroupId(GROUP).setMemberId(member);
     var topic = new ShareFetchRequestData.FetchTopic().setTopicId(topicId);
     for (int partition : partitions) {
-      topic.partitions().add(new ShareFetchRequestData.FetchPartition().setPartitionIndex(partition));
+      topic
+          .partitions()
+          .add(new ShareFetchRequestData.FetchPartition().setPartitionIndex(partition));
     }
     fetch.topics().add(topic);
     return fetch.setShareSessionEpoch(epoch).setMaxWaitMs(300).setMaxRecords(10);
@@ -41,8 +43,15 @@ final class ShareRequests {
   static ShareFetchRequestData fetchAndAcknowledge(
       String member, int epoch, Uuid topicId, long first, long last, Byte... types) {
     var fetch = fetch(member, epoch, topicId, 0);
-    var batch = new ShareFetchRequestData.AcknowledgementBatch().setAcknowledgeTypes(List.of(types));
-    fetch.topics().iterator().next().partitions().iterator().next()
+    var batch =
+        new ShareFetchRequestData.AcknowledgementBatch().setAcknowledgeTypes(List.of(types));
+    fetch
+        .topics()
+        .iterator()
+        .next()
+        .partitions()
+        .iterator()
+        .next()
         .setAcknowledgementBatches(List.of(batch.setFirstOffset(first).setLastOffset(last)));
     return fetch;
   }
@@ -52,8 +61,11 @@ final class ShareRequests {
     var batch = new ShareAcknowledgeRequestData.AcknowledgementBatch();
     batch.setFirstOffset(first).setLastOffset(last).setAcknowledgeTypes(List.of(types));
     var topic = new ShareAcknowledgeRequestData.AcknowledgeTopic().setTopicId(topicId);
-    topic.partitions()
-        .add(new ShareAcknowledgeRequestData.AcknowledgePartition().setAcknowledgementBatches(List.of(batch)));
+    topic
+        .partitions()
+        .add(
+            new ShareAcknowledgeRequestData.AcknowledgePartition()
+                .setAcknowledgementBatches(List.of(batch)));
     var request = new ShareAcknowledgeRequestData().setGroupId(GROUP).setMemberId(member);
     request.topics().add(topic);
     return request.setShareSessionEpoch(epoch).setIsRenewAck(List.of(types).contains(RENEW));

@@ -25,9 +25,11 @@ class QueueGuideIT {
     keelson("group set dispatch share.record.lock.duration.ms=2000");
     List.of("load", "bad", "deliver").forEach(job -> keelson("publish jobs " + job));
     Files.writeString(folder.resolve("work"), "#!/bin/sh\ntee -a seen | grep -qv bad\n");
-    Files.setPosixFilePermissions(folder.resolve("work"), PosixFilePermissions.fromString("rwx------"));
+    Files.setPosixFilePermissions(
+        folder.resolve("work"), PosixFilePermissions.fromString("rwx------"));
     String script =
-        inGuide("(?s)```sh\n(.*?)```").getFirst()
+        inGuide("(?s)```sh\n(.*?)```")
+            .getFirst()
             .replace("localhost:8080", cluster.node(2).http().toString());
 
     Process worker = new ProcessBuilder("bash", "-c", script).directory(folder.toFile()).start();

@@ -1,6 +1,5 @@
 package dev.keelson.clients;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.clients.consumer.AcknowledgeType.ACCEPT;
@@ -9,6 +8,7 @@ import static org.apache.kafka.clients.consumer.AcknowledgeType.RELEASE;
 import static org.apache.kafka.clients.consumer.AcknowledgeType.RENEW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.Ports;
@@ -55,7 +55,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * What docs/queues.md says of Kafka's share consumer, admin client and tools. With {@code
- * -Dqueues.on=kafka} the same tests run against Kafka's own broker, from {@code bin/kafka-classpath}.
+ * -Dqueues.on=kafka} the same tests run against Kafka's own broker, from {@code
+ * bin/kafka-classpath}.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

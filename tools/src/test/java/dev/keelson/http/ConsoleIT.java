@@ -119,7 +119,9 @@ class ConsoleIT {
   void aQueueShowsItsJobsAndIsDeleted() throws IOException {
     String group = ApiClient.escape(MARKUP);
     String token =
-        API.send("POST", "/v1/streams/scans/take?group=" + group, null).at("/jobs/0/token").asText();
+        API.send("POST", "/v1/streams/scans/take?group=" + group, null)
+            .at("/jobs/0/token")
+            .asText();
     API.send("POST", "/v1/queues/" + group + "/reject?token=" + token, null);
 
     tab.open(HOME, "queues");

@@ -119,7 +119,8 @@ public enum TopicSetting {
   LOCAL_RETENTION_BYTES(LONG, -2L, atLeast(-2)),
   LOCAL_RETENTION_MS(LONG, -2L, atLeast(-2)),
 
-  // These matter only with Kafka's own tiering or a throttled rate, neither of which can be turned on.
+  // These matter only with Kafka's own tiering or a throttled rate, neither of which can be turned
+  // on.
   // So those that are off gain nothing, and there is never a reason to set them. Nothing
   // was measured. No journal entry is about this switch; the nearest is
   // journal/kafka-topic-settings.md.

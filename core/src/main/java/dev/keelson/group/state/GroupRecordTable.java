@@ -1,7 +1,5 @@
 package dev.keelson.group.state;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.group.state.GroupRecord.Kind;
 import dev.keelson.group.state.GroupRecord.Membership;
@@ -10,10 +8,12 @@ import dev.keelson.group.state.GroupRecord.Summary;
 import dev.keelson.partition.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,6 +1,5 @@
 package dev.keelson.kafka.share;
 
-import dev.keelson.queue.directory.QueueErrors;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.network.Call;
@@ -9,6 +8,7 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Partitions;
 import dev.keelson.queue.directory.QueueDirectory;
+import dev.keelson.queue.directory.QueueErrors;
 import io.netty.util.AttributeKey;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;

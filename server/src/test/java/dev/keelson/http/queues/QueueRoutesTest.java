@@ -1,6 +1,5 @@
 package dev.keelson.http.queues;
 
-import java.util.ArrayList;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
@@ -17,6 +16,7 @@ import dev.keelson.http.network.Permission;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -74,7 +74,8 @@ class QueueRoutesTest {
     assertThat(client.call("POST /v1/queues/other/accept?token=" + current, "").status())
         .isEqualTo(409);
     for (String wrong : List.of(late, "999999-0-1", "0-0-1", current.replace("-0-", "-1-"))) {
-      assertThat(finish(client, "reject", wrong).text("/type")).isEqualTo("urn:keelson:job-not-held");
+      assertThat(finish(client, "reject", wrong).text("/type"))
+          .isEqualTo("urn:keelson:job-not-held");
     }
     assertThat(finish(client, "accept", current).status()).isEqualTo(204);
     assertThat(finish(client, "release", current).status()).isEqualTo(409);
@@ -91,7 +92,9 @@ class QueueRoutesTest {
     String body = new String(Json.write(Map.of("tokens", tokens)), StandardCharsets.UTF_8);
     ReceivedResponse answer = client.call("POST " + QUEUE + "/accept", body);
     assertThat(answer.status()).isEqualTo(409);
-    assertThat(answer.json().path("failedTokens")).map(JsonNode::asText).containsExactly(tokens.get(1));
+    assertThat(answer.json().path("failedTokens"))
+        .map(JsonNode::asText)
+        .containsExactly(tokens.get(1));
     cluster.runFor(seconds(31));
     assertThat(texts(client.call(TAKE + "&limit=3", ""))).containsExactly("b#2");
   }
@@ -130,10 +133,12 @@ class QueueRoutesTest {
     cluster.runFor(seconds(10));
 
     ReceivedResponse view = client.get(QUEUE);
-    assertThat(view.json().path("jobs").toString()).contains("\"waiting\":1,\"held\":1,\"dying\":1");
+    assertThat(view.json().path("jobs").toString())
+        .contains("\"waiting\":1,\"held\":1,\"dying\":1");
     assertThat(view.json().at("/jobs/oldestAgeMillis").asLong()).isPositive();
     assertThat(view.text("/partitions/0/obstacle")).contains("dlq.jobs does not exist");
-    assertThat(client.get("/v1/status").text("/reason")).contains("dead letters of the group dispatch");
+    assertThat(client.get("/v1/status").text("/reason"))
+        .contains("dead letters of the group dispatch");
     String labels = "{group=\"dispatch\",partition=\"0\",stream=\"jobs\"}";
     assertThat(http.metric(cluster.leaderOf("jobs"), "queue_dying_jobs" + labels)).isEqualTo(1);
 
@@ -192,7 +197,8 @@ class QueueRoutesTest {
   @Test
   void aWorkerNeedsRightsOnTheGroupAndOnTheStream() {
     publish("a");
-    assertThat(allowed(p -> p instanceof Permission.OnStream).call(TAKE, "").status()).isEqualTo(403);
+    assertThat(allowed(p -> p instanceof Permission.OnStream).call(TAKE, "").status())
+        .isEqualTo(403);
     String token = tokenOf(client.call(TAKE, ""));
 
     assertThat(finish(allowed(p -> p instanceof Permission.OnGroup), "accept", token).status())
@@ -231,7 +237,10 @@ class QueueRoutesTest {
   /** Each as VALUE#DELIVERY. */
   private static List<String> texts(ReceivedResponse taken) {
     assertThat(taken.status()).as(taken.body()).isEqualTo(200);
-    return taken.json().path("jobs").valueStream()
+    return taken
+        .json()
+        .path("jobs")
+        .valueStream()
         .map(job -> job.path("value").asText() + "#" + job.path("delivery"))
         .toList();
   }
