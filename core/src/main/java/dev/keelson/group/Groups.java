@@ -1,5 +1,9 @@
 package dev.keelson.group;
 
+import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.InitializeShareGroupStateRequestData;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Hash;
@@ -267,26 +271,34 @@ public final class Groups {
       Requester requester,
       Consumer<GroupReply<R>> deletion,
       GroupReply<R> reply) {
-    Consumer<Errors> refuse =
-        error ->
-            reply.refuse(error == ShareCoordinator.HAS_QUEUES ? Errors.NON_EMPTY_GROUP : error);
-    Consumer<Errors> removed =
-        error -> {
-          if (error == Errors.NONE) {
-            deletion.accept(GroupReply.of(reply::answer, refuse));
-          } else {
-            reply.refuse(error);
-          }
-        };
-    return GroupReply.of(
-        reply::answer,
-        error -> {
-          if (error == ShareCoordinator.HAS_QUEUES && queueRemover != null) {
-            queueRemover.removeAll(group, caller, requester, removed);
-          } else {
-            refuse.accept(error);
-          }
-        });
+    return new GroupReply<>() {
+      private boolean hasRemoved;
+
+      @Override
+      public void answer(R response) {
+        reply.answer(response);
+      }
+
+      @Override
+      public void refuse(Errors error) {
+        if (error != ShareCoordinator.HAS_QUEUES) {
+          reply.refuse(error);
+        } else if (hasRemoved || queueRemover == null) {
+          reply.refuse(Errors.NON_EMPTY_GROUP); // A worker has opened a queue again.
+        } else {
+          hasRemoved = true;
+          queueRemover.removeAll(group, caller, requester, this::onRemoved);
+        }
+      }
+
+      private void onRemoved(Errors error) {
+        if (error == Errors.NONE) {
+          deletion.accept(this);
+        } else {
+          reply.refuse(error);
+        }
+      }
+    };
   }
 
   /**
@@ -402,15 +414,20 @@ public final class Groups {
       return;
     }
     boolean namesTopics =
-        request instanceof OffsetCommitRequestData
-            || request instanceof TxnOffsetCommitRequestData
-            || request instanceof OffsetFetchRequestData
-            || request instanceof OffsetDeleteRequestData
-            || (request instanceof ShareGroupHeartbeatRequestData share
-                ? share.subscribedTopicNames() != null
-                : ShareCoordinator.groupOf(request) != null)
-            || (request instanceof ConsumerGroupHeartbeatRequestData beat
-                && beat.subscribedTopicNames() != null);
+        switch (request) {
+          case OffsetCommitRequestData _,
+              TxnOffsetCommitRequestData _,
+              OffsetFetchRequestData _,
+              OffsetDeleteRequestData _,
+              InitializeShareGroupStateRequestData _,
+              DescribeShareGroupOffsetsRequestData _,
+              AlterShareGroupOffsetsRequestData _,
+              DeleteShareGroupOffsetsRequestData _ ->
+              true;
+          case ConsumerGroupHeartbeatRequestData beat -> beat.subscribedTopicNames() != null;
+          case ShareGroupHeartbeatRequestData beat -> beat.subscribedTopicNames() != null;
+          default -> false;
+        };
     boolean awaitsMembers =
         request instanceof JoinGroupRequestData || request instanceof SyncGroupRequestData;
     long metadataVersion = namesTopics ? cluster.metadata().version() : 0;

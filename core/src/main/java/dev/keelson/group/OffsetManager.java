@@ -128,6 +128,9 @@ final class OffsetManager {
       }
     } else if (request instanceof DeleteGroupsRequestData delete) {
       String group = delete.groupsNames().getFirst();
+      if (!table.summaries().containsKey(group)) {
+        return Stream.empty();
+      }
       return Stream.concat(
               table.offsetsAfter(GroupRecordKey.beforeOffsets(group)).map(Map.Entry::getValue),
               pending.allOf(group))

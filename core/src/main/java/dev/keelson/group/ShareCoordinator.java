@@ -89,7 +89,7 @@ final class ShareCoordinator {
   }
 
   /** The group that a request for share groups names. Null for any other request. */
-  static @Nullable String groupOf(ApiMessage request) {
+  private static @Nullable String groupOf(ApiMessage request) {
     return switch (request) {
       case ShareGroupHeartbeatRequestData beat -> beat.groupId();
       case ShareGroupDescribeRequestData asked -> asked.groupIds().stream().findFirst().orElse("");

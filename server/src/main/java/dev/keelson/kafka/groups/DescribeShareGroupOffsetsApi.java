@@ -1,5 +1,6 @@
 package dev.keelson.kafka.groups;
 
+import dev.keelson.kafka.network.Countdown;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
@@ -25,7 +26,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 
 /**
- * Shows share groups' starts and lag, as their partitions' leaders have them. One group at a time.
+ * Shows share groups' starts and lag, as their partitions' leaders have them.
  */
 record DescribeShareGroupOffsetsApi(QueueDirectory directory, MetadataWaiters waiters)
     implements Api<DescribeShareGroupOffsetsRequestData> {
@@ -41,22 +42,24 @@ record DescribeShareGroupOffsetsApi(QueueDirectory directory, MetadataWaiters wa
   public void handle(Call call, DescribeShareGroupOffsetsRequestData request) {
     var response = new DescribeShareGroupOffsetsResponseData();
     waiters.requireConfirmation(
-        call, () -> describeNext(call, request.groups().iterator(), response));
+        call,
+        () ->
+            Countdown.forEach(
+                call,
+                request.groups(),
+                (asked, done) -> {
+                  var result = new DescribeShareGroupOffsetsResponseGroup();
+                  response.groups().add(result.setGroupId(asked.groupId()));
+                  describe(call, asked, result, done);
+                },
+                () -> call.reply(response)));
   }
 
-  private void describeNext(
+  private void describe(
       Call call,
-      Iterator<DescribeShareGroupOffsetsRequestGroup> rest,
-      DescribeShareGroupOffsetsResponseData response) {
-    if (!rest.hasNext() || call.isAbandoned()) {
-      call.reply(response);
-      return;
-    }
-    var asked = rest.next();
-    var result = new DescribeShareGroupOffsetsResponseGroup().setGroupId(asked.groupId());
-    response.groups().add(result);
-    Runnable next =
-        () -> call.loop().schedule(0, () -> call.attempt(() -> describeNext(call, rest, response)));
+      DescribeShareGroupOffsetsRequestGroup asked,
+      DescribeShareGroupOffsetsResponseGroup result,
+      Runnable next) {
     if (!call.may(AclOperation.DESCRIBE, ResourceType.GROUP, asked.groupId())) {
       refuse(result, Errors.GROUP_AUTHORIZATION_FAILED, next);
       return;
