@@ -33,6 +33,10 @@ from outside, on real processes, except for power cuts and failed fsyncs.
 | 26 to 28 | `MqttPublishTest`, `MqttSessionTest`, `MqttRetainedAndWillsTest`, `MqttFaultsTest`, `MqttClientsIT` |
 | 29 | `TieringTest`, `BadBucketTest`, `bin/simulate --archive`, `ArchiveIT` |
 | 30 | `RestoreTest`, `bin/simulate --restores`, `RestoreIT` |
+| 31 | `EVERY_JOB_ENDS` in `bin/simulate --queues`, `DeadLettersTest`, `QueueCrossingsTest` |
+| 32 | `ACCEPTED_STAYS_ACCEPTED`, `QueueFailoverTest` |
+| 33 | `DELIVERIES_ARE_BOUNDED`, `QueuesTest`, `QueueFailoverTest` |
+| 34 | `HAND_OFF_COSTS_NO_JOB`, `QueueFailoverTest` |
 | a recovery | `RecoveryTest`, `GivenUpMajorityTest`, `LastCopyTest`, `HistoryTest`, `bin/simulate --recoveries`, `RecoverIT` |
 | one process for each id | `DuplicateIdTest` |
 
