@@ -2,7 +2,6 @@ package dev.keelson.group;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.group.state.GroupRecord.GroupType;
 import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Summary;
@@ -77,8 +76,7 @@ final class ShareCoordinator {
   }
 
   boolean has(String id) {
-    Summary summary = table.summaries().get(id);
-    return summary != null && summary.type() == GroupType.SHARE;
+    return table.shareGroups().contains(id);
   }
 
   void activate(String id) {
@@ -108,7 +106,7 @@ final class ShareCoordinator {
   boolean takes(Envelope envelope, GroupReply<ApiMessage> reply) {
     String id = groupOf(envelope.request());
     if (id == null) {
-      return keepsOut(envelope.request(), reply);
+      return !table.shareGroups().isEmpty() && keepsOut(envelope.request(), reply);
     } else if (id.isEmpty() || (table.summaries().containsKey(id) && !has(id))) {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
     } else {

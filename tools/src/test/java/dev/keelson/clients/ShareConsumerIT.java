@@ -8,6 +8,7 @@ import static org.apache.kafka.clients.consumer.AcknowledgeType.RELEASE;
 import static org.apache.kafka.clients.consumer.AcknowledgeType.RENEW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.Ports;
@@ -54,7 +55,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * What docs/queues.md says of Kafka's share consumer, admin client and tools. With {@code
- * -Dqueues.on=kafka} the same tests run against Kafka's own broker.
+ * -Dqueues.on=kafka} the same tests run against Kafka's own broker, from {@code
+ * bin/kafka-classpath}.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -225,6 +227,7 @@ class ShareConsumerIT {
 
   @Test
   void deadLettersHaveKafkasHeaders() throws Exception {
+    assumeTrue(!IS_KAFKA || hasDeadLetters(), "Kafka has dead letters from 4.4 on");
     String letters = "dlq." + name;
     create(letters, Map.of("errors.deadletterqueue.group.enable", "true"));
     set("errors.deadletterqueue.topic.name", letters);
@@ -343,6 +346,11 @@ class ShareConsumerIT {
         .contains("share.auto.offset.reset=earliest");
     assertThat(shareTool("--delete-offsets" + both)).contains("Successful");
     assertThat(shareTool("--delete" + group)).contains("was successful");
+  }
+
+  private boolean hasDeadLetters() throws Exception {
+    var shown = topics.admin.describeConfigs(List.of(resource())).all().get().get(resource());
+    return requireNonNull(shown).get("errors.deadletterqueue.topic.name") != null;
   }
 
   private String shareTool(String options) throws Exception {

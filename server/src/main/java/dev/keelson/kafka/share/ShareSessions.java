@@ -8,6 +8,7 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Partitions;
 import dev.keelson.queue.directory.QueueDirectory;
+import dev.keelson.queue.directory.QueueErrors;
 import io.netty.util.AttributeKey;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
@@ -71,7 +72,9 @@ public record ShareSessions(
     } else if (!call.may(AclOperation.READ, ResourceType.GROUP, group)) {
       refuser.refuse(Errors.GROUP_AUTHORIZATION_FAILED, null);
     } else if (head.opens()) {
-      open(call, group, member, then, refuser);
+      directory.ifOn(
+          () -> call.attempt(() -> open(call, group, member, then, refuser)),
+          error -> refuser.refuse(error, QueueErrors.explain(error)));
     } else {
       ShareSession session = slotOf(call).session;
       if (session == null || !session.isOf(group, member)) {
@@ -86,6 +89,10 @@ public record ShareSessions(
 
   private void open(
       Call call, String group, String member, Consumer<ShareSession> then, Refuser refuser) {
+    if (call.isAbandoned()) {
+      call.finishSilently(); // Nothing would ever close the session.
+      return;
+    }
     Slot slot = slotOf(call);
     slot.close();
     if (room.isFull()) {
