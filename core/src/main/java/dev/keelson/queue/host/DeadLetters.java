@@ -3,6 +3,7 @@ package dev.keelson.queue.host;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * a letter may be stored twice.
  */
 final class DeadLetters {
+  /** Letters are written without a user's rights, so the stream must have asked for them. */
+  private static final TopicSetting CONSENT = TopicSetting.ERRORS_DEADLETTERQUEUE_GROUP_ENABLE;
+
   private static final long RETRY_NANOS = Nanos.millis(500);
   private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(2);
 
@@ -181,6 +185,8 @@ final class DeadLetters {
       return "takes no publishes";
     } else if (target.settings().compacts()) {
       return "is compacted, and so would lose letters";
+    } else if (!Boolean.parseBoolean(target.settings().text(CONSENT))) {
+      return "lacks the setting " + CONSENT.key() + "=true";
     }
     return null;
   }

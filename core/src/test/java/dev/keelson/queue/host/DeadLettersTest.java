@@ -15,9 +15,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSetting;
-import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.queue.Acknowledgment;
 import dev.keelson.sim.SimNode;
+import dev.keelson.sim.queues.QueueNodes;
 import dev.keelson.sim.queues.QueueNodes.Job;
 import dev.keelson.sim.queues.QueueNodes.Letter;
 import java.util.List;
@@ -51,7 +51,7 @@ class DeadLettersTest {
   }
 
   private void makeStream(SettingEdit... edits) {
-    var settings = TopicSettings.DEFAULT.with(List.of(edits));
+    var settings = QueueNodes.FOR_LETTERS.with(List.of(edits));
     rig.cluster.withTopics(List.of(new Command.NewTopic(LETTERS, 1, 3, settings)));
   }
 
@@ -99,7 +99,7 @@ class DeadLettersTest {
     rig.cluster.awaitReady();
     var placed = List.of(List.of(lone.id()));
     rig.cluster.withTopics(
-        List.of(new Command.NewTopic(LETTERS, 1, 1, TopicSettings.DEFAULT, placed)));
+        List.of(new Command.NewTopic(LETTERS, 1, 1, QueueNodes.FOR_LETTERS, placed)));
     lone.crash();
     rig.publish("a");
 
@@ -111,6 +111,18 @@ class DeadLettersTest {
     rig.cluster.runFor(seconds(15));
     assertThat(rig.counts().dead()).isOne();
     assertThat(rig.nodes.letters(LETTERS)).isNotEmpty();
+  }
+
+  @Test
+  void aStreamMustHaveAskedForLetters() {
+    rig.cluster.withStream(LETTERS);
+    rig.publish("a");
+
+    rig.say(REJECT, rig.takeOne());
+    rig.cluster.runFor(seconds(1));
+
+    assertThat(rig.counts().obstacle()).endsWith("errors.deadletterqueue.group.enable=true");
+    assertThat(rig.nodes.letters(LETTERS)).isEmpty();
   }
 
   @Test

@@ -7,6 +7,9 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.QueueSettings;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.core.Core;
 import dev.keelson.loop.Nanos;
@@ -45,6 +48,10 @@ public final class QueueNodes {
 
   /** {@code value} is empty if it has none. The headers' names lack their prefix. */
   public record Letter(String value, Map<String, String> headers) {}
+
+  public static final TopicSettings FOR_LETTERS =
+      TopicSettings.DEFAULT.with(
+          List.of(SettingEdit.set(TopicSetting.ERRORS_DEADLETTERQUEUE_GROUP_ENABLE, "true")));
 
   private final Simulation simulation;
   private final Map<Long, Queues> processes = new HashMap<>();

@@ -72,7 +72,7 @@ public final class QueueWorkload {
     simulation.withTopics(
         List.of(
             new Command.NewTopic(JOBS, 3, 3, TopicSettings.DEFAULT),
-            Command.NewTopic.named(LETTERS)));
+            new Command.NewTopic(LETTERS, 1, 3, QueueNodes.FOR_LETTERS)));
     partitionIds = requireNonNull(simulation.metadata().topic(JOBS)).partitionIds();
     GROUPS.forEach(group -> prepare(group, isGentle));
     for (int i = 0; i < 8; i++) {
