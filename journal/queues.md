@@ -18,7 +18,8 @@ The first design kept locks in memory, handed jobs out after a ReadIndex, and ha
 | deliveries | are not counted if the leader dies, so they have no bound | are counted before the worker has the job |
 
 A Kafka client sends its acknowledgments with its next fetch, whose answer waits for a commit anyway. An HTTP worker pays the fsync.
-Only a lock's deadline is in memory. A new leader starts the time again, so no clock is compared with another.
+Only a lock's age is in memory: each replica notes on its own clock when it applied the lock.
+At first a new leader started that time again. The simulator's runs with many hand-offs showed that a dead worker's lock then never ends, if leaders change more often than locks last.
 
 ## Other choices
 

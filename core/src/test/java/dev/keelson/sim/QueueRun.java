@@ -3,6 +3,8 @@ package dev.keelson.sim;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.raft.Raft;
 import dev.keelson.sim.checks.Liveness;
 import dev.keelson.sim.queues.QueueWorkload;
 import java.util.SplittableRandom;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A random run whose clients are a queue's workers. Every fourth seed has only slow disks, one at a
- * time, with the hand-offs and spares that follow. Those must cost a worker nothing.
+ * time, with the spares that follow, and many hand-offs. Those must cost a worker nothing.
  */
 final class QueueRun {
   private QueueRun() {}
@@ -40,7 +42,10 @@ final class QueueRun {
     Simulation simulation =
         Simulation.setup(dice.between(3, 6)).seed(seed).archive(hasArchive).trace(trace).start();
     var workload = new QueueWorkload(simulation, plant, true);
-    int faults = dice.between(1, 3);
+    // A slow disk's few hand-offs would seldom meet a request on its way.
+    simulation.world.every(
+        millis(150), () -> handOff(simulation, dice.pick(workload.partitionIds), dice));
+    int faults = dice.between(1, 2);
     for (int i = 0; i < faults; i++) {
       simulation.runFor(seconds(2));
       SimNode node = dice.pick(simulation.nodes());
@@ -56,5 +61,24 @@ final class QueueRun {
     }
     workload.finish();
     return SeededRun.Summary.of(simulation, faults, Liveness.Tally.NONE, false);
+  }
+
+  private static void handOff(Simulation simulation, long partitionId, Dice dice) {
+    SimNode leader = simulation.currentLeaderOf(partitionId);
+    Raft raft = leader == null ? null : leader.core().raftOf(partitionId);
+    if (leader == null || raft == null) {
+      return;
+    }
+    int skipped = dice.below(2);
+    Runnable transfer =
+        () ->
+            raft.followers().stream()
+                .filter(raft::canTransferTo)
+                .filter(
+                    each -> !simulation.node(ReplicaSlot.nodeOf(each.member())).disk().isFrozen())
+                .skip(skipped)
+                .findFirst()
+                .ifPresent(raft::transferTo);
+    leader.loop().loops().shardOf(partitionId).execute(transfer);
   }
 }

@@ -35,7 +35,12 @@ record LeadersQueueLog(
 
   @Override
   public Map<String, QueueWindow> copyWindows() {
-    return replica.state().queues().copyWindows();
+    return replica.state().queues().copyWindows(nowMillis());
+  }
+
+  @Override
+  public long nowMillis() {
+    return replica.log().serviceMillis();
   }
 
   @Override

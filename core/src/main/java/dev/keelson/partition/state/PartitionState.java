@@ -47,7 +47,7 @@ public final class PartitionState implements LogPosition {
   private final CleanupSection cleanupSection = new CleanupSection(this, archiveSection);
   private final GateSection gateSection = new GateSection();
   private final MilestoneSection milestoneSection = new MilestoneSection(this);
-  private final QueueSection queueSection = new QueueSection();
+  private final QueueSection queueSection = new QueueSection(this);
 
   /** Null until the partition has a transaction. */
   private @Nullable PartitionTransactions transactions;
@@ -253,6 +253,7 @@ public final class PartitionState implements LogPosition {
   /** See {@link ProducerStates#resumeAt}. */
   public void resumeAt(long serviceMillis, boolean isOwn) {
     producers.resume(serviceMillis, isOwn);
+    queueSection.restartLocks(serviceMillis);
     this.serviceMillis = serviceMillis;
     if (!isOwn) {
       archiveSection.receive(archive());

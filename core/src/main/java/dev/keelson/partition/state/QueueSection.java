@@ -19,10 +19,14 @@ public final class QueueSection implements Section {
 
   private static final long GENERATION_MILLIS = 15_000;
 
+  private final LogPosition log;
+
   /** Null until the partition has had a queue. */
   private @Nullable Queues queues;
 
-  QueueSection() {}
+  QueueSection(LogPosition log) {
+    this.log = log;
+  }
 
   private static final class Queues {
     final Map<String, QueueWindow> windows = new TreeMap<>();
@@ -34,9 +38,9 @@ public final class QueueSection implements Section {
     LongArrayList olderRequests = new LongArrayList();
     long agedAtMillis;
 
-    void commitNext() {
+    void commitNext(long nowMillis) {
       WindowChange change = uncommitted.removeFirst();
-      change.applyTo(windows);
+      change.applyTo(windows, nowMillis);
       changes++;
       requests.addAll(change.requests());
       if (requests.size() >= REQUESTS_PER_GENERATION) {
@@ -74,11 +78,11 @@ public final class QueueSection implements Section {
   }
 
   /** See {@link dev.keelson.partition.window.QueueLog#copyWindows}. */
-  public Map<String, QueueWindow> copyWindows() {
+  public Map<String, QueueWindow> copyWindows(long nowMillis) {
     var copies = new TreeMap<String, QueueWindow>();
     if (queues != null) {
       queues.windows.forEach((group, window) -> copies.put(group, window.copy()));
-      queues.uncommitted.forEach(change -> change.applyTo(copies));
+      queues.uncommitted.forEach(change -> change.applyTo(copies, nowMillis));
     }
     return copies;
   }
@@ -97,13 +101,20 @@ public final class QueueSection implements Section {
       return null;
     }
     Queues own = queues();
-    return new Change(() -> own.uncommitted.addLast(change), own::commitNext);
+    return new Change(
+        () -> own.uncommitted.addLast(change), () -> own.commitNext(log.serviceMillis()));
   }
 
   void forgetOldRequests(long nowMillis) {
     if (queues != null && nowMillis - queues.agedAtMillis > GENERATION_MILLIS) {
       queues.agedAtMillis = nowMillis;
       queues.age();
+    }
+  }
+
+  void restartLocks(long nowMillis) {
+    if (queues != null) {
+      queues.windows.values().forEach(window -> window.restartLocks(nowMillis));
     }
   }
 

@@ -17,6 +17,9 @@ public interface QueueLog {
 
   boolean hasHadQueues();
 
+  /** The clock of locks. It does not run while the node is paused. */
+  long nowMillis();
+
   /** Copies of the windows by group, as the whole log has them, committed or not. */
   Map<String, QueueWindow> copyWindows();
 

@@ -50,7 +50,7 @@ public final class QueueWindow {
   }
 
   /** Replaces whatever was known of these offsets. */
-  public void put(Run run) {
+  private void put(Run run) {
     if (run.first() < nextOffset) {
       clear(run.first(), run.end());
     }
@@ -95,6 +95,11 @@ public final class QueueWindow {
   public void cutAt(long offset) {
     clear(offset, Long.MAX_VALUE);
     nextOffset = Math.min(nextOffset, offset);
+  }
+
+  /** A snapshot does not say how old its locks are. */
+  public void restartLocks(long nowMillis) {
+    runs.replaceAll((_, run) -> run.appliedAt(nowMillis));
   }
 
   /** All jobs below it are finished. */

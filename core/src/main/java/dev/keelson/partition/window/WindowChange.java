@@ -11,11 +11,13 @@ import java.util.Map;
  * @param requests the IDs of the requests that it carries out, by which a retry is recognized
  */
 public record WindowChange(String group, List<Long> requests, List<WindowEdit> edits) {
-  public void applyTo(Map<String, QueueWindow> windows) {
+  public void applyTo(Map<String, QueueWindow> windows, long nowMillis) {
     QueueWindow before = windows.get(group);
     QueueWindow window = before;
     for (WindowEdit edit : edits) {
-      window = QueueWindow.after(edit, window);
+      window =
+          QueueWindow.after(
+              edit instanceof WindowEdit.Run run ? run.appliedAt(nowMillis) : edit, window);
     }
     if (window == null) {
       windows.remove(group);

@@ -33,9 +33,11 @@ public sealed interface WindowEdit {
 
   /**
    * @param epoch the leader epoch in which it was taken, or last renewed
-   * @param untilNanos by the leader's clock. It is not stored: a new leader starts the time again.
+   * @param millis how long it lasts
+   * @param sinceMillis when this replica applied it, by its own store's clock. It is not stored. So
+   *     no clocks are compared, and a lock ends however often the leader changes.
    */
-  record Lock(Holder holder, int epoch, long untilNanos) {}
+  record Lock(Holder holder, int epoch, int millis, long sinceMillis) {}
 
   /**
    * The jobs from {@code first} to below {@code end}, which are all alike.
@@ -64,13 +66,17 @@ public sealed interface WindowEdit {
       return new Run(first, end, State.HELD, deliveries, excused, next);
     }
 
+    Run appliedAt(long nowMillis) {
+      return lock == null ? this : under(new Lock(lock.holder, lock.epoch, lock.millis, nowMillis));
+    }
+
     public boolean isHeldBy(Holder holder) {
       return lock != null && lock.holder.equals(holder);
     }
 
     Encoder writeFields(Encoder out) {
       out.number(first).number(count()).constant(state).number(deliveries).number(excused);
-      return lock == null ? out : lock.holder.write(out).number(lock.epoch);
+      return lock == null ? out : lock.holder.write(out).number(lock.epoch).number(lock.millis);
     }
 
     static Run readFields(Decoder in) {
@@ -84,7 +90,7 @@ public sealed interface WindowEdit {
           state,
           in.integer(),
           in.integer(),
-          state == State.HELD ? new Lock(Holder.read(in), in.integer(), 0) : null);
+          state == State.HELD ? new Lock(Holder.read(in), in.integer(), in.integer(), 0) : null);
     }
   }
 

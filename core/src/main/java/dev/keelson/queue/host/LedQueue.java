@@ -11,7 +11,6 @@ import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.window.QueueLog.Readiness;
 import dev.keelson.partition.window.QueueWindow;
 import dev.keelson.partition.window.WindowEdit;
-import dev.keelson.partition.window.WindowEdit.Run;
 import dev.keelson.queue.QueueCounts;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.QueueOutcome.Reason;
@@ -88,19 +87,8 @@ final class LedQueue {
     deadLetters =
         new DeadLetters(
             group, loop, leadership, shared.partitions, shared.cluster, editor, this::decideSoon);
-    if (window != null) {
-      restartLocks(rulesFor(window));
-    }
-    charge();
-  }
 
-  /** An earlier leader's clock means nothing here, and it may have been out of reach for long. */
-  private static void restartLocks(QueueRules rules) {
-    for (Run run : rules.window().runsThat(each -> each.lock() != null)) {
-      WindowEdit.Lock old = Objects.requireNonNull(run.lock());
-      long untilNanos = rules.newLock(old.holder()).untilNanos();
-      rules.window().put(run.under(new WindowEdit.Lock(old.holder(), old.epoch(), untilNanos)));
-    }
+    charge();
   }
 
   private QueueSettings settings() {
@@ -114,7 +102,8 @@ final class LedQueue {
   }
 
   private QueueRules rulesFor(QueueWindow window) {
-    return new QueueRules(editor, window, settings(), leadership, shared.cluster, loop.nanos());
+    return new QueueRules(
+        editor, window, settings(), leadership, shared.cluster, leadership.queues().nowMillis());
   }
 
   boolean exists() {

@@ -2,7 +2,6 @@ package dev.keelson.queue.host;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.QueueSettings;
-import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.window.Holder;
 import dev.keelson.partition.window.QueueWindow;
@@ -23,10 +22,10 @@ record QueueRules(
     QueueSettings settings,
     LeaderHandle leadership,
     Cluster cluster,
-    long nowNanos) {
+    long nowMillis) {
 
   Lock newLock(Holder holder) {
-    return new Lock(holder, leadership.epoch(), nowNanos + Nanos.millis(settings.lockMillis()));
+    return new Lock(holder, leadership.epoch(), settings.lockMillis(), nowMillis);
   }
 
   /** Returns why nothing was done, or null if all was. */
@@ -95,7 +94,7 @@ record QueueRules(
   private boolean isLockOver(Run run) {
     Lock lock = run.lock();
     return lock != null
-        && (nowNanos >= lock.untilNanos()
+        && (nowMillis - lock.sinceMillis() >= lock.millis()
             || (isTiedElsewhere(lock.holder()) && !cluster.isUp(lock.holder().node())));
   }
 

@@ -45,6 +45,20 @@ class QueueFailoverTest {
   }
 
   @Test
+  void aLockEndsOnTimeThoughTheLeaderHasChanged() {
+    rig.set(SHARE_RECORD_LOCK_DURATION_MS, 10_000);
+    rig.publish("a");
+    rig.takeOne();
+    long takenNanos = rig.cluster.nanos();
+    rig.cluster.runFor(seconds(5));
+
+    rig.slowTheLeader();
+
+    assertThat(rig.takeOne().delivery()).isEqualTo(2);
+    assertThat(rig.cluster.nanos() - takenNanos).isBetween(millis(9_990), millis(10_300));
+  }
+
+  @Test
   void noAcknowledgmentWaitsLongForAFrozenDisk() {
     rig.publish(numbered(1_500));
     rig.leader().disk().freeze();

@@ -49,9 +49,10 @@ public final class QueueWorkload {
   private static final List<String> GROUPS = List.of(BY_TOKEN, BY_SESSION);
   private static final int LIMIT = 3;
 
+  public final List<Long> partitionIds;
+
   final Simulation simulation;
   final QueueNodes nodes;
-  final List<Long> partitionIds;
   final Plant plant;
 
   private final Dice dice;
