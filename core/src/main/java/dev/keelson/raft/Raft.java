@@ -168,6 +168,14 @@ public final class Raft {
     return role.isQuiet();
   }
 
+  /**
+   * Whether this replica leads, and needs a tick only every 100 ms for as long as it does nothing
+   * but append and commit.
+   */
+  public boolean isSteady() {
+    return role instanceof Leader leader && leader.isSteady();
+  }
+
   public void onDurable() {
     role.onDurable();
   }
@@ -181,6 +189,16 @@ public final class Raft {
 
   public void onLinkChanged(long member) {
     role.onLinkChanged(member);
+  }
+
+  /**
+   * Asks a member that is no voter here for a pre-vote. If its log is the better one and it has no
+   * leader, it then campaigns, even as a learner.
+   */
+  public void promptToCampaign(long member) {
+    if (leader() == NOBODY && !membership().voters().contains(member)) {
+      host.send(member, new RequestPreVote(election.nextTerm(), log.lastIndex(), lastTerm()));
+    }
   }
 
   /** Gives up any role and any leader, and lets others campaign first. */
@@ -237,11 +255,15 @@ public final class Raft {
       return voting.isEmpty();
     }
     long lacked = voting.getFirst().index();
-    return after.isMajority(
-        voter ->
-            !after.isSpare(voter)
-                && (voter != self || log.durableIndex() >= lacked)
-                && isSelfOrFollower(voter, follower -> follower.hasAllUpTo(lacked)));
+    return after.isMajority(voter -> !after.isSpare(voter) && isKnownToHold(voter, lacked));
+  }
+
+  /** Whether this leader knows that the member has fsynced all up to the index, and keeps it. */
+  public boolean isKnownToHold(long member, long index) {
+    // A follower that is behind this log's base is about to give its own up for a snapshot.
+    long neededIndex = Math.max(index, log.baseIndex());
+    return (member != self || log.durableIndex() >= neededIndex)
+        && isSelfOrFollower(member, follower -> follower.hasAllUpTo(neededIndex));
   }
 
   /**
@@ -264,7 +286,9 @@ public final class Raft {
    * while the other two elected a leader. Once it has the change, nobody can be elected without it.
    */
   public long sendableIndex() {
-    return isLeavingSoleRule() ? membership().index() - 1 : log.lastIndex();
+    return role instanceof Leader leader && leader.holdsEntriesBack() && isLeavingSoleRule()
+        ? membership().index() - 1
+        : log.lastIndex();
   }
 
   boolean isLeavingSoleRule() {

@@ -54,7 +54,7 @@ final class ReplicaReports {
         replica.raft().isVoter(),
         Math.max(replica.startOffset(), replica.firstOffset()),
         Math.max(replica.state().endOffset(), replica.firstOffset()),
-        replica.log().sizeBytes(),
+        replica.log().diskBytes(),
         replica.raft().isLeader() && isStuck(replica),
         replica.raft().hasLostLeaderWithin(ReplicaStatus.HAND_OFF_NANOS),
         followersOf(replica),
@@ -112,7 +112,9 @@ final class ReplicaReports {
   }
 
   private static List<Integer> with(List<Integer> nodes, int node) {
-    return Stream.concat(nodes.stream(), Stream.of(node)).toList();
+    return nodes.isEmpty()
+        ? List.of(node)
+        : Stream.concat(nodes.stream(), Stream.of(node)).toList();
   }
 
   private enum Part {

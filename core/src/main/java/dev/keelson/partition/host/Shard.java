@@ -103,6 +103,10 @@ final class Shard {
   private static final int TICKS_PER_SETTLED_REPORT = 40;
   private static final int TICKS_PER_CLEANUP_REVIEW = 8;
   private static final int TICKS_PER_BUSY_REVIEW = 4;
+  private static final int CLEANUP_REVIEWS_PER_REST = 5;
+
+  /** A slow node looks for leaders to hand off among so many of its replicas at each tick. */
+  private static final int REPLICAS_PER_LOOK = 256;
 
   /** A shard that has more replicas than this allows takes longer to get round them. */
   private static final int MAX_CLEANUP_REVIEWS_PER_TICK = 16;
@@ -153,7 +157,14 @@ final class Shard {
 
   private int seenWithoutTransactions;
   private final EndingsRoom endings;
+  private long cleanupRounds;
+  private int handOffTurn;
+  private boolean isHandingOffInTurns;
   private boolean anyFull;
+
+  /** Whether this node is well, so that steady leaders may leave out ticks. */
+  private boolean mayLeaveOutTicks;
+
   private boolean isAdmissionDue;
   private boolean anyReceived;
   private boolean hasFollowerReads;
@@ -438,8 +449,12 @@ final class Shard {
     budget.tick();
     elections.review(loop.nanos(), Hosted::retryElection);
     anyFull = quorum.isAnyDiskFull();
-    if (anyFull || !links.health().fitness().canLead()) {
-      all.stream().filter(hosted -> hosted.replica.raft().isLeader()).forEach(active::wake);
+    boolean isWell = !anyFull && links.health().fitness().canLead();
+    mayLeaveOutTicks = isWell && links.mayCommitAll();
+    isHandingOffInTurns = !anyFull && balancer.hasTimeToHandOff();
+    int turns = isHandingOffInTurns ? offerSomeLeaders() : 0;
+    if (!isWell && !isHandingOffInTurns) {
+      wakeLeaders();
     }
     if (hasFollowerReads && !LocalFollower.isFit(links.health())) {
       hasFollowerReads = false;
@@ -449,11 +464,36 @@ final class Shard {
     for (int i = 0; i < active.due().size(); i++) {
       active.due().get(i).tick();
     }
-    balancer.tick(toBalance, active.ticksPerRotation());
+    balancer.tick(toBalance, isHandingOffInTurns ? turns : active.ticksPerRotation());
     toBalance.clear();
     produce.tick(node.isCutOff.getAsBoolean());
     replication.tick();
     active.endTick();
+  }
+
+  /** A leader that has yet to serve is awake anyway. */
+  private void wakeLeaders() {
+    for (Hosted hosted : all) {
+      if (hosted.leadership != null) {
+        active.wake(hosted);
+      }
+    }
+  }
+
+  /** Offers the balancer one part of the leaders, and returns into how many they are divided. */
+  private int offerSomeLeaders() {
+    int replicas = all.size() * loop.loops().shards().size();
+    int turns = Math.clamp(replicas / REPLICAS_PER_LOOK, 1, TICKS_PER_RECONFIGURATION);
+    handOffTurn = (handOffTurn + 1) % turns;
+    for (int i = handOffTurn; i < all.size(); i += turns) {
+      Hosted hosted = all.get(i);
+      if (hosted.replica.raft().isLeader()) {
+        active.wake(hosted);
+        hosted.catchUpOnLinks();
+        toBalance.add(hosted.replica);
+      }
+    }
+    return turns;
   }
 
   /** Messages expire while their partition sleeps, so every replica has its turn at this. */
@@ -464,6 +504,7 @@ final class Shard {
     if (cleanupTurn == 0) {
       withoutTransactions = seenWithoutTransactions;
       seenWithoutTransactions = 0;
+      cleanupRounds++;
     }
     for (int i = cleanupTurn; i < all.size(); i += turns) {
       all.get(i).cleanup.review();
@@ -476,6 +517,9 @@ final class Shard {
       }
       shareAborts(all.get(i));
       repairs.lookForHole(replica);
+      if ((cleanupRounds + i / turns) % CLEANUP_REVIEWS_PER_REST == 0) {
+        all.get(i).reviewIfResting();
+      }
     }
   }
 
@@ -529,6 +573,15 @@ final class Shard {
     private int busyTicksLeft;
     private boolean mayNeedBalancing;
 
+    /** Whether it has only appended and committed, as the leader, since its last whole tick. */
+    private boolean isSteady;
+
+    /** False only while no publish waits here, which spares a follower a look at its appender. */
+    private boolean mayOweAnswers;
+
+    private boolean awaitsCommit;
+    private boolean hasCommittedSinceTick;
+
     /**
      * Whether the election under way is a leadership transfer, for which no ELECTED event is
      * emitted.
@@ -536,6 +589,7 @@ final class Shard {
     private boolean handedLeadership;
 
     Hosted(StoredLog log) {
+      super(log.id());
       replica = new Replica(loop, links, node.directory, log, node.archive, this);
       appender =
           new LeaderAppender(loop, node.clock, node.store, links.self(), replica, producers, this);
@@ -553,12 +607,30 @@ final class Shard {
 
     @Override
     boolean isQuiet() {
-      return busyTicksLeft == 0
-          && replica.raft().isQuiet()
+      return busyTicksLeft == 0 && (replica.isDeleted() || hasNothingPending());
+    }
+
+    private boolean hasNothingPending() {
+      return replica.raft().isQuiet()
           && !replica.isInDoubt()
           && appender.isQuiet()
-          && (!replica.raft().isLeader()
-              || (seal.isSettled() && Reconfiguration.isSettled(replica, links)));
+          && (!replica.raft().isLeader() || (seal.isSettled() && maySleepAsLeader()));
+    }
+
+    private boolean maySleepAsLeader() {
+      return mayNeedBalancing
+          ? Reconfiguration.isSettled(replica, links)
+          : Reconfiguration.isAtRest(replica, links);
+    }
+
+    /** Nothing wakes a leader when a peer's disk recovers, or its spare becomes whole. */
+    void reviewIfResting() {
+      if (!isAwake() && replica.raft().isLeader() && !Reconfiguration.isSettled(replica, links)) {
+        reconfigure(false);
+        if (balancer.mayAct(replica)) {
+          onActivity();
+        }
+      }
     }
 
     @Override
@@ -573,7 +645,7 @@ final class Shard {
         return;
       }
       if (replica.accepts(from, envelope)) {
-        active.wake(this);
+        onActivity();
         catchUpOnLinks();
         handedLeadership |= envelope.message() instanceof Message.TimeoutNow;
         if (envelope.message() instanceof Message.PreVoteResponse vote && !vote.granted()) {
@@ -610,7 +682,46 @@ final class Shard {
       }
     }
 
+    /**
+     * A busy leader's objects are cold at each tick. While its commits flow it needs only the tick
+     * at which Raft measures its followers.
+     */
     void tick() {
+      boolean mayBeStalled = awaitsCommit && !hasCommittedSinceTick;
+      hasCommittedSinceTick = false;
+      busyTicksLeft = Math.max(0, busyTicksLeft - 1);
+      if (!isSteady
+          || !mayLeaveOutTicks
+          || mayBeStalled
+          || busyTicksLeft == 0
+          || linkChangeSeen != latestLinkChange
+          || active.hasPeriodEnded(this, TICKS_PER_BUSY_REVIEW)) {
+        endSteadiness();
+        wholeTick();
+        isSteady = busyTicksLeft > 0 && needsOnlyRaftsChecks();
+      }
+    }
+
+    private boolean needsOnlyRaftsChecks() {
+      return leadership != null
+          && !mayNeedBalancing
+          && !settleDue
+          && replica.raft().isSteady()
+          && appender.holdsNoBatch()
+          && seal.isSettled()
+          && !replica.awaitsRecovery()
+          && !replica.isInDoubt()
+          && !replica.isController();
+    }
+
+    private void endSteadiness() {
+      if (isSteady) {
+        isSteady = false;
+        appender.onHavingLed();
+      }
+    }
+
+    private void wholeTick() {
       if (replica.isDeleted()) {
         return;
       }
@@ -625,25 +736,22 @@ final class Shard {
       }
       replica.skipGivenUpOffsets();
       appender.tick();
-      busyTicksLeft = Math.max(0, busyTicksLeft - 1);
       if (replica.raft().isLeader()) {
-
         // A busy leader stays awake, and Raft measures its followers only this often anyway.
-        if (busyTicksLeft == 0
-            || mayNeedBalancing
+        if ((busyTicksLeft == 0 && replica.raft().isQuiet())
             || reportedRoster == null
-            || !links.health().fitness().canLead()
+            || (!isHandingOffInTurns && (mayNeedBalancing || !links.health().fitness().canLead()))
             || active.hasPeriodEnded(this, TICKS_PER_BUSY_REVIEW)) {
           reportRoster();
           mayNeedBalancing = balancer.mayAct(replica);
         }
         if (active.hasPeriodEnded(this, TICKS_PER_RECONFIGURATION)) {
           boolean reportDue = active.hasPeriodEnded(this, TICKS_PER_SETTLED_REPORT);
-          if (reportDue || !Reconfiguration.isSettled(replica, links)) {
+          if (reportDue || !Reconfiguration.isAtRest(replica, links)) {
             reconfigure(reportDue);
           }
         }
-        if (mayNeedBalancing) {
+        if (mayNeedBalancing && !isHandingOffInTurns) {
           toBalance.add(replica);
         }
       }
@@ -663,6 +771,7 @@ final class Shard {
       long seen = linkChangeSeen;
       linkChangeSeen = latestLinkChange;
       if (seen != linkChangeSeen) {
+        endSteadiness();
         replica.onLinksChanged(peer -> linkChangeByNode.get(peer) > seen);
       }
     }
@@ -750,6 +859,7 @@ final class Shard {
     }
 
     void delete() {
+      busyTicksLeft = 0;
       replica.delete(
           () -> {
             endLeadership();
@@ -764,6 +874,15 @@ final class Shard {
     @Override
     public void onActivity() {
       loop.requireCurrent();
+      endSteadiness();
+      active.wake(this);
+    }
+
+    @Override
+    public void onAppendAsLeader() {
+      loop.requireCurrent();
+      awaitsCommit = true;
+      mayOweAnswers = true;
       active.wake(this);
     }
 
@@ -775,6 +894,7 @@ final class Shard {
       if (leadership != null) {
         leadership.onChanged();
       }
+      endSteadiness();
       active.wake(this);
       if (!settleDue) {
         settleDue = true;
@@ -871,13 +991,17 @@ final class Shard {
     @Override
     public void onCommit() {
       if (leadership != null) {
+        hasCommittedSinceTick = true;
+        awaitsCommit = replica.log().commitIndex() < replica.log().lastIndex();
         leadership.onCommit();
       }
       if (following != null) {
         following.onCommit();
       }
-      if (leadership != null || appender.isWaiting()) {
+      if (leadership != null || (mayOweAnswers && appender.isWaiting())) {
         notifySoon();
+      } else if (mayOweAnswers) {
+        mayOweAnswers = replica.raft().isLeader();
       }
     }
 

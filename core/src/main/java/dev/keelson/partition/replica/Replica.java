@@ -66,6 +66,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
     void onCommit();
 
+    void onAppendAsLeader();
+
     void onAppendAsFollower();
 
     /** The entries after {@code afterIndex} are gone from this log, or no longer count. */
@@ -352,22 +354,45 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   /**
    * Such a replica sends no snapshot, serves no reader, does not compact, and must let nobody take
-   * its start for the partition's. A trim, the bucket or a copy of the history ends that.
+   * its start for the partition's. A trim, a bucket that it has checked or a copy of the history
+   * ends that.
    */
   @Override
   public boolean lacksHistory() {
     return lacksBelowOffset > 0;
   }
 
-  /** All that the log now has before the spare's start is durable. */
+  /** The voter that began as a spare, if it may lack messages that this leader's log has. */
+  public @Nullable Progress voterWithoutHistory() {
+    for (Progress follower : raft.followers()) {
+      Membership.Spare spare = raft.membership().spare(follower.member());
+      if (spare != null
+          && spare.offset() > Math.max(state.startOffset(), log.startOffset())
+          && follower.isVoter()
+          && !follower.hasAllUpTo(spare.index())) {
+        return follower;
+      }
+    }
+    return null;
+  }
+
+  /** This spare's log now starts no later than its leader's, and that is durable. */
   public void onHistoryCopied() {
     lacksBelowOffset = Math.min(lacksBelowOffset, log.startOffset());
-    noteIfWhole();
-    raft.onDurable();
+    leaveHistoryToArchive();
+  }
+
+  /** Makes a spare whole if all that it lacks counts as archived. */
+  void leaveHistoryToArchive() {
+    if (lacksBelowOffset <= state.unarchivedOffset()) {
+      lacksBelowOffset = 0;
+      noteIfWhole();
+      raft.onDurable();
+    }
   }
 
   private void noteIfWhole() {
-    if (lacksBelowOffset <= state.unarchivedOffset()) {
+    if (lacksBelowOffset <= state.startOffset()) {
       lacksBelowOffset = 0;
     }
     if (assignment != null && !isFenced()) {
@@ -972,7 +997,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   @Override
   public void appended(Entry entry) {
     if (raft.isLeader()) {
-      listener.onActivity();
+      listener.onAppendAsLeader();
     } else {
       listener.onAppendAsFollower();
     }
@@ -994,14 +1019,14 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public void committed(long index) {
-    CleanupOffsets before = state.cleanup();
+    CleanupOffsets before = state.hasUncommittedCommands() ? state.cleanup() : null;
     state.setTime(log.serviceMillis());
     compareDigests(index);
     state.commit(index);
-    if (!state.cleanup().equals(before)) {
+    if (before != null && !state.cleanup().equals(before)) {
       log.allow(state.cleanup());
     }
-    if (lacksHistory() && lacksBelowOffset <= state.unarchivedOffset()) {
+    if (lacksHistory() && lacksBelowOffset <= state.startOffset()) {
       noteIfWhole();
     }
     listener.onCommit();

@@ -3,11 +3,12 @@ package dev.keelson.store.segment;
 import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.packing.BlockPlaces;
+import dev.keelson.store.packing.PackedFile;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,8 @@ final class SegmentScanner implements Closeable {
   private final Segment segment;
   private final int readAheadBytes;
   private final Checksum checksum = new Checksum();
-  private Disk.@Nullable File file;
+  private final SegmentContents contents;
+  private boolean hasRead;
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowPosition;
   private long wantedEndPosition = Long.MAX_VALUE;
@@ -28,11 +30,17 @@ final class SegmentScanner implements Closeable {
   private boolean damaged;
   private @Nullable IOException readError;
 
-  SegmentScanner(Disk disk, Segment segment, Point from, int readAheadBytes) {
+  SegmentScanner(Disk disk, Segment segment, Point from, long hint, int readAheadBytes) {
     this.disk = disk;
     this.segment = segment;
     this.readAheadBytes = readAheadBytes;
+    this.contents = new SegmentContents(disk, segment, hint);
     this.at = from;
+  }
+
+  /** Of the blocks that it has passed. */
+  BlockPlaces places() {
+    return contents.places();
   }
 
   /** The point before the next entry, or before the damaged one. */
@@ -71,20 +79,36 @@ final class SegmentScanner implements Closeable {
   }
 
   /**
-   * Goes on after the damaged entry, if its length leads to a sound one with the next index. There
-   * is no search for such an entry, since a message could pose as one. The point then has no time.
+   * Goes on after the damaged entry, if its length leads to a sound one with the next index, or
+   * else at the next block that begins with one. There is no search for an entry, since a message
+   * could pose as one. The point then has no time.
    */
   boolean stepOverDamage() {
     Point damage = at;
     damaged = false;
     long position = at.position() + Segment.RECORD_HEADER_BYTES + Math.max(0, peekLength());
-    at = new Point(position, damage.index() + 1, damage.offset(), Long.MAX_VALUE);
+    boolean goesOn = goOnAt(position, damage, damage.index() + 1);
+    PackedFile packed = contents.packed();
+    for (position = damage.position(); !goesOn && packed != null && position < segment.bytes(); ) {
+      position = packed.itemAfter(position);
+      goesOn = position < segment.bytes() && goOnAt(position, damage, segment.lastIndex());
+    }
+    damaged = !goesOn;
+    at = goesOn ? at : damage;
+    return goesOn;
+  }
+
+  private boolean goOnAt(long position, Point damage, long highestIndex) {
+    at = new Point(position, 0, 0, 0);
     ByteBuffer body = readBody();
-    long offset =
-        body == null || body.limit() < EntryBody.HEADER_BYTES ? -1 : EntryBody.offset(body, 0);
-    damaged = body == null || offset < damage.offset() || !EntryBody.fits(body, at.index(), offset);
-    at = damaged ? damage : new Point(position, at.index(), offset, Long.MAX_VALUE);
-    return !damaged;
+    if (body == null || body.limit() < EntryBody.HEADER_BYTES) {
+      return false;
+    }
+    at = new Point(position, EntryBody.index(body), EntryBody.offset(body, 0), Long.MAX_VALUE);
+    return at.index() > damage.index()
+        && at.index() <= highestIndex
+        && at.offset() >= damage.offset()
+        && EntryBody.fits(body, at.index(), at.offset());
   }
 
   /** Moves on to the entry {@code index}, unless damage is in the way. */
@@ -122,7 +146,8 @@ final class SegmentScanner implements Closeable {
 
   /** Makes the window cover the next {@code bytes}. Each window is new, as bodies point into it. */
   private boolean load(int bytes) {
-    if (at.position() + bytes <= windowPosition + window.limit()) {
+    if (at.position() >= windowPosition
+        && at.position() + bytes <= windowPosition + window.limit()) {
       return true;
     }
     long left = segment.bytes() - at.position();
@@ -133,16 +158,12 @@ final class SegmentScanner implements Closeable {
     int capacity = (int) Math.min(left, windowBytes(bytes));
     window = ByteBuffer.allocate(0);
     try {
-      if (file == null) {
-        file = disk.open(segment.fileName());
-      }
+      hasRead = true;
       // The segment's length may be forged too, so a long entry gets no more than the file has.
-      if (bytes <= readAheadBytes || bytes <= file.size() - windowPosition) {
+      if (bytes <= readAheadBytes || contents.mayReach(windowPosition + bytes)) {
         window = ByteBuffer.allocate(capacity);
-        file.read(window, windowPosition);
+        contents.read(window, windowPosition);
       }
-    } catch (NoSuchFileException _) {
-      // The window stays empty.
     } catch (IOException e) {
       readError = e; // What was read before the error is still good, and the checksums judge it.
     }
@@ -157,7 +178,7 @@ final class SegmentScanner implements Closeable {
   private int windowBytes(int wanted) {
     int smallBytes = readAheadBytes / 16;
     int bytes =
-        file == null
+        !hasRead
             ? smallBytes
             : Math.clamp(wantedEndPosition - at.position(), smallBytes, readAheadBytes);
     int entries = wanted > readAheadBytes / 4 ? 1 : Math.max(1, bytes / wanted);
@@ -166,8 +187,6 @@ final class SegmentScanner implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (file != null) {
-      file.close();
-    }
+    contents.close();
   }
 }

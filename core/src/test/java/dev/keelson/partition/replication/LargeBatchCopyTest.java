@@ -16,6 +16,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
@@ -51,7 +52,7 @@ class LargeBatchCopyTest {
                 set(MIN_CLEANABLE_DIRTY_RATIO, 0)));
     cluster.withTopics(STREAMS.stream().map(name -> new NewTopic(name, 1, 3, eager)).toList());
     for (String name : STREAMS) {
-      Publish publish = cluster.publish(name, keyed(0) + " ".repeat(BATCH_BYTES));
+      Publish publish = cluster.publish(name, keyed(0) + SimBatches.noise(BATCH_BYTES));
       cluster.await("the publish", publish::isSaved);
     }
     cluster.await(

@@ -13,6 +13,7 @@ import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.SimDisk;
+import dev.keelson.store.segment.Packing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -69,6 +70,12 @@ final class StoreRig {
 
   void setLevel(int level) {
     store.putNote(FolderLevel.NOTE, new FolderLevel(level, 1).encode(), () -> {});
+    sync();
+  }
+
+  /** Has new segments packed, as the feature level does. */
+  void startPacking() {
+    store.putNote(Packing.NOTE, new byte[] {1}, () -> {});
     sync();
   }
 
