@@ -75,7 +75,7 @@ class ArchitectureTest {
       archive
       record.decode
       peer.node peer.identity peer.transport peer.fault peer peer.health
-      store.engine store.compaction store.checkpoint store.log store.wal store.segment store.disk store
+      store.engine store.compaction store.checkpoint store.log store.wal store.segment store.packing store.disk store
       raft
       schema
       loop
@@ -261,12 +261,15 @@ class ArchitectureTest {
     assertThat(locking).containsExactlyInAnyOrderElementsOf(LOCKED_OFF_THE_LOOPS);
   }
 
-  /** The benchmark is a client, and reads as clients do. {@code boot} unpacks the jars. */
+  /**
+   * The benchmark is a client, and reads as clients do. {@code boot} unpacks the jars, and {@code
+   * store.packing} only blocks that a node has packed.
+   */
   @Test
   void onlyTheBoundedDecoderReadsRecords() {
     noClasses()
         .that()
-        .resideOutsideOfPackages(packages("record.decode", "bench", "boot"))
+        .resideOutsideOfPackages(packages("record.decode", "bench", "boot", "store.packing"))
         .should()
         .accessTargetWhere(
             describe(

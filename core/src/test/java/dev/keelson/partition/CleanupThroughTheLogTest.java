@@ -12,7 +12,6 @@ import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.sim.clients.SimBatches.keyed;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +26,7 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.WatchedLog;
 import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.store.disk.SimDisk;
+import dev.keelson.store.packing.PackedBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -484,11 +484,7 @@ class CleanupThroughTheLogTest {
   private static void damage(SimDisk disk, String text) {
     int found = 0;
     for (String name : disk.files(SimDisk.Kind.SEGMENT)) {
-      int at =
-          ISO_8859_1
-              .decode(requireNonNull(disk.contents().get(name)).duplicate())
-              .toString()
-              .indexOf(text);
+      int at = PackedBytes.placeOf(text, name, requireNonNull(disk.contents().get(name)));
       if (at >= 0) {
         disk.flipBit(name, at);
         found++;

@@ -16,6 +16,7 @@ import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.SimDisk;
 import java.util.List;
@@ -30,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("long")
 class FullDiskTest {
   private static final long CAPACITY_BYTES = 5 << 20;
-  private static final String MESSAGE = "x".repeat(2_000);
+  private static final String MESSAGE = SimBatches.noise(2_000);
 
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans").withStream("bulk");
 

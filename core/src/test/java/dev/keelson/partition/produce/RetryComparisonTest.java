@@ -19,6 +19,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.Publish.Sequence;
+import dev.keelson.sim.clients.SimBatches;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -96,7 +97,7 @@ class RetryComparisonTest {
     SimNode leader = cluster.leaderOf("scans");
     send(leader, 0, "a");
     for (int sequence = 1; sequence < 400; sequence++) {
-      send(leader, sequence, "x".repeat(10_000));
+      send(leader, sequence, SimBatches.noise(10_000));
     }
 
     List<Publish> flood = Stream.generate(() -> start(leader, 1, 0, "a")).limit(200).toList();

@@ -10,6 +10,7 @@ import dev.keelson.partition.NodeEvent;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.SimDisk;
 import java.io.IOException;
@@ -35,7 +36,7 @@ class RepairOnAFullDiskTest {
     cluster.withTopics(
         STREAMS.stream().map(name -> new NewTopic(name, 1, 3, TopicSettings.DEFAULT)).toList());
     for (String name : STREAMS) {
-      Publish publish = cluster.publish(name, " ".repeat(1_000_000));
+      Publish publish = cluster.publish(name, SimBatches.noise(1_000_000));
       cluster.await("the publish", publish::isSaved);
     }
     cluster.runFor(seconds(10));

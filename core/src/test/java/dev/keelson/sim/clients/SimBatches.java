@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
@@ -54,6 +55,18 @@ public final class SimBatches {
   /** The start of the text for a record with that key. With nothing after it, it is a tombstone. */
   public static String keyed(Object key) {
     return "key:" + key + "=";
+  }
+
+  /** A text of so many bytes that does not shrink, for tests that must fill a disk or a bucket. */
+  public static String noise(int bytes) {
+    var random = new SplittableRandom(bytes);
+    var text = new StringBuilder();
+    for (int left = bytes; left > 0; left--) {
+      boolean takesTwo = left > 1 && random.nextInt(3) == 0;
+      text.append((char) (takesTwo ? random.nextInt(0x80, 0x800) : random.nextInt(0x80)));
+      left -= takesTwo ? 1 : 0;
+    }
+    return text.toString();
   }
 
   private static SimpleRecord record(long timeMillis, byte[] text, Header[] headers) {

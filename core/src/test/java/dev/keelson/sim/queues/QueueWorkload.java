@@ -49,9 +49,10 @@ public final class QueueWorkload {
   private static final List<String> GROUPS = List.of(BY_TOKEN, BY_SESSION);
   private static final int LIMIT = 3;
 
+  public final List<Long> partitionIds;
+
   final Simulation simulation;
   final QueueNodes nodes;
-  final List<Long> partitionIds;
   final Plant plant;
 
   private final Dice dice;
@@ -72,7 +73,7 @@ public final class QueueWorkload {
     simulation.withTopics(
         List.of(
             new Command.NewTopic(JOBS, 3, 3, TopicSettings.DEFAULT),
-            Command.NewTopic.named(LETTERS)));
+            new Command.NewTopic(LETTERS, 1, 3, QueueNodes.FOR_LETTERS)));
     partitionIds = requireNonNull(simulation.metadata().topic(JOBS)).partitionIds();
     GROUPS.forEach(group -> prepare(group, isGentle));
     for (int i = 0; i < 8; i++) {
