@@ -1,16 +1,15 @@
 package dev.keelson.kafka.groups;
 
-import dev.keelson.kafka.network.Countdown;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.queue.QueueCounts;
 import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.queue.directory.QueueErrors;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.acl.AclOperation;
@@ -25,9 +24,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 
-/**
- * Shows share groups' starts and lag, as their partitions' leaders have them.
- */
+/** Shows share groups' starts and lag, as their partitions' leaders have them. */
 record DescribeShareGroupOffsetsApi(QueueDirectory directory, MetadataWaiters waiters)
     implements Api<DescribeShareGroupOffsetsRequestData> {
   private static final int WEIGHT_PER_PARTITION = 300;
