@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.http.client.ApiException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -85,12 +86,11 @@ final class GroupCommand {
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NAME", description = "Its name.") String name)
       throws IOException {
-    JsonNode queue = QueueReports.find(api.client(), name);
-    if (queue != null) {
-      api.print(queue, QueueReports.describe(ApiClient.as(QueueView.class, queue)));
+    JsonNode answer = find(api.client(), name);
+    if (isQueue(answer)) {
+      api.print(answer, QueueReports.describe(ApiClient.as(QueueView.class, answer)));
       return;
     }
-    JsonNode answer = api.client().get(path(name));
     GroupView group = ApiClient.as(GroupView.class, answer);
     var text = new StringBuilder(summary(group).toString());
     if (!group.members().isEmpty()) {
@@ -104,7 +104,7 @@ final class GroupCommand {
 
   @Command(
       name = "reset",
-      description = "Move a group's offsets. Its consumers must have been stopped.")
+      description = "Move a consumer group's offsets. Its consumers must have been stopped.")
   void reset(
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NAME", description = "Its name.") String name,
@@ -177,12 +177,12 @@ final class GroupCommand {
       @Parameters(paramLabel = "NAME", description = "Its name.") String name)
       throws IOException {
     ApiClient client = api.client();
-    JsonNode queue = QueueReports.find(client, name);
-    if (queue == null) {
-      deleteConsumers(client, confirmation, name);
+    JsonNode now = find(client, name);
+    if (!isQueue(now)) {
+      deleteConsumers(client, confirmation, name, now);
     } else {
       confirmation.require("the group " + name + ", and its record of which jobs are done");
-      client.change("DELETE", QueueReports.path(name), queue.path("etag"), null);
+      client.change("DELETE", QueueReports.path(name), now.path("etag"), null);
     }
     api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
   }
@@ -204,9 +204,7 @@ final class GroupCommand {
     api.print(body, "Changed " + Words.count(settings.size(), "setting") + " of " + name + ".");
   }
 
-  private static void deleteConsumers(ApiClient client, Confirmation confirmation, String name)
-      throws IOException {
-    JsonNode now = client.get(path(name));
+  private static void deleteConsumers(ApiClient client, Confirmation confirmation, String name, JsonNode now) throws IOException {
     GroupView group = ApiClient.as(GroupView.class, now);
     if (!group.members().isEmpty()) {
       // The node would refuse too, unless the last member left first.
@@ -220,6 +218,23 @@ final class GroupCommand {
             "committed offset");
     confirmation.require("the group " + name + " and its " + offsets);
     client.change("DELETE", path(name), now.path("etag"), null);
+  }
+
+  /** The consumer group with this name, or else the share group. */
+  private static JsonNode find(ApiClient client, String name) throws IOException {
+    try {
+      return client.get(path(name));
+    } catch (ApiException e) {
+      JsonNode queue = e.isNotFound() ? QueueReports.find(client, name) : null;
+      if (queue == null) {
+        throw e;
+      }
+      return queue;
+    }
+  }
+
+  private static boolean isQueue(JsonNode group) {
+    return group.has("jobs");
   }
 
   private static ObjectNode destination(ApiOptions api, String to) {

@@ -1,5 +1,6 @@
 package dev.keelson.http.queues;
 
+import java.util.stream.Stream;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
@@ -115,13 +116,21 @@ class QueueRoutesTest {
   }
 
   @Test
-  void jobsThatDoNotFitInThePageLoseNoDelivery() {
-    publish("x".repeat(700_000), "y".repeat(700_000), "z".repeat(700_000));
-    List<String> all = new ArrayList<>();
-    while (all.size() < 3) {
-      all.addAll(texts(client.call(TAKE + "&limit=3", "")));
+  void compressedJobsThatDoNotFitInThePageLoseNoDelivery() {
+    String compress = "{\"settings\":{\"compression.type\":\"gzip\"}}";
+    assertThat(client.call("PATCH /v1/streams/jobs", compress).status()).isEqualTo(200);
+    var messages = Stream.of("x", "y", "z").map(each -> Map.of("value", each.repeat(300_000)));
+    String batch = new String(Json.write(Map.of("messages", messages.toList())), StandardCharsets.UTF_8);
+    for (int i = 0; i < 2; i++) {
+      assertThat(client.call("POST /v1/streams/jobs/batches", batch).status()).isEqualTo(200);
     }
-    assertThat(all).map(text -> text.substring(699_999)).containsExactly("x#1", "y#1", "z#1");
+
+    assertThat(texts(client.call(TAKE + "&limit=9", "")))
+        .map(text -> text.substring(299_999))
+        .containsExactly("x#1", "y#1", "z#1", "x#1");
+    assertThat(texts(client.call(TAKE + "&limit=9", "")))
+        .map(text -> text.substring(299_999))
+        .containsExactly("y#1", "z#1");
   }
 
   @Test
