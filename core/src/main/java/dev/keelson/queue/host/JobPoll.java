@@ -54,6 +54,7 @@ final class JobPoll implements Runnable {
   private long bytes;
   private int locks;
   private int probes;
+ private int undoings;
   private boolean isOverdue;
   private boolean isTimeUp;
   private boolean isStopped;
@@ -108,7 +109,7 @@ final class JobPoll implements Runnable {
     if (!isOverdue && (locks > 0 || (probes > 0 && count > 0 && take.waitNanos() == 0))) {
       return;
     }
-    boolean isAllAnswered = locks == 0 && probes == 0;
+    boolean isAllAnswered = locks == 0 && probes == 0 && undoings == 0;
     if (count > 0 || (isAllAnswered && (isTimeUp || !refusals.isEmpty()))) {
       answer();
     } else {
@@ -244,18 +245,18 @@ final class JobPoll implements Runnable {
 
   /**
    * The leader may have locked jobs, and its answer been lost. A holder that is tied to no node is
-   * this take's alone, so all its locks in the partition can be undone.
+   * this take's alone, so all its locks in the partition can be undone. An empty poll waits for that, since its door may take again.
    */
   private void undoLostLock(JobLane lane) {
+ undoings++;
     calls.change(
         take.group(),
         lane.partitionId,
         new QueueRequest.ReleaseAll(take.holder(), false),
         outcome -> {
-          if (outcome.equals(QueueOutcome.DONE)) {
-            taken.remove(lane);
-            run();
-          }
+          undoings--;
+ if (outcome.equals(QueueOutcome.DONE)) { taken.remove(lane); }
+ run();
         });
   }
 

@@ -137,6 +137,9 @@ public enum Invariant {
   /** Once an acceptance is answered, the group is never given that job again. */
   ACCEPTED_STAYS_ACCEPTED,
 
+  /** A token acknowledges nothing once its job has been delivered again. */
+  LATE_TOKEN_IS_REFUSED,
+
   /** Even for a job that kills each worker that takes it. */
   DELIVERIES_ARE_BOUNDED,
 

@@ -30,7 +30,9 @@ final class QueueChecker {
     /** Those that a worker ended without accepting the job. */
     int failures;
 
-    long acceptedAtNanos = NEVER;
+    @Nullable Job last;
+ long lastAtNanos;
+ long acceptedAtNanos = NEVER;
     boolean mayBeAccepted;
     boolean mayBeRejected;
     boolean isDead;
@@ -61,7 +63,8 @@ final class QueueChecker {
     }
   }
 
-  void onDelivered(Job job, long askedAtNanos) {
+  /** Returns an earlier delivery of the job, if one is certain to have ended. */
+  @Nullable Job onDelivered(Job job, long askedAtNanos, long nowNanos) {
     long offset = job.offset();
     Story story = storyOf(offset);
     require(
@@ -86,6 +89,14 @@ final class QueueChecker {
         HAND_OFF_COSTS_NO_JOB,
         offset,
         "has had a delivery that no worker failed");
+    Job ended = story.lastAtNanos < askedAtNanos ? story.last : null;
+    story.last = job;
+    story.lastAtNanos = nowNanos;
+    return ended;
+  }
+
+  void onLateToken(Job job, QueueOutcome outcome) {
+    require(!outcome.equals(QueueOutcome.DONE), Invariant.LATE_TOKEN_IS_REFUSED, job.offset(), "took a late token");
   }
 
   /** Before a worker releases the job, or as it dies. */

@@ -109,7 +109,13 @@ final class SimWorker {
       send(jobs.getFirst(), Kind.ACCEPT, _ -> take());
       return;
     }
-    jobs.forEach(job -> workload.checkerOf(group, job).onDelivered(job, askedAtNanos));
+    for (Job job : jobs) {
+      QueueChecker checker = workload.checkerOf(group, job);
+      Job ended = checker.onDelivered(job, askedAtNanos, simulation.nanos());
+      if (ended != null && !hasSession) {
+        send(ended, Kind.ACCEPT, outcome -> checker.onLateToken(ended, outcome));
+      }
+    }
     if (jobs.stream().anyMatch(job -> job.text().startsWith(QueueWorkload.POISON))) {
       die(jobs);
     } else if (jobs.isEmpty()) {
