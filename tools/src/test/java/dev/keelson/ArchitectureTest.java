@@ -45,7 +45,7 @@ class ArchitectureTest {
       kafka kafka.audit kafka.admin kafka.configs kafka.replicas
       kafka.fetch kafka.share kafka.groups kafka.transactions kafka.produce kafka.routing kafka.security
         kafka.network kafka.budget kafka.dialect
-      http http.accounts http.queues http.groups http.merges http.routes http.restore http.page http.etag http.network
+      http http.accounts http.queues http.groups http.keys http.merges http.routes http.restore http.page http.etag http.network
       fault
       metrics
       status status.history status.streams
@@ -59,6 +59,7 @@ class ArchitectureTest {
       """
       core
       mqtt mqtt.deliver mqtt.publish mqtt.state mqtt.will mqtt.position mqtt.feed mqtt.topic
+      keys
       transaction
       queue.directory
       group group.pending group.assignor group.state group.packed
@@ -96,6 +97,7 @@ class ArchitectureTest {
       packages(
           "core",
           "mqtt",
+          "keys",
           "transaction",
           "queue",
           "coordinator",

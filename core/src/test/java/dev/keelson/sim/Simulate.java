@@ -94,6 +94,11 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--spares", description = "Let one node after another be bad for many seconds.")
   boolean spares;
 
+  // This compares reads by key with a model. It is off since it takes the place of the ordinary
+  // runs. Turn it on after changing those reads, or compaction. See journal/reads-by-key.md.
+  @Option(names = "--keys", description = "Have the clients read by key instead.")
+  boolean keys;
+
   private final LongSummaryStatistics simulatedNanos = new LongSummaryStatistics();
   private Liveness.Tally probes = Liveness.Tally.NONE;
   private long faults;
@@ -109,11 +114,11 @@ public final class Simulate implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (queues && (restores || crowds || longFaults || recoveries || transactions)) {
+    if (queues && (restores || crowds || longFaults || recoveries || transactions || keys)) {
       System.err.println("--queues goes only with --archive and --spares");
       return 2;
     }
-    if (spares && (restores || crowds || longFaults)) {
+    if (spares && (restores || crowds || longFaults || keys)) {
       System.err.println("--spares goes only with --archive, --transactions and --recoveries");
       return 2;
     }
@@ -138,6 +143,9 @@ public final class Simulate implements Callable<Integer> {
           0,
           Liveness.Tally.NONE,
           false);
+    }
+    if (keys) {
+      return KeyRun.run(seed, trace, archive);
     }
     if (crowds) {
       Simulation simulation = new CrowdedRun(seed, trace, archive).run().simulation;

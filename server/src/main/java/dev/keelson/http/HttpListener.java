@@ -12,6 +12,7 @@ import dev.keelson.http.accounts.FleetRoutes;
 import dev.keelson.http.accounts.UserRoutes;
 import dev.keelson.http.groups.GroupRoutes;
 import dev.keelson.http.groups.GroupTurns;
+import dev.keelson.http.keys.KeyRoutes;
 import dev.keelson.http.merges.MergeRoutes;
 import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
@@ -39,6 +40,7 @@ import dev.keelson.http.routes.StatusRoutes;
 import dev.keelson.http.routes.StreamRoutes;
 import dev.keelson.http.routes.TopicLookup;
 import dev.keelson.http.routes.TransactionRoutes;
+import dev.keelson.keys.KeyReads;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
@@ -85,6 +87,7 @@ public final class HttpListener {
       Restores restores,
       Groups groups,
       QueueDirectory queues,
+      KeyReads keys,
       Coordinator transactions,
       FrontDoor door,
       @Nullable Accounts accounts,
@@ -150,6 +153,7 @@ public final class HttpListener {
     routes.addAll(new PublishRoutes().routes());
     reads = new ReadRoutes(loop, node.partitions(), topics, pages, tails, bufferBytes);
     routes.addAll(reads.routes());
+    routes.addAll(new KeyRoutes(cluster, node.keys(), pages).routes());
     routes.addAll(new StreamRoutes(cluster, topics, collector).routes());
     var scanner = new BatchValidator(loop, background, loop);
     routes.addAll(
@@ -192,6 +196,7 @@ public final class HttpListener {
             () -> keepsAlive);
 
     metrics.gauge("http_connections", "Open connections to the HTTP port.", () -> connections);
+    metrics.buffer("key_filters", node.keys()::indexBytes, node.keys().maxIndexBytes());
     metrics.buffer("http_requests", bodies::usedBytes, bufferBytes);
     metrics.buffer(
         "http_responses",

@@ -51,6 +51,7 @@ import picocli.CommandLine.Parameters;
       BenchQueuesCommand.class,
       BenchDoorsCommand.class,
       BenchCompactionCommand.class,
+      BenchKeysCommand.class,
       BenchScaleCommand.class,
       BenchZonesCommand.class,
       BenchStarvedCommand.class,
