@@ -54,7 +54,7 @@ final class JobPoll implements Runnable {
   private long bytes;
   private int locks;
   private int probes;
- private int undoings;
+  private int undoings;
   private boolean isOverdue;
   private boolean isTimeUp;
   private boolean isStopped;
@@ -245,18 +245,21 @@ final class JobPoll implements Runnable {
 
   /**
    * The leader may have locked jobs, and its answer been lost. A holder that is tied to no node is
-   * this take's alone, so all its locks in the partition can be undone. An empty poll waits for that, since its door may take again.
+   * this take's alone, so all its locks in the partition can be undone. An empty poll waits for
+   * that, since its door may take again.
    */
   private void undoLostLock(JobLane lane) {
- undoings++;
+    undoings++;
     calls.change(
         take.group(),
         lane.partitionId,
         new QueueRequest.ReleaseAll(take.holder(), false),
         outcome -> {
           undoings--;
- if (outcome.equals(QueueOutcome.DONE)) { taken.remove(lane); }
- run();
+          if (outcome.equals(QueueOutcome.DONE)) {
+            taken.remove(lane);
+          }
+          run();
         });
   }
 

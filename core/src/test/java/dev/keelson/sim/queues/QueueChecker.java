@@ -31,8 +31,8 @@ final class QueueChecker {
     int failures;
 
     @Nullable Job last;
- long lastAtNanos;
- long acceptedAtNanos = NEVER;
+    long lastAtNanos;
+    long acceptedAtNanos = NEVER;
     boolean mayBeAccepted;
     boolean mayBeRejected;
     boolean isDead;
@@ -96,7 +96,11 @@ final class QueueChecker {
   }
 
   void onLateToken(Job job, QueueOutcome outcome) {
-    require(!outcome.equals(QueueOutcome.DONE), Invariant.LATE_TOKEN_IS_REFUSED, job.offset(), "took a late token");
+    require(
+        !outcome.equals(QueueOutcome.DONE),
+        Invariant.LATE_TOKEN_IS_REFUSED,
+        job.offset(),
+        "took a late token");
   }
 
   /** Before a worker releases the job, or as it dies. */
