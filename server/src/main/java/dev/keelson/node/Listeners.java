@@ -23,6 +23,7 @@ import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.kafka.security.AccountWorker;
 import dev.keelson.kafka.security.DescribeNoUsersApi;
 import dev.keelson.kafka.security.SaslAuthorizer;
+import dev.keelson.keys.KeyReads;
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
@@ -284,6 +285,14 @@ final class Listeners {
             core.restores(),
             groups,
             queues,
+            new KeyReads(
+                loop,
+                core.rpcOf(loop),
+                core.partitions(),
+                core.cluster(),
+                threads("keelson-search-", 2),
+                division.heap(),
+                memory.keyFilterBytes()),
             transactions::ask,
             door,
             accounts,

@@ -7,6 +7,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.group.SimGroups;
 import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
+import dev.keelson.keys.KeyReads;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
@@ -124,6 +125,14 @@ public final class SimHttp {
             core.restores(),
             groups,
             queues,
+            new KeyReads(
+                node.loop(),
+                core.rpcOf(node.loop()),
+                core.partitions(),
+                core.cluster(),
+                node.loop(),
+                heap,
+                4 << 20),
             (request, done) -> coordinator.ask(request, done),
             door,
             SimSignIn.accountsOn(node),

@@ -58,6 +58,8 @@ public enum Service {
   TRIM(0),
   /** Has every node check the bucket, after one has found a loss. It takes feature level 7. */
   LOSS_CHECK,
+  /** Asks a leader to search its partition for a key. Only feature level 7 sends it. */
+  KEY_SEARCH,
   /** Takes and acknowledgments, for a partition's leader. Only feature level 7 sends it. */
   QUEUES(0);
 
