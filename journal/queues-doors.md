@@ -52,6 +52,6 @@ With 40 workers at 1,000 jobs a second, and one disk slowed by 2 s, the p99 was 
 ## What is left
 
 - A reset or a deletion changes one partition after another. If it fails half way, repeat it.
-- A reset is dropped if its client has hung up, but is not compared with later ones, as a consumer group's is.
+- A late reset or deletion is refused if a member has left since, or a start has been moved. The coordinator does not see what HTTP's workers have done since.
 - If a partition has no leader when a group begins at `latest`, it begins where it ends when a worker next asks.
 - Deleting a group leaves its queues in a stream that is deleted but can still be restored. They go on after a restore, and are not listed.

@@ -1,5 +1,6 @@
 package dev.keelson.group;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.state.GroupRecord.Offset;
@@ -123,9 +124,13 @@ final class ShareCoordinator {
       case AlterShareGroupOffsetsRequestData _, DeleteShareGroupOffsetsRequestData _
           when !group.members().isEmpty() ->
           reply.refuse(Errors.NON_EMPTY_GROUP);
+      case AlterShareGroupOffsetsRequestData _, DeleteShareGroupOffsetsRequestData _
+          when isInDoubt(envelope, id) ->
+          reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
       case AlterShareGroupOffsetsRequestData alter -> {
         if (alter.topics().stream()
             .allMatch(each -> note(id, cluster.metadata().topic(each.topicName())) != null)) {
+          group.noteChange();
           reply.answer(new AlterShareGroupOffsetsResponseData());
         } else {
           reply.refuse(Errors.GROUP_MAX_SIZE_REACHED);
@@ -143,6 +148,18 @@ final class ShareCoordinator {
           reply.answer(new ShareGroupDescribeResponseData().setGroups(List.of(group.describe())));
       default -> reply.answer(listStreams(id));
     }
+  }
+
+  /**
+   * Whether a member has left, or a start has been moved, since the request may have been sent. Its
+   * client may have given it up by now. One that has not asks again.
+   */
+  private boolean isInDoubt(Envelope envelope, String id) {
+    long ageNanos = loop.nanos() - envelope.earliestNanos();
+    Summary summary = table.summaries().get(id);
+    return summary != null
+        && ageNanos >= Envelope.FRESH_NANOS
+        && summary.sinceMillis() >= state.nowMillis() - Nanos.toMillis(ageNanos) - 1;
   }
 
   /** As in Kafka, a name belongs to one type of group until that group is deleted. */

@@ -146,6 +146,11 @@ final class ShareGroup {
     return members.put(membership);
   }
 
+  /** Dates a change to the queues of a group that has no members. */
+  void noteChange() {
+    saveSummary(Phase.EMPTY);
+  }
+
   private void saveSummary(Phase phase) {
     readers = null;
     int epoch = members.savedSummary().generation() + 1;

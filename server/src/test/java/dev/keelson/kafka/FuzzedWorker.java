@@ -104,13 +104,7 @@ final class FuzzedWorker {
 
   private ApiMessage requestFor(Step step) {
     return switch (step) {
-      case START_AT_ZERO -> {
-        var topic = new AlterShareGroupOffsetsRequestTopic().setTopicName(TOPIC);
-        topic.partitions().add(new AlterShareGroupOffsetsRequestPartition());
-        var alter = new AlterShareGroupOffsetsRequestData().setGroupId(GROUP);
-        alter.topics().add(topic);
-        yield alter;
-      }
+      case START_AT_ZERO -> ShareRequests.reset(TOPIC, 0);
       case JOIN -> ShareRequests.join("m", TOPIC);
       case OPEN -> {
         epoch = 1;

@@ -308,6 +308,21 @@ class ShareApisTest implements KafkaAuthorizer {
   }
 
   @Test
+  void aResetThatMayBeOlderThanAnotherIsRefusedUntilItIsRepeated() {
+    publish(3);
+    Client late = new Client(cluster.leaderOf("jobs"));
+    cluster.runFor(seconds(5));
+    assertThat(new Client(cluster.node(1)).errorOf(ShareRequests.reset("jobs", 2)))
+        .isEqualTo(Errors.NONE);
+    cluster.runFor(seconds(5));
+
+    assertThat(late.errorOf(ShareRequests.reset("jobs", 0)))
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(late.errorOf(ShareRequests.reset("jobs", 1))).isEqualTo(Errors.NONE);
+    assertThat(late.take()).containsExactly("1#1", "2#1");
+  }
+
+  @Test
   void jobsCountAgainstTheQuotaOfBytesRead() {
     Client client = worker(cluster.leaderOf("jobs"));
     cluster.submit(

@@ -1,5 +1,8 @@
 package dev.keelson.kafka;
 
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestPartition;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestTopic;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ShareAcknowledgeRequestData;
@@ -25,6 +28,14 @@ final class ShareRequests {
         .setGroupId(GROUP)
         .setMemberId(member)
         .setMemberEpoch(epoch);
+  }
+
+  static AlterShareGroupOffsetsRequestData reset(String stream, long offset) {
+    var topic = new AlterShareGroupOffsetsRequestTopic().setTopicName(stream);
+    topic.partitions().add(new AlterShareGroupOffsetsRequestPartition().setStartOffset(offset));
+    var alter = new AlterShareGroupOffsetsRequestData().setGroupId(GROUP);
+    alter.topics().add(topic);
+    return alter;
   }
 
   /** Adds these partitions to the session. */

@@ -14,7 +14,7 @@ import static dev.keelson.cluster.metadata.QueueSetting.SHARE_SESSION_TIMEOUT_MS
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -43,7 +43,7 @@ public record QueueSettings(
   public static final QueueSettings DEFAULT = from(QueueSetting::defaultText);
 
   /** By group: the values of the settings that are set, by their names. */
-  public static final ValueFamily<SortedMap<String, String>> STORED =
+  public static final ValueFamily<NavigableMap<String, String>> STORED =
       ValueFamily.QUEUE_SETTINGS.as(
           (given, out) -> write(given, out).end(), in -> in.end(read(in)));
 
@@ -55,8 +55,8 @@ public record QueueSettings(
   }
 
   /** A copy of the settings that are set. */
-  public static SortedMap<String, String> givenFor(ValueFamily.Values values, String group) {
-    SortedMap<String, String> given = STORED.get(values, group);
+  public static NavigableMap<String, String> givenFor(ValueFamily.Values values, String group) {
+    NavigableMap<String, String> given = STORED.get(values, group);
     return given == null ? new TreeMap<>() : given;
   }
 
@@ -78,7 +78,7 @@ public record QueueSettings(
     return out.list(given.entrySet(), each -> out.text(each.getKey()).text(each.getValue()));
   }
 
-  public static SortedMap<String, String> read(Decoder in) {
+  public static NavigableMap<String, String> read(Decoder in) {
     var given = new TreeMap<String, String>();
     in.list(() -> Map.entry(in.text(), in.text()))
         .forEach(each -> given.put(each.getKey(), each.getValue()));

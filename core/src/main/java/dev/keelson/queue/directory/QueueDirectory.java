@@ -266,16 +266,10 @@ public final class QueueDirectory {
             done.accept(error);
           }
         };
-    describe(
-        ask,
-        group -> {
-          if (group.members().isEmpty()) {
-            ifIdle(ask, ids, () -> changeEach(ids, deleteOne, thenForget), done);
-          } else {
-            done.accept(Errors.NON_EMPTY_GROUP);
-          }
-        },
-        done);
+    Runnable deleteAll = () -> changeEach(ids, deleteOne, thenForget);
+    // A request that names no stream only asks whether the coordinator would object.
+    var trial = new DeleteShareGroupOffsetsRequestData().setGroupId(ask.group);
+    ifAnyGroup(() -> call(ask, trial, 0, _ -> ifIdle(ask, ids, deleteAll, done), done), done);
   }
 
   /** Runs {@code then} if all the leaders say that no job is held, and the client still waits. */

@@ -127,10 +127,11 @@ final class JobAcknowledger {
   }
 
   private static Problem problemOf(QueueOutcome outcome) {
-    if (!(outcome instanceof QueueOutcome.Refused(Reason reason))) {
+    if (!(outcome instanceof QueueOutcome.Refused refused)) {
       return new Problem(
           Problem.Kind.OUTCOME_UNKNOWN, "The partition's leader did not answer. Send it again.");
     }
+    Reason reason = refused.reason();
     return switch (reason) {
       case NO_LEADER, FEATURE_OFF -> Problem.unavailable(reason.message());
       case DISK_FULL -> new Problem(Problem.Kind.DISK_FULL, reason.message());

@@ -118,7 +118,7 @@ class QueueRoutesTest {
   @Test
   void compressedJobsThatDoNotFitInThePageLoseNoDelivery() {
     String compress = "{\"settings\":{\"compression.type\":\"gzip\"}}";
-    assertThat(client.call("PATCH /v1/streams/jobs", compress).status()).isEqualTo(200);
+    assertThat(client.call("PATCH /v1/streams/jobs", compress).status()).isEqualTo(204);
     var messages = Stream.of("x", "y", "z").map(each -> Map.of("value", each.repeat(300_000)));
     String batch = new String(Json.write(Map.of("messages", messages.toList())), StandardCharsets.UTF_8);
     for (int i = 0; i < 2; i++) {

@@ -1,5 +1,6 @@
 package dev.keelson.bench.groups;
 
+import org.jspecify.annotations.Nullable;
 import dev.keelson.bench.result.LatencyHistogram;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -73,7 +74,7 @@ public final class QueuesBench {
   private final LongAdder deliveredAfterAcceptance = new LongAdder();
   private final LongAdder redelivered = new LongAdder();
   private final LongAdder failedAcknowledgments = new LongAdder();
-  private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
+  private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
   private final LatencyHistogram latencies = new LatencyHistogram();
   private volatile int published;
   private volatile boolean isMeasuring;
