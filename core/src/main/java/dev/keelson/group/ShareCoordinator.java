@@ -1,6 +1,5 @@
 package dev.keelson.group;
 
-import dev.keelson.loop.Nanos;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.state.GroupRecord.Offset;
@@ -12,6 +11,7 @@ import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.group.state.MergedOffsets;
 import dev.keelson.group.state.TopicIds;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.keelson.cli;
 
-import dev.keelson.http.client.ApiException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -11,6 +10,7 @@ import dev.keelson.cli.common.Quantities;
 import dev.keelson.cli.common.TextTable;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.client.ApiException;
 import dev.keelson.http.groups.GroupList;
 import dev.keelson.http.groups.GroupView;
 import dev.keelson.http.groups.ResetResult;
@@ -204,7 +204,8 @@ final class GroupCommand {
     api.print(body, "Changed " + Words.count(settings.size(), "setting") + " of " + name + ".");
   }
 
-  private static void deleteConsumers(ApiClient client, Confirmation confirmation, String name, JsonNode now) throws IOException {
+  private static void deleteConsumers(
+      ApiClient client, Confirmation confirmation, String name, JsonNode now) throws IOException {
     GroupView group = ApiClient.as(GroupView.class, now);
     if (!group.members().isEmpty()) {
       // The node would refuse too, unless the last member left first.

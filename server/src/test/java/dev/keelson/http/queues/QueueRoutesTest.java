@@ -1,6 +1,5 @@
 package dev.keelson.http.queues;
 
-import java.util.stream.Stream;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
@@ -17,10 +16,10 @@ import dev.keelson.http.network.Permission;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Workers and operators over HTTP, on simulated nodes. */
@@ -120,7 +119,8 @@ class QueueRoutesTest {
     String compress = "{\"settings\":{\"compression.type\":\"gzip\"}}";
     assertThat(client.call("PATCH /v1/streams/jobs", compress).status()).isEqualTo(204);
     var messages = Stream.of("x", "y", "z").map(each -> Map.of("value", each.repeat(300_000)));
-    String batch = new String(Json.write(Map.of("messages", messages.toList())), StandardCharsets.UTF_8);
+    String batch =
+        new String(Json.write(Map.of("messages", messages.toList())), StandardCharsets.UTF_8);
     for (int i = 0; i < 2; i++) {
       assertThat(client.call("POST /v1/streams/jobs/batches", batch).status()).isEqualTo(200);
     }

@@ -1,6 +1,5 @@
 package dev.keelson.bench.groups;
 
-import org.jspecify.annotations.Nullable;
 import dev.keelson.bench.result.LatencyHistogram;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,6 +32,7 @@ import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has Kafka's share consumers work through a stream while it is published to, on any broker that
