@@ -1,5 +1,13 @@
 package dev.keelson.security;
 
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup;
+import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.ShareAcknowledgeRequestData;
+import org.apache.kafka.common.message.ShareFetchRequestData;
+import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.internals.Topic.CLUSTER_METADATA_TOPIC_PARTITION;
 
@@ -80,8 +88,25 @@ final class GuardedRequests {
   static ApiMessage about(String name, Uuid topicId, ApiKeys api, int version) {
     ApiMessage request = aboutTopic(name, topicId, api, version);
     request = request != null ? request : aboutGroup(name, topicId, api, version);
+    request = request != null ? request : aboutQueue(name, api);
     request = request != null ? request : aboutTransaction(name, api);
     return request != null ? request : aboutAccess(name, api);
+  }
+
+  private static @Nullable ApiMessage aboutQueue(String name, ApiKeys api) {
+    return switch (api) {
+      case SHARE_GROUP_HEARTBEAT -> new ShareGroupHeartbeatRequestData().setGroupId(name);
+      case SHARE_GROUP_DESCRIBE -> new ShareGroupDescribeRequestData().setGroupIds(List.of(name));
+      case SHARE_FETCH -> new ShareFetchRequestData().setGroupId(name).setMemberId("m");
+      case SHARE_ACKNOWLEDGE ->
+          new ShareAcknowledgeRequestData().setGroupId(name).setMemberId("m").setShareSessionEpoch(1);
+      case DESCRIBE_SHARE_GROUP_OFFSETS ->
+          new DescribeShareGroupOffsetsRequestData()
+              .setGroups(List.of(new DescribeShareGroupOffsetsRequestGroup().setGroupId(name)));
+      case ALTER_SHARE_GROUP_OFFSETS -> new AlterShareGroupOffsetsRequestData().setGroupId(name);
+      case DELETE_SHARE_GROUP_OFFSETS -> new DeleteShareGroupOffsetsRequestData().setGroupId(name);
+      default -> null;
+    };
   }
 
   private static @Nullable ApiMessage aboutTransaction(String name, ApiKeys api) {
