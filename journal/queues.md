@@ -33,6 +33,7 @@ At first a new leader started that time again. The simulator's runs with many ha
 | A session's delivery does not count if its node is not the leader, or the leader has changed. | Java drops its acknowledgments when it hears of a new leader. A job gets only as many such excuses as its delivery limit, so the bound is twice the limit. |
 | A take never waits at a leader. One watch for each node and queue does (`JobLane`), and wakes only as many polls as there are jobs for. | A take that waited in twelve partitions would get jobs from several at once, and give most back. |
 | A small take is cut out of a large batch (`BatchCutter`). | One job of a batch of 1,000 is under 200 bytes, and not 15 KB. |
+| No job is locked for another node while 8 MiB are on their way to it (`Outlet`). | Two hundred replies of 1 MB would close the link that Raft uses too. |
 | From half the limit on, a job's company is halved, and its last delivery is alone. | A job that kills its workers takes no other with it. |
 | With no dead-letter stream, a job is given up only once the controller has confirmed that setting. | The leader may not have heard of a stream that was just named. While the controller is down, such jobs wait, and count against the locks. |
 
@@ -52,6 +53,18 @@ At first a new leader started that time again. The simulator's runs with many ha
 `bin/simulate --queues` has workers with tokens and with sessions, jobs that are rejected or kill their workers, and retention that overtakes them. Every fourth seed has only slow disks, and there no token may fail and no delivery be lost.
 `QueueRunTest` plants five faults between nodes and workers, and the checks find each.
 
-RESULTS
+Six wrongs were also put into the product itself, one at a time, for 40 seeds each.
+
+| the wrong | found by |
+|---|---|
+| answering before the commit | `ACCEPTED_STAYS_ACCEPTED`, at seed 9 |
+| giving a job up though its letter was not saved | `EVERY_JOB_ENDS`, at seed 7 |
+| a snapshot without its runs | `EVERY_JOB_ENDS`, at seed 2 |
+| a new leader refusing the last one's locks | `HAND_OFF_COSTS_NO_JOB`, at seed 4 |
+| not comparing holders | nothing at first. Workers now try their old tokens, and `LATE_TOKEN_IS_REFUSED` finds it at seed 2. |
+| not recognizing a retry | no random run, since "unknown" is a true answer. `QueueFailoverTest` has that case. |
+
+**Cost.** In one profile of a node under `keelson bench queues`, with three nodes and 200 workers on three shared cores, `queue.host`, `partition.window` and `partition.state` had 6% of the samples.
+Sockets had 20%, and the disk's threads 19%. So the core was not tuned further.
 
 **Not done.** The room is not shared out by user. A batch is unpacked on its partition's shard, to cut it or to copy a dead letter. The random runs have no transactions, compaction, recoveries or restores: `QueueCrossingsTest` has one case of each.

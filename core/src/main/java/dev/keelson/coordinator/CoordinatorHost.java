@@ -114,7 +114,7 @@ public final class CoordinatorHost<C extends HostedCoordinator> {
     for (Loop shard : loops.shards()) {
       protocol.serve(
           rpcs.apply(shard),
-          (partitionId, request, asker) -> {
+          (_, partitionId, request, asker) -> {
             C coordinator = coordinatorOf(partitionId);
             if (coordinator == null) {
               asker.accept(protocol.notHere());

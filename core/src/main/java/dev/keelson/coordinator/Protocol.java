@@ -23,7 +23,7 @@ public record Protocol<Q, R>(
     R notHere) {
   /** Answers a request for a partition, on its shard. */
   public interface Server<Q, R> {
-    void serve(long partitionId, Q request, Consumer<R> asker);
+    void serve(int from, long partitionId, Q request, Consumer<R> asker);
   }
 
   private record Addressed<Q>(long partitionId, Q request) {}
@@ -36,8 +36,9 @@ public record Protocol<Q, R>(
           var in = new Decoder(bytes);
           return new Addressed<>(in.bits(), readRequest.apply(in));
         },
-        (_, asked, reply) ->
+        (from, asked, reply) ->
             server.serve(
+                from,
                 asked.partitionId,
                 asked.request,
                 answer -> reply.accept(writeReply.apply(answer, new Encoder()).end().written())));

@@ -31,6 +31,14 @@ public record Taken(List<Jobs> jobs, Map<Long, QueueOutcome.Refused> refusals) {
       return all.flip();
     }
 
+    public long sizeBytes() {
+      long bytes = 0;
+      for (ByteBuffer batch : batches) {
+        bytes += batch.remaining();
+      }
+      return bytes;
+    }
+
     public int count() {
       int count = 0;
       for (Locked range : locked) {

@@ -32,6 +32,8 @@ public sealed interface WindowEdit {
   }
 
   /**
+   * A worker's hold on some jobs.
+   *
    * @param epoch the leader epoch in which it was taken, or last renewed
    * @param millis how long it lasts
    * @param sinceMillis when this replica applied it, by its own store's clock. It is not stored. So

@@ -140,7 +140,7 @@ final class JobLane {
           if (reply instanceof QueueReply.Offer) {
             pauseNanos = 0;
           } else if (reply instanceof QueueReply.Waiting(long jobs) && jobs > 0) {
-            pause(); // The leader has jobs, and cannot read them.
+            pause(); // The leader has jobs, and cannot read or send them now.
           }
           done.accept(reply);
           wake();

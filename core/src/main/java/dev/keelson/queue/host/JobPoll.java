@@ -8,7 +8,6 @@ import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.QueueOutcome.Reason;
 import dev.keelson.queue.Take;
 import dev.keelson.queue.Taken;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -137,7 +136,8 @@ final class JobPoll implements Runnable {
     for (JobLane lane : lanes) {
       if (taken.contains(lane) || refusals.containsKey(lane.partitionId)) {
         continue;
-      } else if (lane.isUnsure() && !tried.contains(lane)) {
+      }
+      if (lane.isUnsure() && !tried.contains(lane)) {
         probe(lane);
       } else if (lane.waiting() == 0) {
         lane.watch();
@@ -238,9 +238,7 @@ final class JobPoll implements Runnable {
     jobs.add(offer.jobs());
     count += more;
     hasLoneJob = offer.isAlone();
-    for (ByteBuffer batch : offer.jobs().batches()) {
-      bytes += batch.remaining();
-    }
+    bytes += offer.jobs().sizeBytes();
   }
 
   /**

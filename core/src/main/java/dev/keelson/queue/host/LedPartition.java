@@ -45,10 +45,10 @@ final class LedPartition {
     queues.values().forEach(isOver() ? LedQueue::close : LedQueue::notifyWatchers);
   }
 
-  void serve(QueueRequest request, Consumer<QueueReply> reply) {
+  void serve(QueueRequest request, @Nullable Outlet outlet, Consumer<QueueReply> reply) {
     switch (request) {
-      case QueueRequest.LockJobs lock -> queueOf(lock.group()).submit(lock, reply);
-      case QueueRequest.Change change -> queueOf(change.group()).submit(change, reply);
+      case QueueRequest.LockJobs lock -> queueOf(lock.group()).submit(lock, outlet, reply);
+      case QueueRequest.Change change -> queueOf(change.group()).submit(change, null, reply);
       case QueueRequest.Watch watch -> queueOf(watch.group()).watch(watch.waitNanos(), reply);
       case QueueRequest.Describe(var group) ->
           describe(wanted(group).iterator(), new ArrayList<>(), reply);

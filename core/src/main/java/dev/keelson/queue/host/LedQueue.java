@@ -48,7 +48,11 @@ final class LedQueue {
 
   private static final long KEEP_READ_NANOS = Nanos.seconds(2);
 
-  private record Asked(QueueRequest request, long sinceNanos, Consumer<QueueReply> reply) {}
+  /** There are jobs, but none can be had at this moment. The asker pauses, and tries again. */
+  private static final QueueReply NOT_NOW = new QueueReply.Waiting(1);
+
+  private record Asked(
+      QueueRequest request, @Nullable Outlet outlet, long sinceNanos, Consumer<QueueReply> reply) {}
 
   private record Answer(QueueReply ifSaved, Consumer<QueueReply> reply) {}
 
@@ -115,8 +119,8 @@ final class LedQueue {
   }
 
   /** Takes a {@link LockJobs} or a {@link Change}. */
-  void submit(QueueRequest request, Consumer<QueueReply> reply) {
-    inbox.add(new Asked(request, loop.nanos(), reply));
+  void submit(QueueRequest request, @Nullable Outlet outlet, Consumer<QueueReply> reply) {
+    inbox.add(new Asked(request, outlet, loop.nanos(), reply));
     decideSoon();
   }
 
@@ -199,16 +203,25 @@ final class LedQueue {
   private void lock(LockJobs request, Asked asked, List<Answer> answers) {
     QueueWindow window = editor.window();
     takenAtNanos = loop.nanos();
+    Outlet outlet = asked.outlet;
+    if (outlet != null && outlet.isFull()) {
+      asked.reply.accept(NOT_NOW);
+      return;
+    }
     QueueReply reply =
         window == null
             ? QueueReply.refused(Reason.NO_QUEUE)
             : picker.pick(request, rulesFor(window));
-    if (reply instanceof QueueReply.Offer) {
+    if (reply instanceof QueueReply.Offer offer && outlet != null) {
+      long bytes = offer.jobs().sizeBytes();
+      outlet.charge(bytes);
+      answers.add(new Answer(reply, asked.reply.andThen(_ -> outlet.charge(-bytes))));
+    } else if (reply instanceof QueueReply.Offer) {
       answers.add(new Answer(reply, asked.reply));
     } else if (reply == null && loop.nanos() - asked.sinceNanos < READ_WAIT_NANOS) {
       inbox.add(asked);
     } else {
-      asked.reply.accept(reply == null ? new QueueReply.Waiting(1) : reply);
+      asked.reply.accept(reply == null ? NOT_NOW : reply);
     }
   }
 

@@ -13,7 +13,7 @@ import dev.keelson.peer.transport.Service;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.QueueOutcome.Reason;
 import dev.keelson.schema.Feature;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -59,9 +59,17 @@ final class QueueCalls {
     this.partitions = partitions;
     this.cluster = cluster;
     this.shards = shards;
-    remembered = loops.each(_ -> new LinkedHashMap<>());
+    remembered = loops.each(_ -> new HashMap<>());
     for (Loop shard : loops.shards()) {
-      PROTOCOL.serve(rpcs.apply(shard), shards.of(shard)::serve);
+      PeerRpc rpc = rpcs.apply(shard);
+      var outlets = new HashMap<Integer, Outlet>();
+      PROTOCOL.serve(
+          rpc,
+          (from, partitionId, request, reply) -> {
+            Outlet outlet =
+                outlets.computeIfAbsent(from, _ -> new Outlet(rpc, from, loops.shards().size()));
+            shards.get().serve(partitionId, request, outlet, reply);
+          });
     }
   }
 
@@ -122,7 +130,7 @@ final class QueueCalls {
         askLeader();
       } else {
         isRetry = true;
-        shards.get().serve(partitionId, attempts.next(false), this::onOwnReply);
+        shards.get().serve(partitionId, attempts.next(false), null, this::onOwnReply);
       }
     }
 

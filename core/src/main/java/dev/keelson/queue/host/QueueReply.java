@@ -23,6 +23,8 @@ sealed interface QueueReply {
   record Waiting(long jobs) implements QueueReply {}
 
   /**
+   * Jobs have been locked.
+   *
    * @param waiting how many more could be locked
    * @param isAlone whether it is one job's last delivery, which no other job may share
    */
@@ -34,16 +36,16 @@ sealed interface QueueReply {
     return new Ended(new QueueOutcome.Refused(reason));
   }
 
-  default Encoder write(Encoder out) {
-    return switch (this) {
+  static Encoder write(QueueReply reply, Encoder out) {
+    return switch (reply) {
       case NotHere() -> out.number(0);
       case Ended(QueueOutcome.Done()) -> out.number(1);
       case Ended(QueueOutcome.Unknown()) -> out.number(2);
       case Ended(QueueOutcome.Refused(Reason reason)) -> out.number(3).constant(reason);
       case Waiting(long jobs) -> out.number(4).number(jobs);
       case Offer(Taken.Jobs jobs, long waiting, boolean isAlone) ->
-          write(jobs, out.number(5)).number(waiting).flag(isAlone);
-      case Described(var queues) -> out.number(6).list(queues, each -> write(each, out));
+          writeJobs(jobs, out.number(5)).number(waiting).flag(isAlone);
+      case Described(var queues) -> out.number(6).list(queues, each -> writeCounts(each, out));
     };
   }
 
@@ -62,7 +64,7 @@ sealed interface QueueReply {
         });
   }
 
-  private static Encoder write(Taken.Jobs jobs, Encoder out) {
+  private static Encoder writeJobs(Taken.Jobs jobs, Encoder out) {
     return out.number(jobs.partitionId())
         .list(jobs.batches(), out::bytes)
         .list(
@@ -80,7 +82,7 @@ sealed interface QueueReply {
         in.integer());
   }
 
-  private static void write(QueueCounts counts, Encoder out) {
+  private static void writeCounts(QueueCounts counts, Encoder out) {
     out.text(counts.group()).number(counts.partitionId()).number(counts.leaderEpoch());
     out.number(counts.startOffset()).number(counts.waiting()).number(counts.held());
     out.number(counts.dying()).number(counts.dead()).number(counts.expired());

@@ -20,6 +20,8 @@ sealed interface QueueRequest {
   record Describe(@Nullable String group) implements QueueRequest {}
 
   /**
+   * Changes a queue. It is repeated until a leader answers.
+   *
    * @param id the same in each attempt
    * @param isRetry whether an earlier attempt may have been carried out
    */

@@ -41,12 +41,14 @@ final class QueueShard {
     }
   }
 
-  void serve(long partitionId, QueueRequest request, Consumer<QueueReply> reply) {
+  /** {@code outlet} is null if this node asks. */
+  void serve(
+      long partitionId, QueueRequest request, @Nullable Outlet outlet, Consumer<QueueReply> reply) {
     LedPartition partition = partitionOf(partitionId);
     if (partition == null) {
       reply.accept(QueueReply.NOT_HERE);
     } else {
-      partition.serve(request, reply);
+      partition.serve(request, outlet, reply);
     }
   }
 

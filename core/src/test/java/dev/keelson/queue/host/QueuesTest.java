@@ -35,6 +35,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.queues.QueueNodes;
 import dev.keelson.sim.queues.QueueNodes.Job;
+import dev.keelson.store.disk.SimDisk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -299,6 +300,27 @@ class QueuesTest {
       rig.sayOfAll(ACCEPT, jobs);
     }
     assertThat(rig.counts().lag()).isZero();
+  }
+
+  @Test
+  void largeJobsForAnotherNodeAreLockedOnlyAFewAtATime() {
+    Simulation roomy = Simulation.setup(3).store(node -> SimDisk.settings(node, 64 << 20)).start();
+    rig = new QueueRig(roomy.withStream(JOBS)).open(Queues.EARLIEST);
+    for (int i = 0; i < 40; i++) {
+      rig.publish("x".repeat(500_000));
+    }
+    rig.cluster.nodes().forEach(node -> node.disk().setSyncNanos(millis(100)));
+    var got = new ArrayList<Job>();
+
+    for (int i = 0; i < 40; i++) {
+      rig.nodes.take(rig.via, rig.request(rig.newToken(), 1, seconds(30)), got::addAll);
+    }
+    rig.cluster.await("the first job", () -> !got.isEmpty());
+    rig.cluster.runFor(millis(50));
+
+    assertThat(got.size()).isLessThan(20);
+    rig.cluster.runFor(seconds(30));
+    assertThat(got).extracting(Job::delivery).hasSize(40).containsOnly(1);
   }
 
   @Test
