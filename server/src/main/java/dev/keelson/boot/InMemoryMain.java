@@ -25,12 +25,15 @@ public final class InMemoryMain {
     }
     // A logger that one thread asks for while another sets the logging up can stay silent for good.
     var _ = Class.forName("org.slf4j.LoggerFactory").getMethod("getILoggerFactory").invoke(null);
-    Thread.ofPlatform()
-        .name("keelson-preload")
-        .daemon()
-        .start(() -> classPath.initialize(RUN_ON_THE_LOOP.asPredicate(), CallSites::warmUp));
+    Thread.ofPlatform().name("keelson-preload").daemon().start(() -> preload(classPath));
     Class.forName("dev.keelson.command.ServerMain")
         .getMethod("main", String[].class)
         .invoke(null, (Object) args);
+  }
+
+  private static void preload(InMemoryClassPath classPath) {
+    classPath.initialize(RUN_ON_THE_LOOP.asPredicate(), (_, _) -> {});
+    CallSites.awaitSpareTime();
+    classPath.initialize(RUN_ON_THE_LOOP.asPredicate(), CallSites::warmUp);
   }
 }
