@@ -25,6 +25,11 @@ public interface MqttPeer extends Executor {
   /** Whether anything has come that the conversation has yet to take. */
   boolean hasSentMore();
 
+  /** Where the client is, for an operator. */
+  default String address() {
+    return "";
+  }
+
   /** Sends CONNACK. */
   void accept(boolean isResumed, String clientId, long expirySeconds);
 

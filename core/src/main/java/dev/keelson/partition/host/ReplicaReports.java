@@ -58,7 +58,8 @@ final class ReplicaReports {
         replica.raft().isLeader() && isStuck(replica),
         replica.raft().hasLostLeaderWithin(ReplicaStatus.HAND_OFF_NANOS),
         followersOf(replica),
-        ReplicaJumps.of(replica));
+        ReplicaJumps.of(replica),
+        replica.tiered().onlyArchivedBytes());
   }
 
   private static boolean isStuck(Replica leader) {

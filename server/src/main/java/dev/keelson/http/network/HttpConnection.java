@@ -2,6 +2,7 @@ package dev.keelson.http.network;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.door.ClientSession;
+import dev.keelson.door.ConnectedClient.Protocol;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.door.ReservationPool.Reservation;
 import dev.keelson.loop.Loop;
@@ -10,6 +11,7 @@ import dev.keelson.loop.PerLoop;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.WaitingLine;
 import dev.keelson.quota.LargePublishPacer;
+import dev.keelson.socket.ClientAddress;
 import dev.keelson.socket.ClientProbe;
 import dev.keelson.socket.CloseLog;
 import dev.keelson.socket.LoopSocket;
@@ -204,6 +206,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   @Override
   public void onClosed() {
     shared.seats().leave(socket.owner());
+    session.client().close();
     deadlineCheck.cancel();
     quota.stopCharging();
     releaseUnstarted();
@@ -322,6 +325,9 @@ public final class HttpConnection implements LoopSocket.Handler {
       return;
     }
     hasSignedIn |= !openToAnyone;
+    if (!openToAnyone && !session.client().isListedAs(user.user())) {
+      list(user.user());
+    }
     if (request.route().runsOnShard() && socket.owner().equals(shared.control())) {
       socket.post(() -> moveToShard(user)); // Later, since the callers still use the connection.
       return;
@@ -340,6 +346,10 @@ public final class HttpConnection implements LoopSocket.Handler {
     } else {
       awaitRoom(throttled);
     }
+  }
+
+  private void list(String user) {
+    session.client().list(Protocol.HTTP, user, "", ClientAddress.of(channel), socket::abort);
   }
 
   private void moveToShard(HttpAuthorizer.Admitted user) {

@@ -13,6 +13,7 @@ import dev.keelson.mqtt.MqttPeer;
 import dev.keelson.mqtt.publish.MqttUser;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.ReasonCode;
+import dev.keelson.socket.ClientAddress;
 import dev.keelson.socket.ClientBuffers;
 import dev.keelson.socket.CloseLog;
 import dev.keelson.socket.LoopSocket;
@@ -317,6 +318,11 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   @Override
   public boolean hasSentMore() {
     return state != State.CLOSED && input.readableBytes() > 0;
+  }
+
+  @Override
+  public String address() {
+    return ClientAddress.of(channel);
   }
 
   @Override
