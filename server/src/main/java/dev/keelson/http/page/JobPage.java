@@ -135,6 +135,10 @@ public final class JobPage {
     return out.writtenBytes() + longestUnpackedBytes;
   }
 
+  public int jobs() {
+    return jobs;
+  }
+
   public long heldBytes() {
     return out.allocatedBytes();
   }

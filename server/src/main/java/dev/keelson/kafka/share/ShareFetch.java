@@ -183,7 +183,7 @@ final class ShareFetch {
         Objects.requireNonNull(poll).giveBack(jobs, 0);
       }
     }
-    call.chargeFetched(answer.recordBytes());
+    call.chargeFetched(answer.recordBytes(), answer.jobCount(), answer.recordBytes());
     int lockMillis = taken.isEmpty() ? session.lockMillis() : taken.getFirst().lockMillis();
     Runnable reply = () -> call.reply(answer.response(lockMillis));
     if (closes) {

@@ -23,6 +23,7 @@ final class ShareFetchAnswer {
   private final ShareFetchResponseData response = new ShareFetchResponseData();
   private final Map<SharePartition, PartitionData> partitions = new TreeMap<>();
   private int recordBytes;
+  private int jobCount;
 
   ShareFetchAnswer(Routing routing) {
     this.routing = routing;
@@ -82,6 +83,7 @@ final class ShareFetchAnswer {
   void add(SharePartition partition, Taken.Jobs jobs) {
     ByteBuffer batches = jobs.joinedBatches();
     recordBytes += batches.remaining();
+    jobCount += jobs.count();
     PartitionData data = of(partition).setRecords(MemoryRecords.readableRecords(batches));
     for (Taken.Locked range : jobs.locked()) {
       data.acquiredRecords()
@@ -91,6 +93,10 @@ final class ShareFetchAnswer {
                   .setLastOffset(range.lastOffset())
                   .setDeliveryCount((short) range.delivery()));
     }
+  }
+
+  int jobCount() {
+    return jobCount;
   }
 
   int recordBytes() {
