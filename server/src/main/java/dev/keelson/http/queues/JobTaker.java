@@ -145,7 +145,10 @@ final class JobTaker {
       return;
     }
     sent = page;
-    exchange.session().client().fetched(page.jobs(), page.jobs() == 0 ? 0 : page.text().readableBytes());
+    exchange
+        .session()
+        .client()
+        .fetched(page.jobs(), page.jobs() == 0 ? 0 : page.text().readableBytes());
     Reservation held = Objects.requireNonNull(room);
     room = null;
     held.shrinkTo(page.heldBytes());
