@@ -32,7 +32,7 @@ If the client hears through its own refresh, it leaves the partition, and the no
 - `ShareConsumerIT`'s 14 cases gave the same results on Keelson and on Kafka 4.4.0's broker. The broker of `bin/kafka-classpath` is 4.3, which has no dead letters.
 - `ShareApisTest` has the bugs that Kafka fixed after 4.4.0 and that belong to a door: a late opening, an old connection's end, starved partitions, and a partition that is named only once.
 - By hand, Java 4.2.0, 4.3.2 and 4.4.0 and two HTTP workers shared a group on three real nodes, beside librdkafka's example, built from its source after 2.16. Nodes were slowed, killed, stopped and paused, and a worker was killed.
-  Of 9,544 jobs none was lost, accepted twice, delivered after its acceptance, or delivered more than its limit. The author wrote that check.
+  In two runs, of 9,544 and 9,920 jobs, none was lost, accepted twice, delivered after its acceptance, or delivered more than its limit. The author wrote that check.
 - `RequestCostTest` found that describing groups' offsets one after another cost 2,500 steps for each, against a limit of 2,000. They now go together. It also showed that DeleteGroups was within about 1% of that limit.
 
 ## Measured
