@@ -315,10 +315,9 @@ class QueuesTest {
     for (int i = 0; i < 40; i++) {
       rig.nodes.take(rig.via, rig.request(rig.newToken(), 1, seconds(30)), got::addAll);
     }
-    rig.cluster.await("the first job", () -> !got.isEmpty());
-    rig.cluster.runFor(millis(50));
+    rig.cluster.runFor(millis(80));
 
-    assertThat(got.size()).isLessThan(20);
+    assertThat(rig.counts().held()).isBetween(1L, 17L);
     rig.cluster.runFor(seconds(30));
     assertThat(got).extracting(Job::delivery).hasSize(40).containsOnly(1);
   }
