@@ -15,7 +15,9 @@ import dev.keelson.mqtt.publish.Inflow;
 import dev.keelson.mqtt.publish.SpareProducers;
 import dev.keelson.mqtt.publish.StreamCreator;
 import dev.keelson.mqtt.publish.Wills;
+import dev.keelson.mqtt.state.KeptSessions;
 import dev.keelson.mqtt.state.MqttState;
+import dev.keelson.mqtt.state.SessionDesk;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.transport.PeerRpc;
@@ -110,6 +112,10 @@ public final class MqttBroker {
 
   public Parts parts() {
     return parts;
+  }
+
+  public KeptSessions sessions() {
+    return new SessionDesk(parts.control().loops(), state, SavedSubscriptions::describe);
   }
 
   public MqttState state() {

@@ -3,6 +3,9 @@ package dev.keelson.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.keelson.access.Accounts;
+import dev.keelson.activity.ClientSurvey;
+import dev.keelson.activity.TrafficMeter;
+import dev.keelson.activity.TrafficSurvey;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.archive.Restores;
 import dev.keelson.door.FrontDoor;
@@ -10,6 +13,7 @@ import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.Groups;
 import dev.keelson.http.accounts.FleetRoutes;
 import dev.keelson.http.accounts.UserRoutes;
+import dev.keelson.http.activity.ActivityRoutes;
 import dev.keelson.http.groups.GroupRoutes;
 import dev.keelson.http.groups.GroupTurns;
 import dev.keelson.http.keys.KeyRoutes;
@@ -47,6 +51,8 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.WaitingLine;
 import dev.keelson.metrics.Metrics;
+import dev.keelson.metrics.TrafficMetrics;
+import dev.keelson.mqtt.state.KeptSessions;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.queue.directory.QueueDirectory;
@@ -88,6 +94,7 @@ public final class HttpListener {
       Groups groups,
       QueueDirectory queues,
       KeyReads keys,
+      KeptSessions sessions,
       Coordinator transactions,
       FrontDoor door,
       @Nullable Accounts accounts,
@@ -162,6 +169,13 @@ public final class HttpListener {
     routes.addAll(new JobRoutes(node.queues(), topics, pages).routes());
     routes.addAll(new QueueRoutes(node.queues(), node.groups(), new GroupTurns(loop)).routes());
     routes.addAll(new NodeRoutes(cluster, new CommandSubmitter(cluster), collector).routes());
+    var meter = new TrafficMeter(loop, node.partitions(), cluster, node.door().clients());
+    TrafficMetrics.register(metrics, meter);
+    var traffic = new TrafficSurvey(loop, cluster, monitor, collector, meter, background);
+    var clients =
+        new ClientSurvey(loop, cluster, collector, node.door().clients(), node.sessions());
+    routes.addAll(
+        new ActivityRoutes(cluster, collector, traffic, clients, node.sessions()).routes());
     routes.addAll(new AuditRoutes(cluster.audit()).routes());
     routes.addAll(new FoundingRoutes(node.peers(), node.restores()).routes());
     routes.addAll(new FeatureRoutes(cluster).routes());

@@ -14,6 +14,8 @@ import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
 import dev.keelson.metrics.QueueMetrics;
 import dev.keelson.metrics.QuotaMetrics;
+import dev.keelson.mqtt.state.KeptSessions;
+import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.queue.host.QueueHost;
 import dev.keelson.security.SimSignIn;
@@ -28,7 +30,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +100,24 @@ public final class SimHttp {
         .orElseThrow();
   }
 
+  /** These nodes serve no MQTT. */
+  private static final class NoSessions implements KeptSessions {
+    @Override
+    public int partitions() {
+      return 0;
+    }
+
+    @Override
+    public int survey(Supplier<Visitor> visitors) {
+      return 0;
+    }
+
+    @Override
+    public void end(SessionName name, Consumer<Boolean> done) {
+      done.accept(false);
+    }
+  }
+
   private void open(SimNode node) {
     Core core = node.core();
     var monitor =
@@ -133,6 +155,7 @@ public final class SimHttp {
                 node.loop(),
                 heap,
                 4 << 20),
+            new NoSessions(),
             (request, done) -> coordinator.ask(request, done),
             door,
             SimSignIn.accountsOn(node),

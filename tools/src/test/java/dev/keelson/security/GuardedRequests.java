@@ -18,6 +18,7 @@ import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData;
 import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData.AlterReplicaLogDir;
 import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData.AlterReplicaLogDirTopic;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteAclsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeAclsRequestData;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
@@ -34,6 +36,8 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
@@ -53,6 +57,10 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ShareAcknowledgeRequestData;
+import org.apache.kafka.common.message.ShareFetchRequestData;
+import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
@@ -80,8 +88,28 @@ final class GuardedRequests {
   static ApiMessage about(String name, Uuid topicId, ApiKeys api, int version) {
     ApiMessage request = aboutTopic(name, topicId, api, version);
     request = request != null ? request : aboutGroup(name, topicId, api, version);
+    request = request != null ? request : aboutQueue(name, api);
     request = request != null ? request : aboutTransaction(name, api);
     return request != null ? request : aboutAccess(name, api);
+  }
+
+  private static @Nullable ApiMessage aboutQueue(String name, ApiKeys api) {
+    return switch (api) {
+      case SHARE_GROUP_HEARTBEAT -> new ShareGroupHeartbeatRequestData().setGroupId(name);
+      case SHARE_GROUP_DESCRIBE -> new ShareGroupDescribeRequestData().setGroupIds(List.of(name));
+      case SHARE_FETCH -> new ShareFetchRequestData().setGroupId(name).setMemberId("m");
+      case SHARE_ACKNOWLEDGE ->
+          new ShareAcknowledgeRequestData()
+              .setGroupId(name)
+              .setMemberId("m")
+              .setShareSessionEpoch(1);
+      case DESCRIBE_SHARE_GROUP_OFFSETS ->
+          new DescribeShareGroupOffsetsRequestData()
+              .setGroups(List.of(new DescribeShareGroupOffsetsRequestGroup().setGroupId(name)));
+      case ALTER_SHARE_GROUP_OFFSETS -> new AlterShareGroupOffsetsRequestData().setGroupId(name);
+      case DELETE_SHARE_GROUP_OFFSETS -> new DeleteShareGroupOffsetsRequestData().setGroupId(name);
+      default -> null;
+    };
   }
 
   private static @Nullable ApiMessage aboutTransaction(String name, ApiKeys api) {

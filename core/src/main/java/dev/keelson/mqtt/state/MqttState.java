@@ -237,6 +237,14 @@ public final class MqttState {
         () -> to.call(request, patienceNanos, reply -> home.execute(() -> done.accept(reply))));
   }
 
+  int partitions() {
+    return topic.partitionIds().size();
+  }
+
+  CoordinatorHost<StateLeader> leaders() {
+    return leaders;
+  }
+
   /** The sessions with a narrowed subscription, in the partitions that are led here. */
   public NarrowedSessions.Tally narrowed() {
     return leaders

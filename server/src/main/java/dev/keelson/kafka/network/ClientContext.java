@@ -5,6 +5,8 @@ import dev.keelson.cluster.Requester;
 import dev.keelson.kafka.dialect.Dialect;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.loop.Loop;
+import dev.keelson.quota.Quotas;
+import dev.keelson.socket.ClientAddress;
 import dev.keelson.socket.TcpState;
 import dev.keelson.transaction.ProducerConnection;
 import io.netty.channel.Channel;
@@ -58,6 +60,15 @@ public final class ClientContext {
 
   public boolean isSignedIn() {
     return !user.equals(ANONYMOUS);
+  }
+
+  /** As the other listeners name the user. */
+  String quotaUser() {
+    return isSignedIn() ? user : Quotas.ANONYMOUS;
+  }
+
+  String address() {
+    return ClientAddress.of(channel);
   }
 
   public void signIn(String user) {
