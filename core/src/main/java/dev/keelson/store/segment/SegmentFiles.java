@@ -77,6 +77,7 @@ public final class SegmentFiles {
     long readAhead = Math.min(chunkBytes / 2, (long) strideBytes + Math.max(0, maxBytes));
     Point from = index.seek(target::isAtOrAfter);
     try (var scanner = new SegmentScanner(disk, segment, from, index.hint(), (int) readAhead)) {
+      scanner.expectAbout(strideBytes + settings.blockBytes() + Math.max(0, maxBytes) * 9L / 8);
       while (entries.isEmpty()
           || (bytes < maxBytes
               && bytes + scanner.peekLength() - EntryBody.HEADER_BYTES <= maxBytes)) {
@@ -109,11 +110,22 @@ public final class SegmentFiles {
 
   /**
    * Visits the entries from {@code fromIndex} to the segment's end, or to the first damage. An
-   * error in reading is thrown.
+   * error in reading is thrown. In a packed segment, damage that lies only before them is passed.
    */
   public Checked visit(Segment segment, long fromIndex, Consumer<Entry> visitor)
       throws IOException {
-    return visit(scanTo(segment, fromIndex), visitor);
+    try (SegmentScanner scanner = scanTo(segment, fromIndex)) {
+      while (segment.isPacked() && scanner.isDamaged() && scanner.stepOverDamage()) {
+        scanner.skipTo(fromIndex);
+      }
+      if (!segment.isPacked() || (!scanner.isDamaged() && scanner.at().index() <= fromIndex)) {
+        return visit(scanner, visitor);
+      }
+    }
+    // The first of them is damaged or hidden, so the answer is the first damage on the way.
+    try (SegmentScanner scanner = scanTo(segment, fromIndex)) {
+      return visit(scanner, visitor);
+    }
   }
 
   /**
@@ -123,20 +135,19 @@ public final class SegmentFiles {
   public Checked visitAdded(
       Segment segment, Segment earlier, long fromIndex, Consumer<Entry> visitor)
       throws IOException {
-    var scanner =
-        new SegmentScanner(disk, segment, earlier.end(), earlier.fileBytes(), chunkBytes / 2);
-    scanner.skipTo(fromIndex);
-    return visit(scanner, visitor);
+    try (var scanner =
+        new SegmentScanner(disk, segment, earlier.end(), earlier.fileBytes(), chunkBytes / 2)) {
+      scanner.skipTo(fromIndex);
+      return visit(scanner, visitor);
+    }
   }
 
   private static Checked visit(SegmentScanner scanner, Consumer<Entry> visitor) throws IOException {
-    try (scanner) {
-      for (ByteBuffer body = scanner.next(); body != null; body = scanner.next()) {
-        visitor.accept(EntryBody.decode(body));
-      }
-      scanner.requireNoReadError();
-      return new Checked(scanner.at(), scanner.isDamaged());
+    for (ByteBuffer body = scanner.next(); body != null; body = scanner.next()) {
+      visitor.accept(EntryBody.decode(body));
     }
+    scanner.requireNoReadError();
+    return new Checked(scanner.at(), scanner.isDamaged());
   }
 
   /**
@@ -145,7 +156,7 @@ public final class SegmentFiles {
    */
   public Checked visit(Segment segment, Point from, long bytes, Predicate<Entry> visitor)
       throws IOException {
-    try (SegmentScanner scanner = scanFrom(segment, from)) {
+    try (SegmentScanner scanner = scanFrom(segment, from, bytes)) {
       ByteBuffer body;
       while (scanner.at().position() - from.position() < bytes && (body = scanner.next()) != null) {
         if (!visitor.test(EntryBody.decode(body))) {
@@ -226,7 +237,7 @@ public final class SegmentFiles {
   public Checked check(Segment segment, Point from, long bytes, boolean hasRoom)
       throws IOException {
     SegmentIndex index = index(segment);
-    try (SegmentScanner scanner = scanFrom(segment, from)) {
+    try (SegmentScanner scanner = scanFrom(segment, from, bytes)) {
       Point before = from;
       while (before.position() - from.position() < bytes && scanner.next() != null) {
         index.pass(before, scanner.at());
@@ -313,8 +324,11 @@ public final class SegmentFiles {
     return scanner;
   }
 
-  private SegmentScanner scanFrom(Segment segment, Point from) {
-    return new SegmentScanner(disk, segment, from, index(segment).hintFor(from), chunkBytes / 2);
+  private SegmentScanner scanFrom(Segment segment, Point from, long bytes) {
+    var scanner =
+        new SegmentScanner(disk, segment, from, index(segment).hintFor(from), chunkBytes / 2);
+    scanner.expectAbout(settings.blockBytes() + bytes);
+    return scanner;
   }
 
   private SegmentIndex index(Segment segment) {

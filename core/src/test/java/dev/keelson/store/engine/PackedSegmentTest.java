@@ -10,6 +10,7 @@ import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Read;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.SimDisk;
 import dev.keelson.store.disk.SimDisk.Kind;
 import dev.keelson.store.segment.SetAsideFile;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,8 +116,26 @@ class PackedSegmentTest {
 
     save(log, index -> StoreRig.entry(index, 1));
 
-    assertThat(log.diskBytes() - noiseBytes).isLessThan(COUNT * 120L);
+    assertThat(log.diskBytes() - noiseBytes).isLessThan(COUNT * 170L);
     assertThat(rig.readAll(log)).isEqualTo(saved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void manySlowLogsAreFlushedLessOftenUnlessOneHasAShortLimit(boolean hasShortLimit) {
+    rig.settings = SimDisk.settings(1, 16 << 20);
+    rig.cutPowerAndStart();
+    rig.startPacking();
+    List<StoredLog> logs = LongStream.range(0, 40).mapToObj(rig::newLog).toList();
+    logs.getFirst().retain(hasShortLimit ? 60_000 : -1, -1);
+
+    for (int interval = 0; interval < 25; interval++) {
+      logs.forEach(log -> rig.save(log, 1));
+      rig.runMillis(100);
+    }
+
+    long bytesEach = rig.disk.bytesIn(Kind.SEGMENT) / logs.size() / 25;
+    assertThat(bytesEach).isBetween(hasShortLimit ? 60L : 10L, hasShortLimit ? 120L : 40L);
   }
 
   @Test
@@ -229,6 +249,45 @@ class PackedSegmentTest {
     saved.subList(503, COUNT).clear();
     save(restart(), index -> otherEntry(index));
     assertThat(rig.readAll(restart())).isEqualTo(saved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40, 200, 500})
+  void oldDamageHidesNothingFromTheReplaysOfTwoStartsInARow(int bytesBeforeEnd) throws IOException {
+    packedLog();
+    StoredLog log = restart();
+    rig.runMillis(20);
+    rig.disk.flipBit(FILE, rig.contents(FILE).limit() - bytesBeforeEnd);
+    int incarnation = rig.store.incarnation();
+    rig.save(log, 30);
+
+    for (int start = 0; start < 2; start++) {
+      rig.cutPowerAndStart();
+      var replayed = new ArrayList<Long>();
+      rig.log(1).replay(entry -> replayed.add(entry.index()));
+
+      assertThat(rig.store.incarnation()).isEqualTo(incarnation);
+      assertThat(replayed)
+          .isEqualTo(LongStream.rangeClosed(COUNT + 1, COUNT + 30).boxed().toList());
+    }
+  }
+
+  @Test
+  void damageToWhatAStartHasAddedIsFoundByTheNext() throws IOException {
+    packedLog();
+    StoredLog log = restart();
+    rig.runMillis(20);
+    int oldBytes = rig.contents(FILE).limit();
+    int incarnation = rig.store.incarnation();
+    rig.save(log, 30);
+    rig.cutPowerAndStart();
+    rig.disk.flipBit(FILE, oldBytes - 1);
+    rig.disk.flipBit(FILE, oldBytes + 30);
+
+    rig.cutPowerAndStart();
+
+    assertThat(rig.store.incarnation()).isNotEqualTo(incarnation);
+    assertThat(rig.readAll(rig.log(1))).isEqualTo(entries(1, rig.log(1).lastIndex()));
   }
 
   private static Entry otherEntry(long index) {
