@@ -43,9 +43,9 @@ class ArchitectureTest {
       node node.net node.memory
       mqtt.listener
       kafka kafka.audit kafka.admin kafka.configs kafka.replicas
-      kafka.fetch kafka.groups kafka.transactions kafka.produce kafka.routing kafka.security
+      kafka.fetch kafka.share kafka.groups kafka.transactions kafka.produce kafka.routing kafka.security
         kafka.network kafka.budget kafka.dialect
-      http http.accounts http.activity http.groups http.keys http.merges http.routes http.restore http.page http.etag http.network
+      http http.accounts http.activity http.queues http.groups http.keys http.merges http.routes http.restore http.page http.etag http.network
       fault
       metrics
       activity
@@ -62,7 +62,9 @@ class ArchitectureTest {
       mqtt mqtt.deliver mqtt.publish mqtt.state mqtt.will mqtt.position mqtt.feed mqtt.topic
       keys
       transaction
+      queue.directory
       group group.pending group.assignor group.state group.packed
+      queue.host queue
       coordinator
       door quota access
       cluster.archive cluster.member cluster.recovery cluster.controller cluster.returned cluster.audit cluster.balance
@@ -71,7 +73,7 @@ class ArchitectureTest {
       record
       partition.host partition.fetch partition.leadership partition.produce
         partition.replication partition.replica partition.archive partition.state partition
-        partition.milestone
+        partition.milestone partition.window
       archive
       record.decode
       peer.node peer.identity peer.transport peer.fault peer peer.health
@@ -98,6 +100,7 @@ class ArchitectureTest {
           "mqtt",
           "keys",
           "transaction",
+          "queue",
           "coordinator",
           "door",
           "quota",

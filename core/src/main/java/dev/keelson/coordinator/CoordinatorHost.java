@@ -9,8 +9,6 @@ import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.transport.PeerRpc;
-import dev.keelson.schema.Decoder;
-import dev.keelson.schema.Encoder;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +31,6 @@ public final class CoordinatorHost<C extends HostedCoordinator> {
   }
 
   private record Running<C>(CoordinatorRuntime runtime, C coordinator) {}
-
-  private record Addressed<Q>(long partitionId, Q request) {}
 
   private final Loops loops;
   private final Partitions partitions;
@@ -116,25 +112,16 @@ public final class CoordinatorHost<C extends HostedCoordinator> {
   public <Q, R> void serve(
       Function<Loop, PeerRpc> rpcs, Protocol<Q, R> protocol, Handler<C, Q, R> handler) {
     for (Loop shard : loops.shards()) {
-      rpcs.apply(shard)
-          .respond(
-              protocol.service(),
-              bytes -> {
-                var in = new Decoder(bytes);
-                return new Addressed<>(in.bits(), protocol.readRequest().apply(in));
-              },
-              (_, asked, reply) -> {
-                Consumer<R> asker =
-                    answer ->
-                        reply.accept(
-                            protocol.writeReply().apply(answer, new Encoder()).end().written());
-                C coordinator = coordinatorOf(asked.partitionId);
-                if (coordinator == null) {
-                  asker.accept(protocol.notHere());
-                } else {
-                  handler.serve(coordinator, asked.request, asker);
-                }
-              });
+      protocol.serve(
+          rpcs.apply(shard),
+          (_, partitionId, request, asker) -> {
+            C coordinator = coordinatorOf(partitionId);
+            if (coordinator == null) {
+              asker.accept(protocol.notHere());
+            } else {
+              handler.serve(coordinator, request, asker);
+            }
+          });
     }
   }
 

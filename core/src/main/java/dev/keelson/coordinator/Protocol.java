@@ -1,9 +1,11 @@
 package dev.keelson.coordinator;
 
+import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -18,4 +20,27 @@ public record Protocol<Q, R>(
     Function<Decoder, Q> readRequest,
     BiFunction<R, Encoder, Encoder> writeReply,
     Function<Decoder, R> readReply,
-    R notHere) {}
+    R notHere) {
+  /** Answers a request for a partition, on its shard. */
+  public interface Server<Q, R> {
+    void serve(int from, long partitionId, Q request, Consumer<R> asker);
+  }
+
+  private record Addressed<Q>(long partitionId, Q request) {}
+
+  /** Answers the {@link LeaderCalls} that reach one shard. Only for start-up. */
+  public void serve(PeerRpc rpc, Server<Q, R> server) {
+    rpc.respond(
+        service,
+        bytes -> {
+          var in = new Decoder(bytes);
+          return new Addressed<>(in.bits(), readRequest.apply(in));
+        },
+        (from, asked, reply) ->
+            server.serve(
+                from,
+                asked.partitionId,
+                asked.request,
+                answer -> reply.accept(writeReply.apply(answer, new Encoder()).end().written())));
+  }
+}

@@ -33,7 +33,12 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.InitializeShareGroupStateRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
@@ -41,6 +46,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -72,6 +78,11 @@ public final class Groups {
   /** Longer than clients allow for a rebalance by default. After it, a client joins again. */
   private static final long REBALANCE_TIMEOUT_NANOS = Nanos.seconds(600);
 
+  /** Deletes all of a share group's queues. */
+  public interface QueueRemover {
+    void removeAll(String group, Caller caller, Requester requester, Consumer<Errors> done);
+  }
+
   private final Loop loop;
   private final Function<Loop, PeerRpc> rpcs;
   private final Cluster cluster;
@@ -82,6 +93,7 @@ public final class Groups {
   private final MemoryAccount.Share forwarded;
   private final Map<Long, CoordinatorForwarder> forwarders = new HashMap<>();
   private long leadersSettleAtNanos;
+  private @Nullable QueueRemover queueRemover;
 
   /** What {@link Cluster#isReady} last said, for the shards. */
   private volatile boolean isReady;
@@ -239,8 +251,54 @@ public final class Groups {
           requester.equals(Requester.NONE)
               ? cluster.self()
               : (int) (Hash.of(cluster.self(), requester.id()) >>> 33);
-      send(partitionOf(group), connection, caller, requester, request, version, reply);
+      Consumer<GroupReply<R>> attempt =
+          done -> send(partitionOf(group), connection, caller, requester, request, version, done);
+      attempt.accept(
+          request instanceof DeleteGroupsRequestData
+              ? removingQueues(group, caller, requester, attempt, reply)
+              : reply);
     }
+  }
+
+  /** Sets what deletes a share group's queues, which must go before their group does. */
+  public void removeQueuesWith(QueueRemover remover) {
+    queueRemover = remover;
+  }
+
+  private <R extends ApiMessage> GroupReply<R> removingQueues(
+      String group,
+      Caller caller,
+      Requester requester,
+      Consumer<GroupReply<R>> deletion,
+      GroupReply<R> reply) {
+    return new GroupReply<>() {
+      private boolean hasRemoved;
+
+      @Override
+      public void answer(R response) {
+        reply.answer(response);
+      }
+
+      @Override
+      public void refuse(Errors error) {
+        if (error != ShareCoordinator.HAS_QUEUES) {
+          reply.refuse(error);
+        } else if (hasRemoved || queueRemover == null) {
+          reply.refuse(Errors.NON_EMPTY_GROUP); // A worker has opened a queue again.
+        } else {
+          hasRemoved = true;
+          queueRemover.removeAll(group, caller, requester, this::onRemoved);
+        }
+      }
+
+      private void onRemoved(Errors error) {
+        if (error == Errors.NONE) {
+          deletion.accept(this);
+        } else {
+          reply.refuse(error);
+        }
+      }
+    };
   }
 
   /**
@@ -356,12 +414,20 @@ public final class Groups {
       return;
     }
     boolean namesTopics =
-        request instanceof OffsetCommitRequestData
-            || request instanceof TxnOffsetCommitRequestData
-            || request instanceof OffsetFetchRequestData
-            || request instanceof OffsetDeleteRequestData
-            || (request instanceof ConsumerGroupHeartbeatRequestData beat
-                && beat.subscribedTopicNames() != null);
+        switch (request) {
+          case OffsetCommitRequestData _,
+              TxnOffsetCommitRequestData _,
+              OffsetFetchRequestData _,
+              OffsetDeleteRequestData _,
+              InitializeShareGroupStateRequestData _,
+              DescribeShareGroupOffsetsRequestData _,
+              AlterShareGroupOffsetsRequestData _,
+              DeleteShareGroupOffsetsRequestData _ ->
+              true;
+          case ConsumerGroupHeartbeatRequestData beat -> beat.subscribedTopicNames() != null;
+          case ShareGroupHeartbeatRequestData beat -> beat.subscribedTopicNames() != null;
+          default -> false;
+        };
     boolean awaitsMembers =
         request instanceof JoinGroupRequestData || request instanceof SyncGroupRequestData;
     long metadataVersion = namesTopics ? cluster.metadata().version() : 0;

@@ -37,7 +37,7 @@ public final class SettingSources implements IDefaultValueProvider {
           address limit sort state
           audience authority by days device devices fleet issued-before issuer name-claim name-from
           renew serial starts-before token-id token-keys restore as
-          allow-few-replicas total under user version wait warmup watch window write yes
+          pids slow-disk allow-few-replicas total under user version wait warmup watch window write yes
           """
               .strip()
               .split("\\s+"));

@@ -15,6 +15,7 @@ import dev.keelson.http.accounts.FleetRoutes;
 import dev.keelson.http.accounts.UserRoutes;
 import dev.keelson.http.activity.ActivityRoutes;
 import dev.keelson.http.groups.GroupRoutes;
+import dev.keelson.http.groups.GroupTurns;
 import dev.keelson.http.keys.KeyRoutes;
 import dev.keelson.http.merges.MergeRoutes;
 import dev.keelson.http.network.HostNames;
@@ -24,6 +25,8 @@ import dev.keelson.http.network.HttpConnection;
 import dev.keelson.http.network.HttpWorkers;
 import dev.keelson.http.network.Route;
 import dev.keelson.http.network.Router;
+import dev.keelson.http.queues.JobRoutes;
+import dev.keelson.http.queues.QueueRoutes;
 import dev.keelson.http.restore.RestoreRoutes;
 import dev.keelson.http.routes.AuditRoutes;
 import dev.keelson.http.routes.CommandSubmitter;
@@ -52,6 +55,7 @@ import dev.keelson.metrics.TrafficMetrics;
 import dev.keelson.mqtt.state.KeptSessions;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.Poller;
 import dev.keelson.socket.ShardSeats;
@@ -88,6 +92,7 @@ public final class HttpListener {
       Cluster cluster,
       Restores restores,
       Groups groups,
+      QueueDirectory queues,
       KeyReads keys,
       KeptSessions sessions,
       Coordinator transactions,
@@ -161,6 +166,8 @@ public final class HttpListener {
     routes.addAll(
         new GroupRoutes(loop, cluster, node.partitions(), node.groups(), collector, scanner)
             .routes());
+    routes.addAll(new JobRoutes(node.queues(), topics, pages).routes());
+    routes.addAll(new QueueRoutes(node.queues(), node.groups(), new GroupTurns(loop)).routes());
     routes.addAll(new NodeRoutes(cluster, new CommandSubmitter(cluster), collector).routes());
     var meter = new TrafficMeter(loop, node.partitions(), cluster, node.door().clients());
     TrafficMetrics.register(metrics, meter);

@@ -31,6 +31,7 @@ import dev.keelson.metrics.ArchiveMetrics;
 import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
+import dev.keelson.metrics.QueueMetrics;
 import dev.keelson.metrics.QuotaMetrics;
 import dev.keelson.mqtt.MqttBroker;
 import dev.keelson.mqtt.listener.MqttListener;
@@ -42,6 +43,8 @@ import dev.keelson.node.net.ConnectionBudget;
 import dev.keelson.node.net.EventLoop;
 import dev.keelson.node.net.Wire;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.queue.directory.QueueDirectory;
+import dev.keelson.queue.host.QueueHost;
 import dev.keelson.security.CertificateWatcher;
 import dev.keelson.security.DeviceTrust;
 import dev.keelson.security.SignIn;
@@ -149,6 +152,12 @@ final class Listeners {
             groups,
             memory.transactionBytes());
     core.cutSteps().setCoordinators(transactions);
+    var queueHost =
+        new QueueHost(loop, core::rpcOf, core.partitions(), core.cluster(), memory.queueBytes());
+    var queues = new QueueDirectory(loop, core.cluster(), door, groups, queueHost);
+    var queueMetrics = new QueueMetrics(loop, core.cluster(), queueHost);
+    queueMetrics.register(metrics);
+    limits.add("queues", queueHost::fullness);
     var broker =
         new MqttBroker(
             new MqttBroker.Parts(
@@ -186,6 +195,7 @@ final class Listeners {
               core.replicaManager().producerWeight(),
               groups.stateBytes()
                   + transactions.usedBytes()
+                  + (long) (queueHost.fullness() * memory.queueBytes())
                   + broker.state().usedBytes()
                   + store.heapBytes()
                   + core.cluster().metadata().sizeBytes() * Room.HEAP_PER_BYTE
@@ -201,6 +211,7 @@ final class Listeners {
         core.cluster(),
         kafka.metadataWaiters(),
         kafka.routing());
+    kafka.serveQueues(groups, queues);
     kafka.serveTransactions(loop, transactions, groups, threads("keelson-match-", 1));
 
     if (signIn == null) {
@@ -234,6 +245,7 @@ final class Listeners {
                     Notice.of(settings.id(), store.uncompactableLogs(), groups.fullness()),
                     Notice.ofUnloadedGroups(settings.id(), groups.waitsForMemory()),
                     Notice.of(settings.id(), archive),
+                    queueMetrics.notices(),
                     Notice.of(settings.id(), broker.state().narrowed()),
                     Notice.ofUnresolved(unresolvedPeers.get()),
                     Stream.ofNullable(signIn)
@@ -272,6 +284,7 @@ final class Listeners {
             core.cluster(),
             core.restores(),
             groups,
+            queues,
             new KeyReads(
                 loop,
                 core.rpcOf(loop),

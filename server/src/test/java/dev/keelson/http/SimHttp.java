@@ -12,9 +12,12 @@ import dev.keelson.loop.MemoryAccount;
 import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
+import dev.keelson.metrics.QueueMetrics;
 import dev.keelson.metrics.QuotaMetrics;
 import dev.keelson.mqtt.state.KeptSessions;
 import dev.keelson.mqtt.state.SessionName;
+import dev.keelson.queue.directory.QueueDirectory;
+import dev.keelson.queue.host.QueueHost;
 import dev.keelson.security.SimSignIn;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -30,6 +33,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The real HTTP listener, on every node of a simulation. The loop stands in for the workers. */
@@ -119,7 +123,6 @@ public final class SimHttp {
     var monitor =
         new NodeMonitor(
             node.loop(), node.store(), core.partitions(), core.replicaManager(), core.cluster());
-    monitor.reportNotices(() -> notices);
     var metrics = new Metrics();
     NodeMetrics.register(metrics, monitor);
     var groups = SimGroups.on(node, heap);
@@ -129,6 +132,12 @@ public final class SimHttp {
         new FrontDoor(node.loop(), core.partitions(), core.cluster(), node.loop(), node.loop());
     door.onPublish(monitor::published);
     QuotaMetrics.register(metrics, door.quotas());
+    var host = new QueueHost(node.loop(), core::rpcOf, core.partitions(), core.cluster(), 16 << 20);
+    var queues = new QueueDirectory(node.loop(), core.cluster(), door, groups, host);
+    var queueMetrics = new QueueMetrics(node.loop(), core.cluster(), host);
+    queueMetrics.register(metrics);
+    monitor.reportNotices(
+        () -> Stream.concat(notices.stream(), queueMetrics.notices().stream()).toList());
     var parts =
         new HttpListener.Parts(
             node.loop(),
@@ -137,6 +146,7 @@ public final class SimHttp {
             core.cluster(),
             core.restores(),
             groups,
+            queues,
             new KeyReads(
                 node.loop(),
                 core.rpcOf(node.loop()),

@@ -16,6 +16,7 @@ import dev.keelson.partition.Transaction;
 import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.window.QueueLog;
 import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
@@ -221,6 +222,11 @@ final class MemoryPartitions implements Partitions {
     private Led(long partitionId, int epoch) {
       this.partitionId = partitionId;
       this.epoch = epoch;
+    }
+
+    @Override
+    public QueueLog queues() {
+      throw new UnsupportedOperationException("queues need a real log");
     }
 
     @Override

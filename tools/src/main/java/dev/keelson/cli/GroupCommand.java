@@ -10,9 +10,11 @@ import dev.keelson.cli.common.Quantities;
 import dev.keelson.cli.common.TextTable;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.client.ApiException;
 import dev.keelson.http.groups.GroupList;
 import dev.keelson.http.groups.GroupView;
 import dev.keelson.http.groups.ResetResult;
+import dev.keelson.http.queues.QueueView;
 import dev.keelson.status.Words;
 import java.io.IOException;
 import java.time.DateTimeException;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +33,15 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
 
-@Command(name = "group", description = "List, describe, reset and delete consumer groups.")
+@Command(
+    name = "group",
+    description = "List, describe, reset and delete consumer groups and queues.")
 final class GroupCommand {
   private static final int STREAMS_LISTED = 3;
 
-  @Command(name = "list", description = "List consumer groups, with their members and lag.")
+  @Command(
+      name = "list",
+      description = "List consumer groups with their lag, and queues with their jobs.")
   void list(
       @Mixin ApiOptions api,
       @Parameters(
@@ -78,8 +85,13 @@ final class GroupCommand {
           lagText(group.lag(), group.lagAtMost(), String::valueOf),
           someOf(group.streams()));
     }
-    api.print(all, table.toString());
-    if (!complete) {
+    var queues = QueueReports.list(api.client(), prefix, all.putArray("queues"));
+    if (queues.table().isEmpty() || groups.isEmpty()) {
+      api.print(all, queues.table().isEmpty() ? table.toString() : queues.table());
+    } else {
+      api.print(all, table + "\n\n" + queues.table());
+    }
+    if (!complete || !queues.complete()) {
       throw new CommandFailure(
           "a coordinator did not answer, so groups may be missing. See 'keelson status'.");
     }
@@ -87,12 +99,16 @@ final class GroupCommand {
 
   @Command(
       name = "describe",
-      description = "Show a group's members, and its lag in each partition.")
+      description = "Show a group's members, and its lag or its jobs in each partition.")
   void describe(
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NAME", description = "Its name.") String name)
       throws IOException {
-    JsonNode answer = api.client().get(path(name));
+    JsonNode answer = find(api.client(), name);
+    if (isQueue(answer)) {
+      api.print(answer, QueueReports.describe(ApiClient.as(QueueView.class, answer)));
+      return;
+    }
     GroupView group = ApiClient.as(GroupView.class, answer);
     var text = new StringBuilder(summary(group).toString());
     if (!group.members().isEmpty()) {
@@ -106,7 +122,7 @@ final class GroupCommand {
 
   @Command(
       name = "reset",
-      description = "Move a group's offsets. Its consumers must have been stopped.")
+      description = "Move a consumer group's offsets. Its consumers must have been stopped.")
   void reset(
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NAME", description = "Its name.") String name,
@@ -179,7 +195,35 @@ final class GroupCommand {
       @Parameters(paramLabel = "NAME", description = "Its name.") String name)
       throws IOException {
     ApiClient client = api.client();
-    JsonNode now = client.get(path(name));
+    JsonNode now = find(client, name);
+    if (!isQueue(now)) {
+      deleteConsumers(client, confirmation, name, now);
+    } else {
+      confirmation.require("the group " + name + ", and its record of which jobs are done");
+      client.change("DELETE", QueueReports.path(name), now.path("etag"), null);
+    }
+    api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
+  }
+
+  @Command(name = "set", description = "Change a queue's settings. Its group need not exist yet.")
+  void set(
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "NAME", description = "Its group's name.") String name,
+      @Parameters(
+              paramLabel = "SETTING=VALUE",
+              arity = "1..*",
+              description = "As in share.delivery.count.limit=3. No value restores the default.")
+          Map<String, String> settings)
+      throws IOException {
+    ObjectNode body = JsonNodeFactory.instance.objectNode();
+    ObjectNode edits = body.putObject("settings");
+    settings.forEach((key, value) -> edits.put(key, value.isEmpty() ? null : value));
+    api.client().send("PATCH", QueueReports.path(name), body);
+    api.print(body, "Changed " + Words.count(settings.size(), "setting") + " of " + name + ".");
+  }
+
+  private static void deleteConsumers(
+      ApiClient client, Confirmation confirmation, String name, JsonNode now) throws IOException {
     GroupView group = ApiClient.as(GroupView.class, now);
     if (!group.members().isEmpty()) {
       // The node would refuse too, unless the last member left first.
@@ -193,7 +237,23 @@ final class GroupCommand {
             "committed offset");
     confirmation.require("the group " + name + " and its " + offsets);
     client.change("DELETE", path(name), now.path("etag"), null);
-    api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
+  }
+
+  /** The consumer group with this name, or else the share group. */
+  private static JsonNode find(ApiClient client, String name) throws IOException {
+    try {
+      return client.get(path(name));
+    } catch (ApiException e) {
+      JsonNode queue = e.isNotFound() ? QueueReports.find(client, name) : null;
+      if (queue == null) {
+        throw e;
+      }
+      return queue;
+    }
+  }
+
+  private static boolean isQueue(JsonNode group) {
+    return group.has("jobs");
   }
 
   private static ObjectNode destination(ApiOptions api, String to) {
@@ -262,7 +322,7 @@ final class GroupCommand {
     return table;
   }
 
-  private static String someOf(List<String> streams) {
+  static String someOf(List<String> streams) {
     if (streams.size() <= STREAMS_LISTED) {
       return streams.isEmpty() ? "-" : String.join(", ", streams);
     }
@@ -281,7 +341,7 @@ final class GroupCommand {
   /**
    * Clients choose these names, and must not be able to send commands to an operator's terminal.
    */
-  private static String printable(String name) {
+  static String printable(String name) {
     return name.replaceAll("\\p{Cc}", "?");
   }
 

@@ -13,6 +13,7 @@ import dev.keelson.cluster.metadata.Change.Receipt;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.metadata.Topic;
 import java.util.HashSet;
 import java.util.List;
@@ -186,6 +187,8 @@ record CommandOrder(MetadataDelta delta) {
           Stream.concat(
               Stream.of(valueAt(put.key())),
               ReturnedStreams.filledBy(put.key(), delta).map(Topic::name).stream());
+      case Command.AlterQueueSettings alter ->
+          Stream.of(valueAt(QueueSettings.STORED.key(alter.group())));
       case Command.DeleteValue(String key) -> Stream.of(valueAt(key));
       case Command.AlterQuotas(var user, var limits, var removed) ->
           Stream.concat(

@@ -23,6 +23,8 @@ import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Node.State;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.QueueSetting;
+import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -36,6 +38,7 @@ import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.returned.Ledger;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -325,6 +328,7 @@ final class ControllerLogic {
         yield List.of(Verdict.DONE);
       }
       case Command.AlterQuotas alter -> List.of(alterQuotas(alter));
+      case Command.AlterQueueSettings alter -> List.of(alterQueueSettings(alter));
       case Command.DeleteValue(String key) ->
           List.of(
               delta.hasValue(key)
@@ -783,6 +787,25 @@ final class ControllerLogic {
         .forEach(key -> delta.add(new Change.ValueDeleted(key)));
     alter.limits().forEach((quota, limit) -> delta.add(quota.set(alter.user(), limit)));
     return Verdict.DONE;
+  }
+
+  private Verdict alterQueueSettings(Command.AlterQueueSettings alter) {
+    var given = QueueSettings.givenFor(delta, alter.group());
+    alter.removed().forEach(given::remove);
+    try {
+      alter
+          .settings()
+          .forEach((key, text) -> given.put(key, QueueSetting.named(key).checked(text)));
+    } catch (IllegalArgumentException _) {
+      return Verdict.INVALID_SETTINGS;
+    }
+    String key = QueueSettings.STORED.key(alter.group());
+    if (!delta.committed().isOn(Feature.QUEUES)) {
+      return Verdict.FEATURE_OFF;
+    } else if (given.isEmpty()) {
+      return delta.hasValue(key) ? done(new Change.ValueDeleted(key)) : Verdict.DONE;
+    }
+    return putValue(key, QueueSettings.STORED.encode(given), false);
   }
 
   private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {

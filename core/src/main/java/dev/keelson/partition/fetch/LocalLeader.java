@@ -17,6 +17,7 @@ import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.partition.state.EndingsRoom;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.window.QueueLog;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Progress;
@@ -300,6 +301,11 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
           }
         },
         done);
+  }
+
+  @Override
+  public QueueLog queues() {
+    return new LeadersQueueLog(this, replica, appender, produce);
   }
 
   @Override

@@ -47,6 +47,7 @@ public final class PartitionState implements LogPosition {
   private final CleanupSection cleanupSection = new CleanupSection(this, archiveSection);
   private final GateSection gateSection = new GateSection();
   private final MilestoneSection milestoneSection = new MilestoneSection(this);
+  private final QueueSection queueSection = new QueueSection(this);
 
   /** Null until the partition has a transaction. */
   private @Nullable PartitionTransactions transactions;
@@ -66,11 +67,13 @@ public final class PartitionState implements LogPosition {
   private ForgottenBelow forgetsAheadBelow = ForgottenBelow.NOBODY;
 
   private List<Section> sections() {
-    return List.of(cleanupSection, producers, archiveSection, gateSection, milestoneSection);
+    return List.of(
+        queueSection, cleanupSection, producers, archiveSection, gateSection, milestoneSection);
   }
 
   /** Gives back the memory that only a busy partition needs, if this one has become idle. */
   public void shrinkIfIdle(long nowMillis) {
+    queueSection.forgetOldRequests(nowMillis);
     if (nowMillis - batches.committedAtMillis() > IDLE_MILLIS) {
       batches.shrink();
     }
@@ -82,6 +85,10 @@ public final class PartitionState implements LogPosition {
 
   public ProducerSection producers() {
     return producers;
+  }
+
+  public QueueSection queues() {
+    return queueSection;
   }
 
   @Override
@@ -251,6 +258,7 @@ public final class PartitionState implements LogPosition {
   /** See {@link ProducerStates#resumeAt}. */
   public void resumeAt(long serviceMillis, boolean isOwn) {
     producers.resume(serviceMillis, isOwn);
+    queueSection.restartLocks(serviceMillis);
     this.serviceMillis = serviceMillis;
     if (!isOwn) {
       archiveSection.receive(archive());
@@ -430,6 +438,7 @@ public final class PartitionState implements LogPosition {
     cleanupSection.restore(startOffset, offset);
     archiveSection.receive(objects);
     gateSection.unseal();
+    queueSection.cutAt(offset);
     if (transactions != null && !keepsOpenOnes) {
       forgetTransactionsBelow(offset);
     }

@@ -283,7 +283,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
         return length <= RequestBudget.SMALL_REQUEST_BYTES || budget.mayKeepReading(this, length);
       }
       budget.hasWholeRequest(this);
-      if (api != ApiKeys.PRODUCE && api != ApiKeys.FETCH) {
+      if (api != ApiKeys.PRODUCE && !Call.isOfReader(api)) {
         passToControl(api);
       } else if (mayStart(api) && startHere(api)) {
         requests.skip(length);
@@ -301,7 +301,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
    */
   private boolean mayStart(ApiKeys api) {
     return !shared.heap.keepsWaiting(this)
-        && (api == ApiKeys.FETCH
+        && (Call.isOfReader(api)
             || (hasItsTurn() && (!lastPublishRefused || shared.throttles.get().mayStart(this))));
   }
 
@@ -315,8 +315,8 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   }
 
   private boolean startHere(ApiKeys api) throws BadRequestException {
-    if (api == ApiKeys.FETCH || habit == Habit.NONE) {
-      habit = api == ApiKeys.FETCH ? Habit.FETCHES : Habit.PUBLISHES;
+    if (Call.isOfReader(api) || habit == Habit.NONE) {
+      habit = Call.isOfReader(api) ? Habit.FETCHES : Habit.PUBLISHES;
       socket.setPublisher(habit == Habit.PUBLISHES);
     }
     ByteBuffer frame = requests.peek();

@@ -8,7 +8,6 @@ import dev.keelson.cli.Ran;
 import dev.keelson.local.LocalCluster;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,7 +21,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -32,7 +30,6 @@ import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.TopicExistsException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -146,24 +143,6 @@ class JavaAdminIT {
             folder ->
                 requireNonNull(folder.replicaInfos().get(new TopicPartition("stamped", 0))).size()
                     < 5_000);
-  }
-
-  @Test
-  void shareGroupsFailAtOnceAndSayWhy() {
-    var sharing = new HashMap<>(client);
-    sharing.put("group.id", "workers");
-    try (var worker = new KafkaShareConsumer<String, String>(sharing)) {
-      worker.subscribe(List.of("jobs"));
-
-      assertThatThrownBy(
-              () -> {
-                while (true) {
-                  worker.poll(Duration.ofMillis(100));
-                }
-              })
-          .isInstanceOf(UnsupportedVersionException.class)
-          .hasMessageContaining("share");
-    }
   }
 
   private static ConfigResource resource(String topic) {
