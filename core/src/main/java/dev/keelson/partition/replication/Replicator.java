@@ -10,7 +10,6 @@ import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.peer.node.Links;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Progress;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * Sends entries to one other node, for all the partitions that one shard leads and that node
  * follows, as far as the link's credit allows. Followers that keep up go first. Those that have
  * fallen behind then take turns, limited by a {@link CatchUpFlow}, unless a commit is waiting.
- *
- * <p>Entries for a node whose disk is slow <i>gather</i> until the next tick. They would only wait
- * for that disk, and each frame costs both nodes a packet and the slow one a wake-up.
  */
 final class Replicator {
   private static final int CHUNK_BYTES = 128 << 10;
@@ -53,12 +49,6 @@ final class Replicator {
 
   private static final long WAIT_FOR_REPAIR_NANOS = Nanos.millis(200);
 
-  /** Entries gather only behind a write that has already waited longer than they will. */
-  private static final long GATHER_BEHIND_NANOS = 2 * Links.TICK_NANOS;
-
-  /** More would have left the processor's cache, and would hold up publishes as they are sent. */
-  private static final int MAX_GATHERED_BYTES = 32 << 10;
-
   /** One follower of one partition, and where it stands in this replicator's queues. */
   final class FollowerCursor {
     private final Replica replica;
@@ -78,12 +68,6 @@ final class Replicator {
     /** Whether it has had to catch up since it last had nothing to be sent. */
     private boolean wasBehind;
 
-    /** Its first entries never gather: a leader that has handed off waits for them to commit. */
-    private boolean hasBeenSent;
-
-    /** The tick in which its entries last ended their gathering. */
-    private long gatheredInTick = -1;
-
     /** Set while a read is under way, and for a while after a read that found damage. */
     private long busyUntilNanos;
 
@@ -95,25 +79,13 @@ final class Replicator {
     void onEntries(int bytes) {
       if (queue == Queue.NONE) {
         wasBehind = isBehind();
-        if (gathers && hasBeenSent && !wasBehind && follower.isStreaming()) {
-          queue = Queue.GATHERING;
-          gathering.addLast(this);
-        } else {
-          goLive();
-        }
+        queue = Queue.LIVE;
+        live.addLast(this);
+        drain.ask();
       } else if (queue == Queue.CATCH_UP) {
         grownBytes += bytes;
         lastEntryBytes = bytes;
       }
-      if (queue == Queue.GATHERING) {
-        onGathered(bytes);
-      }
-    }
-
-    private void goLive() {
-      queue = Queue.LIVE;
-      live.addLast(this);
-      drain.ask();
     }
 
     private List<Entry> cached(int maxBytes) {
@@ -143,21 +115,19 @@ final class Replicator {
       if (entries.isEmpty()) {
         throw new AssertionError("broken invariant: uncommitted entries are in memory");
       }
-      hasBeenSent = true;
       replica.raft().send(follower, entries);
     }
 
     /**
      * Under load the other follower is often a commit ahead, and pacing this one would only set it
      * further back. So it counts as keeping up while its disk is fit and its entries are in memory.
-     * Entries that have gathered have until the next tick.
      */
     private boolean keepsUp() {
       return !isBehind()
           || (!wasBehind
               && follower.isStreaming()
               && !needsSnapshot()
-              && (peerFitness == Fitness.FIT || gatheredInTick == ticks)
+              && peerFitness == Fitness.FIT
               && replica.log().cached(follower.nextIndex()) != null);
     }
 
@@ -186,7 +156,7 @@ final class Replicator {
 
   private enum Queue {
     NONE,
-    GATHERING,
+
     LIVE,
     CATCH_UP
   }
@@ -202,16 +172,12 @@ final class Replicator {
   private final CoalescedTask lookForCredit;
   private final CatchUpFlow flow;
   private final int shards;
-  private final ArrayDeque<FollowerCursor> gathering = new ArrayDeque<>();
   private final ArrayDeque<FollowerCursor> live = new ArrayDeque<>();
   private final ArrayDeque<FollowerCursor> behind = new ArrayDeque<>();
 
   /** Those that were last read for. No others keep what was read ahead, which bounds its memory. */
   private final ArrayDeque<FollowerCursor> lastRead = new ArrayDeque<>();
 
-  private long ticks;
-  private boolean gathers;
-  private long gatheredBytes;
   private int reads;
   private @Nullable Fitness peerFitness;
 
@@ -279,29 +245,7 @@ final class Replicator {
     }
   }
 
-  private void onGathered(int bytes) {
-    gatheredBytes += bytes;
-    if (gatheredBytes >= MAX_GATHERED_BYTES) {
-      endGathering();
-    }
-  }
-
-  private void endGathering() {
-    gatheredBytes = 0;
-    for (FollowerCursor cursor; (cursor = gathering.pollFirst()) != null; ) {
-      cursor.gatheredInTick = ticks;
-      cursor.goLive();
-    }
-  }
-
   void tick() {
-    ticks++;
-    DiskReport disk = links.diskOf(peer);
-    gathers =
-        disk != null
-            && disk.fitness() == Fitness.SLOW
-            && disk.pendingNanos() >= GATHER_BEHIND_NANOS;
-    endGathering();
     long grownBytes = 0;
     int largestEntryBytes = 0;
     for (FollowerCursor cursor : behind) {
