@@ -30,11 +30,13 @@ Two runs there differ by more than any change. So each node ran another build, t
 | A sync visits only the logs that it covers (`Watchers`). | **2.3% to 2.8, a loss** |
 | Messages for other threads share blocks of 64 KB (`Parcels`). At the peak a run of them outgrew its buffer of 16 KB, and went through the heap. | Not measured alone, since one thread has no parcels. |
 | Three objects fewer in each append and commit, and two look-ups fewer for each message | none seen |
-| `Watchers` does not cast a log that it skips, since the cast reads the object. A sync that covers a whole log leaves its tail alone. | 2.2%, in runs on a quieter machine. So the loss is probably gone, and no gain is shown. |
+| `Watchers` does not cast a log that it skips, since the cast reads the object. A sync that covers a whole log leaves its tail alone. | 2.2%, in runs on a quieter machine. At light load: 2.3% before both changes, and 1.8 after. |
 | A producer's position is followed through up to 32 uncommitted batches. | the check of producers: 1.0%, in those quieter runs |
 | `Libc` adapts a handle once, and not for each segment's file. | That took 0.3 to 0.5% before. Not measured after. |
 
 We guess that the p99 gained more than the CPU because ticks come in bursts, and because parcels made garbage.
+
+At light load (8,750 a second on three nodes, with the builds going round in the same way), the shards took 33,694 samples before all these changes and 33,227 after.
 
 ## What was built, and removed
 
