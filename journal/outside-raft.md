@@ -1,0 +1,78 @@
+# The peak outside Raft: links, turns, forwarding and the collector
+
+**The problem.** Three nodes were to carry 150,000 messages a second through a slow disk at a p99 of 10 ms and 21,000 messages a CPU-second, and 250,000 and 350,000 at 20 ms. Devices over TLS were to get 15 ms at 100,000.
+**All those aims are still missed.** This entry has where the time goes, four changes, what lost, and what stands in the way.
+
+The machine is a virtual one with 32 EPYC cores, which nodes and load generator share. The commands are [Peak and Devices](../docs/performance.md#the-loads), so node 2's disk is slow from second 3.
+Times are in ms. **Each figure is from one run**, and the host's own speed varied by a tenth between runs. The generator's CPU, for the same work, shows by how much.
+
+## Where the time went
+
+At d02051a1. Cores are of seconds 6 to 14, from the scheduler's counts for each thread.
+
+| load | p50; p99 | a CPU-second | cores of nodes 1, 2, 3; the generator | node 1's shard threads | cores' worth that those waited for a core | young pauses |
+|---|---|---|---|---|---|---|
+| 150,000, profiled | 8.0; 19.7 | 14,977 | 4.2, 2.4, 3.6; 4.2 | four at 68%, at times eight | 0.1 | 7 to 18, every 5 s |
+| 250,000 | 9.3; 31 | 14,962 | 6.4, 3.4, 6.3; 7.1 | eight at 60 to 69% | 0.4 | 7 to 18, every 2.8 s |
+| 350,000, with 16 shards | 30; 130 | 17,199 | 8.8, 3.8, 7.6; 9.1 | sixteen at 34 to 50% | 5.4 | 11 to 26, every 2 s |
+| MQTT, profiled | 9.7; 25 | 9,142 | 4.8, 2.5, 3.9; 4.9 | eight at 42 to 61% | 0.2 | 7 to 21, every 2.6 s |
+| HTTP | 9.7; 24.5 | 7,166 | 5.0, 3.3, 5.1; 5.2 | eight at 48 to 64% | 0.2 | 8 to 17, every 1.9 s |
+
+So up to 250,000 a publish mostly waits for turns, and the slowest meet a pause or the hand-off. At 350,000 the machine is full.
+
+Three more runs were bad. One at 150,000 lost 3% to the host, and had a p99 of 23. The next two, at 250,000 and at 350,000 with eight shards, fell 3 and 5 s behind, with idle shards and disk threads that took twice their usual time.
+We guess that the virtual machine's memory was being touched for the first time. Later runs touched it in advance, and none did that again.
+
+Of node 1's CPU at 150,000, writes to clients took 18%, which on loopback includes the client's TCP work. Other system calls on sockets took 11%, sleeping and waking 4%, and Java code for sockets, Kafka's protocol, fetches and loops 19%.
+No method of that code takes over 1%.
+
+## What changed
+
+Some trials changed a switch every 2 s inside one run, three times over (405e6ea1 has the switches, and 1a81dbaa removes them). The host took 4.7% from the run at 150,000, and 2.6% from MQTT's.
+
+**Every busy thread reads the links.** One shard had read each link for all. So a frame waited for that thread's turn and then for its owner's, twice in a commit and four times in a forwarded one.
+[A connection for each shard](turns.md#a-connection-to-each-peer-for-every-shard-or-a-shared-one) had lost by its packets. Now a thread begins its reading with every link that no other is reading (`LoopSocket.shareReading`). That adds no packet, and a node on one thread does as before.
+
+| p50; µs a message | one reader | every thread |
+|---|---|---|
+| 150,000 | 7.1; 77, 65, 65 | 6.7; 66, 65, 65 |
+| 350,000, behind | 64; 52, 55, 56 | 34; 52, 56, 58 |
+| MQTT | 8.1; 125, 109, 112 | 7.9; 122, 117, 95 |
+
+The gain at 150,000 is small, since a sync's end wakes all threads together, and the second wait was often hidden already. Reading the links twice in a turn gave 7.9, and 7.1 for MQTT, and was not kept.
+The simulator still delivers a link's frames on one shard. `SharedReadingTest` and the tests on `ManyThreads` cover the rest.
+
+**Producers move sooner.** The slow node spent 2.4 of the 10.2 cores on forwarding, because [200 moves a second](moving-producers.md) take 50 s for 10,000 devices. Now a move also follows every 16 forwarded batches, up to 2,000 a second.
+Clients that sign in keep the old pace, since each move is a handshake. Ten seconds into the fault the nodes had 5.0, 0.8 and 4.2 cores, beside a generator that took 4.7.
+We had expected a tenth less in all. But the leaders take on the sockets, and go from four threads to eight, so **no gain in CPU or p99 was shown here.** It is kept for the round trip that it saves on a real network, which was not measured.
+
+**A jump gets its threads at once.** A backlog doubled the threads, after 3, 6 and 12 ms, and the mean of the loads then took some away again. With `--rate 7500 --burst 4,2,20` beside a slow disk:
+
+| p99 of each jump's first second | |
+|---|---|
+| doubling | 52, which was the run's first jump; 40; 32 |
+| doubling, and a risen load counts in full | 46; 30; 39 |
+| **eight threads at once, and the same** | 22; 27; 27 |
+
+The trial did that at any backlog. The rule that was kept does it only on a node with one thread that is under 70% busy. A jump's second second had 10 to 24.
+
+**A large heap has twice the young generation,** from `--memory 8g`. At 150,000, pauses of 10 to 13 every 5.3 s became 8 to 19 every 10.5 s. For MQTT, about 9 every 2.6 s became 12 every 5.2 s.
+[The smaller one](collections-at-the-peak.md) was chosen for the worst second. This one stops the node for less of the time, which is what a whole run's p99 feels.
+
+## What lost
+
+| at 150,000, on eight threads a node | µs a message | p50 | p99 of three seconds |
+|---|---|---|---|
+| turns 0.5 ms apart | 66, 68, 69 | 6.3 | 10, 10, 10 |
+| **1 ms** | 66, 65, 65 | 6.7 | 13, 9, 24 |
+| 1.5 ms, and fetches half as far apart again | 63, 64, 63 | 7.4 | 14, 11, 16 |
+| 2 ms, which a sync's end does not cut short | 59, 64, 53 | 7.6 | 24, 14, 20 |
+| 1 ms with one reader, touching each ready connection's objects before any is read | 80, 68, 64 | 8.5 | 29, 12, 26 |
+
+- **Spacing only trades one aim for the other.** A tenth of the CPU costs the margin under 20 ms. And 0.5 ms cost MQTT a seventh more CPU for no gain, so 1 ms stays.
+- **Touching ahead** was to overlap the cache misses of some fifteen objects for each connection. It gained nothing here, and at 350,000 perhaps 3%.
+- **The compiler's traps and usual inlining** took the shards from 3.5 cores a node to 2.9, on a host that was 7% quicker. But the hand-off's seconds had a p99 of 46 against 24, [as before](node-first-hand-off.md).
+- **Regions of 16 MB** left the pauses at 10 to 12, beside a node with the usual ones.
+- **Twelve shards and 14 threads for the generator,** at 350,000, had a p99 of 1,210, with the generator 290 late and its check incomplete. A run at 250,000 lost 13% to the host, and had 136.
+- **Less garbage** was looked for and not built. Outside TLS, no place in the listeners makes over 9% of it. The JDK's ciphers make a third of a device's.
+
