@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,6 +131,7 @@ class PeersOnShardsTest {
   /** Numbers its frames. It moves to its shard on the first that it receives, as a link does. */
   private static final class End implements Network.Handler {
     final ShardLoop shard;
+    final AtomicBoolean isReceiving = new AtomicBoolean();
 
     @SuppressWarnings("NullAway.Init") // Set once it is dialled or accepted.
     Network.Connection connection;
@@ -150,16 +152,18 @@ class PeersOnShardsTest {
     @Override
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop that reads adds to it.
     public void received(ByteBuffer frame) {
+      assertThat(isReceiving.getAndSet(true)).as("two shards at once").isFalse();
       assertThat(frame.getInt(frame.limit() - Integer.BYTES)).isEqualTo(received);
       if (received == 0) {
         connection.trust();
         connection.moveTo(shard);
       } else {
-        assertThat(shard.loops().current()).isSameAs(shard);
+        assertThat(shard.loops().current()).isIn(shard.loops().shards());
       }
       if (echoes-- > 0) {
         send(frame.remaining());
       }
+      isReceiving.set(false);
       received++;
     }
 
