@@ -76,3 +76,33 @@ The trial did that at any backlog. The rule that was kept does it only on a node
 - **Twelve shards and 14 threads for the generator,** at 350,000, had a p99 of 1,210, with the generator 290 late and its check incomplete. A run at 250,000 lost 13% to the host, and had 136.
 - **Less garbage** was looked for and not built. Outside TLS, no place in the listeners makes over 9% of it. The JDK's ciphers make a third of a device's.
 
+## The four together
+
+52874c0c against the same code without the four changes, in this order, once each. Both pack their segments, which d02051a1 did not.
+
+| load | | stolen | p50 | p99 | a CPU-second |
+|---|---|---|---|---|---|
+| 150,000 | without | 0 | 7.6 | 17.0 | 14,754 |
+| | **with** | 0 | 6.7 | 15.6 | 15,194 |
+| | with, and 16 shards | 0.2% | 7.0 | 17.0 | 12,833 |
+| 250,000 | without | 1.1% | 11.5 | 64 | 14,041 |
+| | **with** | 3.3% | 14.0 | 79 | 13,778 |
+| | with, and 16 shards | 0 | 8.0 | 30 | 14,682 |
+| 350,000 | with, and 16 shards | 0.2% | 79 | 1,570 | 17,509 |
+| MQTT | **with** | 0.7% | 8.1 | 19.7 | 7,312 |
+
+- Only the median at 150,000 is clearly better. The pair at 250,000 is spoilt by the host, and as it stands shows a loss.
+- **350,000 was far worse than at d02051a1,** from before the fault on, and its check was incomplete, as in the trial with twelve shards. The cause was not traced. Pauses took 17 to 45, and the disk threads 0.4 cores more on each sound node.
+- **MQTT cost a quarter more CPU than at d02051a1,** on a host that was a tenth slower, and stayed on eight threads. Packing and the rule for a risen load are the suspects. HTTP was not run again.
+- **The cap stays at eight shards.** Sixteen were dearer at 150,000, and their better run at 250,000 had the quieter host. One shard for each thread was not built.
+- At light load (three nodes, 8,750 a second, on five cores of a busy machine) a CPU-second carried 3,456 and 3,688 without, and 4,013 and 3,585 with. Nodes stayed on one thread.
+
+## What stands in the way
+
+| aim | what is left |
+|---|---|
+| p99 10 at 150,000 | It is 8 to 10 before the fault, and 11 to 15 in it, when the slower of two nodes counts. The hand-off's seconds have 22 and 23. |
+| 21,000 a CPU-second, or 48 µs | A message takes 66. The kernel has 40% of the shards' time, and the rest is flat. Spacing and the compiler's traps might give a tenth each, and each costs the p99 that is the promise. |
+| p99 20 at 250,000 | Quiet seconds have 12 to 19. In the hand-off's they have 36 to 54, and the generator's threads already wait for a core. |
+| p99 20 at 350,000 | Nodes and generator take 29 to 30 of the 32 cores. It needs a machine for the generator. |
+| p99 15 for devices | Seconds with no pause have 12 to 18. Pauses of 9 to 15 come every 5 s on each of the two nodes that every commit needs. |
