@@ -46,6 +46,38 @@ class CatchUpTest {
   }
 
   @Test
+  void aHiccupOfTheSoundFollowerStartsNoFloodToOneThatIsFarBehind() {
+    var cluster = Simulation.setup(3).store(CatchUpTest::store).start().withStreams("scans", 12);
+    SimNode behind = cluster.node(3);
+    List<SimProducer> producers = sendSteadilyToTwelve(cluster);
+    fallBehind(cluster, behind, seconds(15));
+    cluster.nodes().forEach(node -> node.host().setBytesPerSecond(10_000_000));
+    cluster.runFor(seconds(1));
+    long fromNanos = cluster.nanos();
+
+    for (int i = 0; i < 4; i++) {
+      fallBehind(cluster, cluster.node(2), millis(60));
+      cluster.runFor(millis(440));
+    }
+
+    assertThat(backlogOf(cluster, behind)).as("still catching up").isGreaterThan(100);
+    long longestNanos =
+        producers.stream()
+            .flatMap(each -> each.timings().stream())
+            .filter(timing -> timing.dueNanos() > fromNanos)
+            .mapToLong(timing -> timing.waitNanos())
+            .max()
+            .orElseThrow();
+    assertThat(longestNanos).as("the longest wait").isLessThan(millis(100));
+  }
+
+  private static List<SimProducer> sendSteadilyToTwelve(Simulation cluster) {
+    return IntStream.range(0, 12)
+        .mapToObj(i -> cluster.producer("scans" + i).window(5).sendSteadily(70, 5_000))
+        .toList();
+  }
+
+  @Test
   void farAwayFollowerGainsOnAPartitionThatGrowsByMoreThanAWindowEachRoundTrip() {
     var cluster = Simulation.setup(3).store(CatchUpTest::store).start().withStream("scans");
     SimNode far = cluster.followersOf("scans").getFirst();
