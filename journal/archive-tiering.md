@@ -154,5 +154,12 @@ The machine had four times more work than cores, so its 21, 23 and 24 MB/s settl
 
 ## The estimate of a month's cost
 
-[The guide's table](../docs/archive.md#what-it-costs) is extrapolated from a run of three nodes at their share of 350,000 messages a second, which made 1,011 PUTs, 1,779 GETs and 45 LISTs in 350 s.
+| | amount | price |
+|---|---|---|
+| 30 days in the bucket | 907 TB | $18,600 |
+| PUTs and LISTs | 313 million | $1,560 |
+| GETs | 1,054 million | $420 |
+| replaying one day of everything | 30 million GETs | $12 |
+
+[That month](../docs/archive.md#what-it-costs) is extrapolated from a run of three nodes at their share of 350,000 messages a second, which made 1,011 PUTs, 1,779 GETs and 45 LISTs in 350 s.
 The GETs are doubled there, for the checks that the bucket has not gone back, which that run lacked.

@@ -81,3 +81,12 @@ After a migration or a recovery of the controller, every partition has a grant u
 
 **A follower** tells the leader when it has had something due for a second. So messages expire on time even if the leader's node has been down.
 The leader answers with the committed start, which lets a follower that has no room for more entries free some.
+
+## The entries that allow a deletion
+
+| entry | says |
+|---|---|
+| `Trim(N)` | The partition now starts at offset N. Retention and DeleteRecords write it. |
+| `Compact(N)` | A message may go if a later one below N has its key. |
+| `Purge(N)` | The tombstones below N may go. |
+| `Uploaded`, then `Archived` | [The bucket](../docs/archive.md) has the messages up to an offset, so the local retention may drop them. |

@@ -37,3 +37,15 @@ those two seconds only, and every acknowledged message was read back once. Nothi
 - A node that held nothing could be drained though an earlier drain needed it. Found by random simulation.
 - A new node registered only through the founders, so a cluster that had retired them all could not grow. Found by
   reading. It now asks its own seeds too.
+
+## Where each job of the cluster starts
+
+| job | start at |
+|---|---|
+| [moving leaders and replicas off busy nodes](../docs/managing.md#balancing) | `TrafficBalancer` |
+| taking new partitions only as fast as earlier ones get leaders | `CreationThrottle` |
+| refusing [commands that come late](late-requests-dated.md) | `CommandOrder`, `LateRequests` |
+| holding a deletion or a revocation until the nodes have saved it | `PendingDeletions` |
+| committing a command and its audit record together | `cluster.audit` |
+| setting aside what [a recovery](../docs/recovery.md) gave up, and returning it | `GivenUpEntries`, `ReturnedWriter` |
+| merging a returning node's metadata | `HistoryMerge`, `ValueFamily` |

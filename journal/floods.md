@@ -67,3 +67,13 @@ just after a start. Stock clients send 1 MB at most unless told otherwise, and a
 Only a quota protects others from a client that fills the disks' or the network's bandwidth with ordinary batches: on a saturated disk their p99 was 74 ms.
 Set `--publish-rate` well below what the disks can write. The same goes for large HTTP bodies of undeclared length, and for large publishes that arrive at a
 node where nobody else publishes, since neither is spaced out.
+
+## The kinds
+
+| kind | the request |
+|---|---|
+| `tiny`, `batches`, `large` | a publish of one byte, of a thousand 1 KB messages, or of 8 MB |
+| `http-tiny`, `http-large` | one byte, or 8 MB, over HTTP |
+| `bombs` | a few kilobytes that unpack to 60 MB |
+| `replay` | a fetch of 50 MB from the disk |
+| `metadata` | Metadata for all topics |

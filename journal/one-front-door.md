@@ -31,3 +31,13 @@ HTTP first allocated 7,750 bytes. Making the view of a batch's header only where
   the main code grew by about 290 lines. Less had been written twice than it seemed.
 - The simulator's first listener ignored `onWait`, and sent a refused batch on late. 15 seeds of 60 failed, most by `CALLS_KEEP_THEIR_ORDER`. The others demanded progress through a node that was still starting, which no real listener offers.
   The checks were kept. A batch still goes straight to its partition if its node is starting, lacks the stream, or would refuse it for having no key. So random runs reach none of the door's refusals, and scripted tests cover those.
+
+## The classes
+
+| class | does |
+|---|---|
+| `FrontDoor` | has the node's quotas, and the lines in which publishes wait while it is congested |
+| `SignIn` | gives a client its `Identity`, which decides its rights |
+| `Publication` | takes a request's batches to their partitions, in order |
+| `OfferedBatch` | checks the right, finds the stream, checks the batch, and gets its `Outcome` or a `Refusal` |
+| `MessagePublication` | chooses partitions by key, and builds the batches, for HTTP and MQTT |

@@ -101,3 +101,14 @@ It also had fewer false verdicts when all of three nodes lost 5%: 4 against 19.
 ## Limits of other tests
 
 `ManyFailuresTest`, `TrafficBalancerTest` and `RandomUpgradeTest` hold the limits that they were committed with: git's history has no change to any of them. They pass with this rule.
+
+## The symptoms and their limits
+
+| symptom | measured by | limit |
+|---|---|---|
+| stalls | `LoopWatch`: a loop's work is over 10 ms old, and its thread's CPU clock shows that it has not been running | 100 ms |
+| lost packets | the kernel's count of retransmissions, less the needless ones, on the better half of the links, in the worse direction. Only Linux has it. | 0.3%, and six packets |
+| late links | `LinkWatch`: on most links, a heartbeat's round trip or a halt of the data exceeds 10 ms and the age of the work at both ends | a quarter of the time |
+
+A loss of over 5% is measured over 1.5 s, against the peers' present loss. Sixteen long stalls, up to 20 s apart, count as 200 ms (`LongStalls`).
+Heartbeats carry all these figures.

@@ -44,3 +44,16 @@ That the tunnel, at a core for 15,000 packets a second, was queueing, so that fe
 
 - In the fault a publish needs three particular machines to be running, and each loses a twentieth of its time or more to its host. [The bare model](floor-on-machines.md) shows what a second sound follower is worth.
 - In all three runs of the new build, a node with no fault decided that it was losing packets, and gave up its leaders (F17). In the one run of 0.3.0 none did. Whether that is the build or the minute is not known.
+
+## What each stage times
+
+| `stage` | is the time | when it is long |
+|---|---|---|
+| `turn` | for which a thread does not look at its sockets | The node is busy, or its threads wait for cores. |
+| `mailbox` | that a task waits for its shard | likewise |
+| `forward` | from a publish's arrival at a node that does not lead, to the leader's answer | What exceeds the leader's `commit` is the network. |
+| `queue` | from its arrival at the leader to its append | The leader is short of memory, or is handing off. |
+| `sync_slot` | from an append until its sync is asked for | Earlier syncs are slow. |
+| `sync` | from then until the shard hears of its end | What exceeds `keelson_fsync_duration_seconds` went on waking threads. |
+| `follower` | from sending an entry until the follower has acknowledged it | What exceeds the followers' `sync_slot` and `sync` is the network, and both nodes' `turn`. |
+| `commit` | from a publish's arrival at the leader to its answer | What a client sees beyond this is its own network, and `turn`. |

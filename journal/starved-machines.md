@@ -64,3 +64,7 @@ The first spares also met the hand-offs: [the worst second](hand-offs-paced.md#f
 **What this does not show.** All nodes are starved alike over a minute, and none was found far worse than its peers, so none was put [on trial](return-on-trial.md). `TrialTest` has the node that is, in the simulator.
 
 The counts come from the status, once a second. To see that they work, one node of six was given 5% packet loss by hand: the report named it as sick once, with 60 votes lost.
+
+## The figure
+
+`median_ratio` compares p99 from the fault's first moment with the window before.

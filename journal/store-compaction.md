@@ -110,3 +110,14 @@ above the lowest cleaned offset. Otherwise the copy starts again, and takes all 
 
 - A compacted topic refuses a batch that unpacks to more than 8 MiB, so that whatever remains of a batch can be stored again, if need be uncompressed. A longer one that was stored before the topic was compacted
   is tried in its own codec and then in Zstandard. If neither brings it within 8 MiB, or if it cannot be read, it is kept whole.
+
+## The two parts of a log
+
+A compacted log has two parts. From the *base* on it is an ordinary Raft log. Before the base is the *retained data*: the
+batches that compaction has kept, which have offsets and no Raft index.
+
+```
+ retained data                    base   Raft log
+ | a=3 . . c=1 . . . b= . d=7 . . |      | a=4  e=1  c=2  a=5 | a=6  f=1 ...
+ 0            ^purged      ^cleaned                              (open segment)
+```

@@ -83,3 +83,8 @@ Noise keeps 1.122 against 1.121, and took no more CPU to write (1.47 against 1.7
   seemed only slow. The search began at 64 KB, which no simulated file reached, so it now begins at 4 KB. `PackedFileFuzzTest` reads a large file at any position.
 - **That damage would hide as little as before.** A damaged entry's length is gone with its block, so a read must go on at the next block that begins with an entry. `LastCopyTest` showed the need for that.
   A block's other entries are lost with it until a peer repairs them, which matters where the damaged copy is the last.
+
+## When a block is packed
+
+A block that does not shrink to half (or by an eighth, under 8 KB) is stored as it is, and then only one in 64 is tried.
+While 32 or more partitions fill less than a block each, timed flushes come every 16 s, and not every 2.

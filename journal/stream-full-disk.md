@@ -23,3 +23,14 @@ all that it lacks of the partition will fit. The last messages of a partition th
 
 **A start** first frees what was written to segments after the checkpoint, and spare log files too if room is short. It then needs 16 MB and room for what had yet to be flushed,
 and at worst for as much again as the log that it replays. So as the disk fills, checkpoints come more often, and a log that is longer than the room allows gets no more credit.
+
+## Who gets the reserve
+
+| part | is for |
+|---|---|
+| the first quarter | messages that a commit is waiting for, and copies of compacted data |
+| the next eighth | MQTT's sessions and retained messages, and transactions' state |
+| the next eighth | what compaction writes before it can free anything |
+| the rest, and 64 inodes | checkpoints, the controller, consumer groups, small records of that state, entries with no messages, and the next start |
+
+Consumer groups stop short of the room for a start, which also lets a deletion through.
