@@ -59,3 +59,12 @@ Three nodes, with no fault: kafkajs 2.2.4, librdkafka 1.9.2 and 2.0.2, and Java 
 All but librdkafka 1.9.2 did 60 more, as did Java 4.4, beside two nodes of 0.5.0 and then one.
 
 A proxy held librdkafka 1.9.2's batch across an abort: its next commit was refused, and the one after succeeded. A node was paused for 12 s under 30 kafkajs producers that awaited their sends: no aborted message was read.
+
+## The rules for each request
+
+| request | rule | what the client sees |
+|---|---|---|
+| a batch or an offset, after an abort | If it may be from before the abort, it must be repeated on its connection. That settles it for Java, and for kafka-python's batches. | One retriable error, and so one back-off. kafkajs's and librdkafka 1.x's batches and kafka-python's offsets get none, since those clients can drop the write or hang. |
+| the commit, if such a write is not settled | No other connection may have written to that partition or group. kafkajs must have used the connection that began the transaction. | `UNKNOWN_PRODUCER_ID`, and a line in the coordinator's log. Abort and go on. In kafkajs and kafka-python, make a new producer. |
+| a commit or an abort | It must come on the transaction's own connection, or on one whose ApiVersions or search for the coordinator came after the transaction began. | The connection is closed, and the client repeats the request on a new one. |
+| InitProducerId | It must follow an answer that is newer than the producer it would fence. | A retriable error |
