@@ -87,3 +87,11 @@ Streams are dealt to shards by their first replica, not by number. Dealt by numb
 nodes would each have about one stream on each node, and so one fetch for each message, doubling the
 requests (reasoned, not measured). The cost is that one node's clients all reconnect from one
 shard: with 4,900 of them, lateness reached 392 ms in the second that they moved. A fleet node has 250.
+
+## How its producers behave
+
+Each producer has its own connection and producer ID, and up to five requests of one message each in flight. It handles trouble as Kafka's Java client does:
+it follows a hint to a newer leader at once, which counts as no error, and otherwise backs off from 100 ms to 1 s.
+A silent node costs it the whole `--request-timeout` (30 s), so set that and `--connect-timeout` as your devices would.
+
+Unlike Java's, these producers never batch a backlog, never give a message up, and share their metadata requests. A stock client would recover sooner from a long stall, and ask more of the cluster in a failover.

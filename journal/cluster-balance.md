@@ -103,3 +103,14 @@ The controller logs each step.
 
 Disks are balanced by bytes in the same way. Partitions are copied off a node that has for two minutes held a fifth more than both the mean and its largest partition, and 256 MB more at least.
 No such move takes a node a fifth over its fair load, or leaves less than a fifth of its disk free. Disks of different sizes are still given equal bytes, up to that limit.
+
+## When a node is relieved
+
+A node's *fair load* is the mean traffic, or that of its hottest partition if that is more.
+
+| a node that is | is relieved of |
+|---|---|
+| a tenth over its fair load, and at 5% to 50% of its `--capacity` | leaders, after 5 minutes |
+| a tenth over, and above half its `--capacity` | leaders, after 15 seconds at first |
+| still a fifth over, two minutes later | replicas, one at a time |
+| holding a fifth more bytes than both the mean and its largest partition, and 256 MB more at least | replicas, after two minutes |
