@@ -52,6 +52,5 @@ With 40 workers at 1,000 jobs a second, and one disk slowed by 2 s, the p99 was 
 ## What is left
 
 - A reset or a deletion changes one partition after another. If it fails half way, repeat it.
-- A late reset or deletion is refused if a member has left since, or a start has been moved. The coordinator does not see what HTTP's workers have done since.
-- If a partition has no leader when a group begins at `latest`, it begins where it ends when a worker next asks.
-- Deleting a group leaves its queues in a stream that is deleted but can still be restored. They go on after a restore, and are not listed.
+- A partition in which no worker has asked yet has no counts, so a backlog in one that was just added shows only once a worker takes.
+- A late opening, a late reset and the queues in a deleted stream were left here at first. [They have been mended](bugs/qu1-late-opening-skips-jobs.md).

@@ -16,7 +16,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsResponseData;
@@ -55,7 +57,8 @@ import org.jspecify.annotations.Nullable;
  * in which each has queues. The queues themselves are in those streams' partitions.
  *
  * <p>A stream is noted as an offset of its first partition, and so follows it through renamings and
- * goes with it. The offset is the number of partitions that the stream had then.
+ * goes with it. The offset is the number of partitions that the stream had then, and its metadata
+ * says where the group began.
  */
 final class ShareCoordinator {
   /** Refuses to delete a group that has queues. See {@link Groups#removeQueuesWith}. */
@@ -129,7 +132,7 @@ final class ShareCoordinator {
           reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
       case AlterShareGroupOffsetsRequestData alter -> {
         if (alter.topics().stream()
-            .allMatch(each -> note(id, cluster.metadata().topic(each.topicName())) != null)) {
+            .allMatch(each -> note(id, cluster.metadata().topic(each.topicName()), "") != null)) {
           group.noteChange();
           reply.answer(new AlterShareGroupOffsetsResponseData());
         } else {
@@ -138,10 +141,7 @@ final class ShareCoordinator {
       }
       case ApiMessage _ when !has(id) -> reply.refuse(Errors.GROUP_ID_NOT_FOUND);
       case DeleteShareGroupOffsetsRequestData delete -> {
-        delete.topics().stream()
-            .map(each -> keyOf(id, each.topicName()))
-            .filter(key -> table.offset(key) != null)
-            .forEach(key -> state.put(key, null));
+        forget(id, delete);
         reply.answer(new DeleteShareGroupOffsetsResponseData());
       }
       case ShareGroupDescribeRequestData _ ->
@@ -212,6 +212,21 @@ final class ShareCoordinator {
     }
   }
 
+  /** The request has the streams' IDs for names, since a hidden stream may have lost its name. */
+  private void forget(String id, DeleteShareGroupOffsetsRequestData delete) {
+    Set<String> named =
+        delete.topics().stream().map(each -> each.topicName()).collect(Collectors.toSet());
+    table
+        .offsetsAfter(GroupRecordKey.beforeOffsets(id))
+        .filter(
+            note ->
+                cluster.metadata().ownerOf(note.getValue().partitionId()) instanceof Topic stream
+                    && named.contains(stream.id().toString()))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(key -> state.put(key, null));
+  }
+
   private void withGroup(String id, Consumer<ShareGroup> action) {
     ShareGroup group = activeGroups.get(id);
     if (group == null) {
@@ -228,37 +243,52 @@ final class ShareCoordinator {
     }
   }
 
-  /** Notes one stream. The answer names the first partition that it lacked when first noted. */
+  /**
+   * Notes one stream. The answer has the first partition that it lacked when first noted. Its only
+   * text has the start that was first asked for, a space, and that request's age in milliseconds.
+   */
   private void open(InitializeShareGroupStateRequestData open, GroupReply<ApiMessage> reply) {
     Topic topic =
-        open.topics().isEmpty()
+        open.topics().isEmpty() || open.topics().getFirst().partitions().isEmpty()
             ? null
             : cluster.metadata().topic(TopicIds.inMetadata(open.topics().getFirst().topicId()));
-    Offset noted = note(open.groupId(), topic);
+    Offset noted =
+        topic == null
+            ? null
+            : note(
+                open.groupId(),
+                topic,
+                Long.toString(open.topics().getFirst().partitions().getFirst().startOffset()));
     if (noted == null) {
       reply.refuse(topic == null ? Errors.UNKNOWN_TOPIC_ID : Errors.GROUP_MAX_SIZE_REACHED);
       return;
     }
-    var firstAdded = new InitializeShareGroupStateResponseData.PartitionResult();
+    var firstAdded =
+        new InitializeShareGroupStateResponseData.PartitionResult()
+            .setErrorMessage(noted.metadata() + " " + (state.nowMillis() - noted.commitMillis()));
     var result =
         new InitializeShareGroupStateResponseData.InitializeStateResult()
             .setPartitions(List.of(firstAdded.setPartition((int) noted.offset())));
     reply.answer(new InitializeShareGroupStateResponseData().setResults(List.of(result)));
   }
 
-  /** Null if the stream has gone, or there is no room. */
-  private @Nullable Offset note(String id, @Nullable Topic topic) {
+  /** Null if the stream has gone, or there is no room. A reset gives an empty {@code start}. */
+  private @Nullable Offset note(String id, @Nullable Topic topic, String start) {
     if (topic == null) {
       return null;
     }
     GroupRecordKey key = keyOf(id, topic.name());
     Offset before = table.offset(key);
+    long partitions = topic.partitions();
     if (before != null && before.partitionId() == topic.partitionId(0)) {
-      return before;
+      if (start.isEmpty() || !before.metadata().isEmpty()) {
+        return before;
+      }
+      partitions = before.offset();
     }
     long nowMillis = state.nowMillis();
     var note =
-        new Offset(topic.partitionId(0), topic.partitions(), -1, "", nowMillis, 0, Long.MAX_VALUE);
+        new Offset(topic.partitionId(0), partitions, -1, start, nowMillis, 0, Long.MAX_VALUE);
     if (!table.hasRoom(id, table.growthBytes(key, note))) {
       return null;
     }
@@ -274,10 +304,11 @@ final class ShareCoordinator {
     return GroupRecordKey.offset(id, stream, 0);
   }
 
+  /** Hidden ones too. */
   private Stream<Topic> streamsOf(String id) {
     return table
         .offsetsAfter(GroupRecordKey.beforeOffsets(id))
-        .map(note -> cluster.metadata().topicOf(note.getValue().partitionId()))
+        .map(note -> cluster.metadata().ownerOf(note.getValue().partitionId()))
         .filter(Objects::nonNull);
   }
 

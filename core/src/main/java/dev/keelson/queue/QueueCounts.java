@@ -11,6 +11,7 @@ package dev.keelson.queue;
  * @param dead how many have been given up, since the start was set
  * @param expired how many retention has deleted undone, since then
  * @param oldestMillis the timestamp of the oldest unfinished job's batch, or -1
+ * @param idleNanos for how long, at least, no worker has got or acknowledged a job
  * @param obstacle why the dying jobs wait, in words for an operator, or empty
  */
 public record QueueCounts(
@@ -24,6 +25,7 @@ public record QueueCounts(
     long dead,
     long expired,
     long oldestMillis,
+    long idleNanos,
     String obstacle) {
   /** 0 if no job is unfinished. */
   public long oldestAgeMillis(long nowMillis) {

@@ -51,8 +51,11 @@ public interface Queues {
    * Gives the group a start in the partition. It does nothing if the group has one.
    *
    * @param fromMillis {@link #EARLIEST}, {@link #LATEST}, or a timestamp
+   * @param ageNanos how long ago the group began. Whatever the timestamps say, it gets all that was
+   *     stored by a leader which has taken over since.
    */
-  void open(String group, long partitionId, long fromMillis, Consumer<QueueOutcome> done);
+  void open(
+      String group, long partitionId, long fromMillis, long ageNanos, Consumer<QueueOutcome> done);
 
   /**
    * Makes every message from {@code offset} on a new job, and forgets all locks and counts. An

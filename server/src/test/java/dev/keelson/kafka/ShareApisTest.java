@@ -322,6 +322,48 @@ class ShareApisTest implements KafkaAuthorizer {
     assertThat(late.take()).containsExactly("1#1", "2#1");
   }
 
+  /** Like HTTP's workers, this one is no member, so the coordinator hears nothing of it. */
+  @Test
+  void aResetThatMayBeOlderThanAWorkersProgressIsRefusedUntilItIsRepeated() {
+    Client client = worker(cluster.leaderOf("jobs"));
+    publish(2);
+    cluster.runFor(seconds(5));
+    Client late = new Client(cluster.node(1));
+    cluster.runFor(seconds(5));
+    client.take();
+    assertThat(client.finish(0, 1, ACCEPT)).isEqualTo(Errors.NONE);
+    cluster.runFor(seconds(5));
+
+    assertThat(late.errorOf(ShareRequests.reset("jobs", 0)))
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(client.take()).isEmpty();
+    assertThat(late.errorOf(ShareRequests.reset("jobs", 1))).isEqualTo(Errors.NONE);
+    assertThat(client.take()).containsExactly("1#1");
+  }
+
+  @Test
+  void aPartitionWithNoLeaderWhenItsGroupBeginsSkipsOnlyWhatItHeldThen() {
+    cluster = serve(Simulation.ofNodes(3).withStream("jobs", 1));
+    grow(3);
+    SimNode door = cluster.leaderOf("jobs");
+    SimNode absent = cluster.leaderOf(partitionId(1));
+    assertThat(absent).isNotEqualTo(door);
+    Client client = new Client(door);
+    publishTo(1, 2);
+    cluster.runFor(seconds(200)); // The nodes' clocks differ.
+    absent.crash();
+    cluster.runFor(seconds(3));
+    client.fetched(fetch("m", client.epoch++, id(), 0));
+    publish(1);
+    assertThat(client.take()).containsExactly("0#1");
+
+    cluster.runFor(seconds(200));
+    absent.start();
+    publishTo(1, 1);
+    assertThat(jobsIn(new Client(absent).fetched(fetch("m", 0, id(), 1).setMaxWaitMs(5_000))))
+        .containsExactly("2#1");
+  }
+
   @Test
   void jobsCountAgainstTheQuotaOfBytesRead() {
     Client client = worker(cluster.leaderOf("jobs"));

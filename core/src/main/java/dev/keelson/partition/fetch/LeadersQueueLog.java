@@ -1,6 +1,5 @@
 package dev.keelson.partition.fetch;
 
-import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.OffsetJump;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.produce.LeaderAppender;
@@ -16,7 +15,7 @@ import java.util.function.Consumer;
 
 /** The {@link QueueLog} of one leadership. */
 record LeadersQueueLog(
-    LeaderHandle leadership, Replica replica, LeaderAppender appender, ProduceService produce)
+    LocalLeader leadership, Replica replica, LeaderAppender appender, ProduceService produce)
     implements QueueLog {
   private static final int USUAL_CHANGE_BYTES = 1 << 10;
 
@@ -46,6 +45,11 @@ record LeadersQueueLog(
   @Override
   public boolean hasCarriedOut(long request) {
     return replica.state().queues().hasCarriedOut(request);
+  }
+
+  @Override
+  public long firstOffsetIfYoungerThan(long ageNanos) {
+    return leadership.firstOffsetIfYoungerThan(ageNanos);
   }
 
   @Override

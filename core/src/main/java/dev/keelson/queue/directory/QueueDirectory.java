@@ -11,6 +11,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.TopicIds;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.queue.QueueCounts;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
@@ -54,6 +55,9 @@ public final class QueueDirectory {
   /** One partition's queue. {@code counts} is null if there is none, or no leader has answered. */
   public record Found(long partitionId, boolean isAnswered, @Nullable QueueCounts counts) {}
 
+  /** Several nodes open a new group's queues at once. */
+  private static final long BEGINNING_NANOS = Nanos.millis(250);
+
   private final Loop loop;
   private final Cluster cluster;
   private final FrontDoor door;
@@ -72,7 +76,7 @@ public final class QueueDirectory {
     groups.removeQueuesWith(
         (group, caller, requester, done) -> {
           var ask = new Ask(group, caller, requester);
-          streamsOf(ask, streams -> delete(ask, streams, done), done);
+          allStreamsOf(ask, streams -> delete(ask, streams, done), done);
         });
   }
 
@@ -139,25 +143,55 @@ public final class QueueDirectory {
             .containsKey(QueueSetting.SHARE_AUTO_OFFSET_RESET.key());
     long start =
         isSet ? QueueSettings.of(cluster.metadata(), ask.group).startMillis() : startIfUnset;
-    long fromMillis = start < 0 ? start : Math.max(0, loop.wallMillis() - start);
+    long fromMillis =
+        start == Queues.EARLIEST ? start : Math.max(0, loop.wallMillis() - Math.max(0, start));
+    var noting =
+        new InitializeStateData()
+            .setTopicId(TopicIds.idOf(stream))
+            .setPartitions(
+                List.of(
+                    new InitializeShareGroupStateRequestData.PartitionData()
+                        .setStartOffset(fromMillis)));
     var request =
-        new InitializeShareGroupStateRequestData()
-            .setGroupId(ask.group)
-            .setTopics(List.of(new InitializeStateData().setTopicId(TopicIds.idOf(stream))));
+        new InitializeShareGroupStateRequestData().setGroupId(ask.group).setTopics(List.of(noting));
     Consumer<InitializeShareGroupStateResponseData> openAll =
-        noted -> {
-          int firstAdded = noted.results().getFirst().partitions().getFirst().partition();
-          changeEach(
-              stream.partitionIds(),
-              (id, opened) ->
-                  queues.open(
-                      ask.group,
-                      id,
-                      stream.numberOf(id) < firstAdded ? fromMillis : Queues.EARLIEST,
-                      opened),
-              done);
-        };
+        noted ->
+            openAsNoted(
+                ask.group,
+                stream,
+                noted.results().getFirst().partitions().getFirst(),
+                start == Queues.LATEST,
+                done);
     groups.prepare(() -> call(ask, request, 0, openAll, done));
+  }
+
+  /**
+   * A partition may be opened long after its group began, as when it had no leader. So each goes by
+   * the start that was first noted, and its end counts as that only for a moment.
+   */
+  private void openAsNoted(
+      String group,
+      Topic stream,
+      InitializeShareGroupStateResponseData.PartitionResult note,
+      boolean wantsLatest,
+      Consumer<Errors> done) {
+    String text = note.errorMessage();
+    int space = text.indexOf(' ');
+    long notedMillis = Long.parseLong(text.substring(0, space));
+    long ageNanos = Nanos.millis(Long.parseLong(text.substring(space + 1)));
+    long beganNanos = loop.nanos() - ageNanos;
+    long fromMillis =
+        wantsLatest && notedMillis >= 0 && ageNanos < BEGINNING_NANOS ? Queues.LATEST : notedMillis;
+    changeEach(
+        stream.partitionIds(),
+        (id, opened) ->
+            queues.open(
+                group,
+                id,
+                stream.numberOf(id) < note.partition() ? fromMillis : Queues.EARLIEST,
+                loop.nanos() - beganNanos,
+                opened),
+        done);
   }
 
   /** The group's state and members. */
@@ -170,6 +204,11 @@ public final class QueueDirectory {
 
   /** The streams in which the group has queues. */
   public void streamsOf(Ask ask, Consumer<List<Topic>> done, Consumer<Errors> refused) {
+    allStreamsOf(
+        ask, all -> done.accept(all.stream().filter(each -> !each.isHidden()).toList()), refused);
+  }
+
+  private void allStreamsOf(Ask ask, Consumer<List<Topic>> done, Consumer<Errors> refused) {
     var request =
         new DescribeShareGroupOffsetsRequestData()
             .setGroups(List.of(new DescribeShareGroupOffsetsRequestGroup().setGroupId(ask.group)));
@@ -177,7 +216,9 @@ public final class QueueDirectory {
         response -> {
           List<Topic> streams =
               response.groups().getFirst().topics().stream()
-                  .map(each -> cluster.metadata().topic(TopicIds.inMetadata(each.topicId())))
+                  .map(
+                      each ->
+                          cluster.metadata().topicEvenIfHidden(TopicIds.inMetadata(each.topicId())))
                   .filter(Objects::nonNull)
                   .toList();
           if (streams.size() == response.groups().getFirst().topics().size()) {
@@ -252,7 +293,7 @@ public final class QueueDirectory {
         each ->
             forget
                 .topics()
-                .add(new DeleteShareGroupOffsetsRequestTopic().setTopicName(each.name())));
+                .add(new DeleteShareGroupOffsetsRequestTopic().setTopicName(each.id().toString())));
     List<Long> ids = streams.stream().flatMap(each -> each.partitionIds().stream()).toList();
     BiConsumer<Long, Consumer<QueueOutcome>> deleteOne =
         (id, deleted) -> queues.delete(ask.group, id, deleted);
@@ -276,11 +317,12 @@ public final class QueueDirectory {
   private void ifIdle(Ask ask, List<Long> partitionIds, Runnable then, Consumer<Errors> refused) {
     count(
         ask.group,
-        partitionIds,
+        partitionIds.stream().filter(id -> !cluster.metadata().isHidden(id)).toList(),
         found -> {
           if (found.stream().anyMatch(each -> each.counts != null && each.counts.held() > 0)) {
             refused.accept(Errors.NON_EMPTY_GROUP);
-          } else if (found.stream().allMatch(Found::isAnswered)
+          } else if (found.stream()
+                  .allMatch(each -> each.isAnswered && !mayHaveWorkedSince(ask, each))
               && ask.requester.isWaiting().getAsBoolean()
               && ask.requester.isAllowed().getAsBoolean()) {
             then.run();
@@ -288,6 +330,16 @@ public final class QueueDirectory {
             refused.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
           }
         });
+  }
+
+  /**
+   * HTTP's workers are no members, so the coordinator cannot tell that a request is older than
+   * their work.
+   */
+  private boolean mayHaveWorkedSince(Ask ask, Found queue) {
+    return queue.counts != null
+        && ask.requester.mayBeOld(loop.nanos())
+        && queue.counts.idleNanos() <= ask.requester.ageNanos(loop.nanos());
   }
 
   /** {@code done} is told the first error. Other partitions may have changed all the same. */

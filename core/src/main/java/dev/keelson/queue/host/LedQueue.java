@@ -76,6 +76,9 @@ final class LedQueue {
   private long takenAtNanos;
   private long chargedBytes;
 
+  /** When a worker last got or acknowledged a job. It may have been just before this leadership. */
+  private long workedAtNanos;
+
   /** The timestamp of the batch at an offset that was lately the window's start. */
   private long oldestMillis = -1;
 
@@ -86,6 +89,7 @@ final class LedQueue {
     this.shared = shared;
     loop = shared.loop;
     leadership = shared.leadership;
+    workedAtNanos = loop.nanos();
     editor = new WindowEditor(group, leadership, window);
     picker = new JobPicker(leadership.reader(), shared.room, this::decideSoon);
     deadLetters =
@@ -212,6 +216,7 @@ final class LedQueue {
         window == null
             ? QueueReply.refused(Reason.NO_QUEUE)
             : picker.pick(request, rulesFor(window));
+    workedAtNanos = reply instanceof QueueReply.Offer ? loop.nanos() : workedAtNanos;
     if (reply instanceof QueueReply.Offer offer && outlet != null) {
       long bytes = offer.jobs().sizeBytes();
       outlet.charge(bytes);
@@ -242,6 +247,7 @@ final class LedQueue {
     QueueWindow window = editor.window();
     switch (order) {
       case QueueRequest.Acknowledge(var holder, var all) -> {
+        workedAtNanos = loop.nanos();
         return window == null ? Reason.NOT_HELD : rulesFor(window).acknowledge(holder, all);
       }
       case QueueRequest.ReleaseAll(var holder, boolean wereDelivered) -> {
@@ -249,11 +255,12 @@ final class LedQueue {
           rulesFor(window).releaseAll(holder, wereDelivered);
         }
       }
-      case QueueRequest.Open(long offset, boolean replaces) -> {
+      case QueueRequest.Open(long offset, boolean replaces, long ageNanos) -> {
         if (window == null && (shared.room.isFull() || !shared.hasRoomForAnother.getAsBoolean())) {
           return Reason.NO_ROOM;
         } else if (window == null || replaces) {
-          long start = Math.clamp(offset, leadership.startOffset(), leadership.endOffset());
+          long wanted = Math.min(offset, leadership.queues().firstOffsetIfYoungerThan(ageNanos));
+          long start = Math.clamp(wanted, leadership.startOffset(), leadership.endOffset());
           editor.edit(new WindowEdit.Start(start));
         }
       }
@@ -368,6 +375,7 @@ final class LedQueue {
             window.dead(),
             window.expired(),
             waiting + window.unfinished() == 0 ? -1 : oldestMillis,
+            loop.nanos() - workedAtNanos,
             window.dying() == 0 ? "" : deadLetters.obstacle()));
   }
 

@@ -1,6 +1,7 @@
 package dev.keelson.queue.host;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.coordinator.LeaderCalls;
 import dev.keelson.coordinator.Protocol;
 import dev.keelson.loop.Loop;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries requests to partitions' leaders. Any loop may call, and is answered later. */
@@ -76,10 +78,19 @@ final class QueueCalls {
   /** Repeats the order until a leader has answered. The log tells a retry from a new order. */
   void change(
       String group, long partitionId, QueueRequest.Order order, Consumer<QueueOutcome> done) {
+    change(group, partitionId, () -> order, done);
+  }
+
+  /** The same, for an order that each attempt makes anew, on the partition's shard. */
+  void change(
+      String group,
+      long partitionId,
+      Supplier<QueueRequest.Order> order,
+      Consumer<QueueOutcome> done) {
     long id = loops.current().random().nextLong();
     call(
         partitionId,
-        isRetry -> new QueueRequest.Change(group, id, isRetry, order),
+        isRetry -> new QueueRequest.Change(group, id, isRetry, order.get()),
         CHANGE_TIMEOUT_NANOS,
         CHANGE_PATIENCE_NANOS,
         reply ->
@@ -134,8 +145,13 @@ final class QueueCalls {
       }
     }
 
+    /** A hidden stream may be restored, so its queues can still be deleted. */
     private boolean hasStream() {
-      return cluster.metadata().topicOf(partitionId) != null;
+      Metadata metadata = cluster.metadata();
+      return metadata.topicOf(partitionId) != null
+          || (metadata.isHidden(partitionId)
+              && attempts.next(true) instanceof QueueRequest.Change change
+              && change.order() instanceof QueueRequest.Delete);
     }
 
     private void onOwnReply(QueueReply answer) {

@@ -18,6 +18,8 @@ import dev.keelson.queue.Taken;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's {@link Queues}. It also serves the other nodes, for the partitions that it leads. */
@@ -109,24 +111,29 @@ public final class QueueHost implements Queues {
   }
 
   @Override
-  public void open(String group, long partitionId, long fromMillis, Consumer<QueueOutcome> done) {
+  public void open(
+      String group, long partitionId, long fromMillis, long ageNanos, Consumer<QueueOutcome> done) {
+    long beganNanos = loops.current().nanos() - ageNanos;
+    LongConsumer openAt =
+        offset ->
+            changeAnew(
+                group,
+                partitionId,
+                () -> new QueueRequest.Open(offset, false, loops.current().nanos() - beganNanos),
+                done);
     if (fromMillis == LATEST || fromMillis == EARLIEST) {
-      long offset = fromMillis == LATEST ? Long.MAX_VALUE : 0;
-      change(group, partitionId, new QueueRequest.Open(offset, false), done);
-      return;
+      openAt.accept(fromMillis == LATEST ? Long.MAX_VALUE : 0);
+    } else {
+      partitions.findByTime(
+          partitionId,
+          fromMillis,
+          found -> found.ifPresentOrElse(openAt, () -> refuse(Reason.NO_LEADER, done)));
     }
-    partitions.findByTime(
-        partitionId,
-        fromMillis,
-        found ->
-            found.ifPresentOrElse(
-                offset -> change(group, partitionId, new QueueRequest.Open(offset, false), done),
-                () -> refuse(Reason.NO_LEADER, done)));
   }
 
   @Override
   public void moveStart(String group, long partitionId, long offset, Consumer<QueueOutcome> done) {
-    change(group, partitionId, new QueueRequest.Open(offset, true), done);
+    change(group, partitionId, new QueueRequest.Open(offset, true, -1), done);
   }
 
   @Override
@@ -136,6 +143,14 @@ public final class QueueHost implements Queues {
 
   private void change(
       String group, long partitionId, QueueRequest.Order order, Consumer<QueueOutcome> done) {
+    changeAnew(group, partitionId, () -> order, done);
+  }
+
+  private void changeAnew(
+      String group,
+      long partitionId,
+      Supplier<QueueRequest.Order> order,
+      Consumer<QueueOutcome> done) {
     if (group.length() > MAX_GROUP_CHARS) {
       refuse(Reason.NAME_TOO_LONG, done);
     } else {

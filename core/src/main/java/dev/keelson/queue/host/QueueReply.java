@@ -86,7 +86,7 @@ sealed interface QueueReply {
     out.text(counts.group()).number(counts.partitionId()).number(counts.leaderEpoch());
     out.number(counts.startOffset()).number(counts.waiting()).number(counts.held());
     out.number(counts.dying()).number(counts.dead()).number(counts.expired());
-    out.number(counts.oldestMillis()).text(counts.obstacle()).end();
+    out.number(counts.oldestMillis()).number(counts.idleNanos()).text(counts.obstacle()).end();
   }
 
   private static QueueCounts readCounts(Decoder in) {
@@ -95,6 +95,7 @@ sealed interface QueueReply {
             in.text(),
             in.number(),
             in.integer(),
+            in.number(),
             in.number(),
             in.number(),
             in.number(),

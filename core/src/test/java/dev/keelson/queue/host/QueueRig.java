@@ -83,7 +83,8 @@ final class QueueRig {
   }
 
   QueueOutcome open(String group, long partitionId, long fromMillis) {
-    return nodes.change(via, (queues, reply) -> queues.open(group, partitionId, fromMillis, reply));
+    return nodes.change(
+        via, (queues, reply) -> queues.open(group, partitionId, fromMillis, 0, reply));
   }
 
   QueueOutcome moveStart(long offset) {

@@ -267,7 +267,9 @@ class QueuesTest {
         .extracting(each -> each.group() + " " + each.startOffset())
         .containsExactly("dispatch 0", "late 2", "recent 1");
     rig.cluster.runFor(seconds(2));
-    assertThat(rig.nodes.on(rig.leader()).ledHere()).isEqualTo(all);
+    assertThat(rig.nodes.on(rig.leader()).ledHere())
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("idleNanos")
+        .isEqualTo(all);
   }
 
   @Test

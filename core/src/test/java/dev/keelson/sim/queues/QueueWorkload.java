@@ -100,7 +100,7 @@ public final class QueueWorkload {
       QueueOutcome opened =
           nodes.change(
               simulation.node(1),
-              (queues, reply) -> queues.open(group, partitionId, Queues.EARLIEST, reply));
+              (queues, reply) -> queues.open(group, partitionId, Queues.EARLIEST, 0, reply));
       if (!opened.equals(QueueOutcome.DONE)) {
         throw new AssertionError(name + " was not opened: " + opened);
       }

@@ -126,8 +126,10 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
             throw Problem.changedSinceRead(name);
           }
           var caller = QueueProblems.callerOf(exchange);
+          // The tag is the guard against a late request.
+          var requester = exchange.requester().sentSince(exchange.requester().arrivedNanos());
           exchange.recordFirst(
-              () -> groups.call(name, caller, exchange.requester(), request, (short) 2, reply));
+              () -> groups.call(name, caller, requester, request, (short) 2, reply));
         });
   }
 }

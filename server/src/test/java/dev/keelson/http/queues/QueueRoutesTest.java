@@ -189,6 +189,26 @@ class QueueRoutesTest {
   }
 
   @Test
+  void aGroupsDeletionReachesAStreamThatIsDeletedAndComesBack() {
+    Simulation archived =
+        Simulation.setup(3)
+            .archive(bucket -> bucket.graceNanos = seconds(600))
+            .start()
+            .withStream("jobs");
+    SimHttpClient worker = new SimHttp(archived).connect(archived.node(1));
+    archived.await("a message", archived.publish("jobs", "a")::isSaved);
+    archived.runFor(seconds(2));
+    finish(worker, "accept", tokenOf(worker.call(TAKE, "")));
+    assertThat(worker.call("DELETE /v1/streams/jobs", "", "If-Match: *").status()).isEqualTo(204);
+    assertThat(worker.get(QUEUE).json().path("streams")).isEmpty();
+    assertThat(worker.call("DELETE " + QUEUE, "", "If-Match: *").status()).isEqualTo(204);
+    assertThat(worker.call("POST /v1/streams/jobs/undelete", "").status()).isEqualTo(200);
+
+    assertThat(texts(worker.call(TAKE, ""))).containsExactly("a#1");
+    assertThat(worker.get(QUEUE).text("/streams/0")).isEqualTo("jobs");
+  }
+
+  @Test
   void badRequestsAreRefusedClearly() {
     assertThat(client.call("POST /v1/streams/jobs/take", "").text("/detail")).contains("group");
     assertThat(client.call(TAKE + "&limit=1001", "").status()).isEqualTo(400);
