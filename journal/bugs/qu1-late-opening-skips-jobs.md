@@ -23,4 +23,4 @@ The author of the queues' doors named all three bugs here from reading. A tester
 ## Two more, in the same code
 
 - **A late reset undid HTTP workers' progress.** They are no members, so the coordinator's guard did not see them. A leader now says how long its queue has been idle, and a reset or deletion through Kafka's protocol that may be older must be repeated. HTTP's deletion has its tag.
-- **A deleted group lived on in a deleted stream.** Once that was restored, workers got jobs from a group that could be neither described nor deleted. A deletion now reaches hidden streams.
+- **A deleted group lived on in a deleted stream.** Once that was restored, workers got jobs from a group that could be neither described nor deleted. Deleting the queue in the hidden stream was tried, and failed: a sealed log takes no command. Refusing the deletion would hold up every ordinary cleanup for a day. So the queue still goes on, but a node notes its stream again when it hands out a job.

@@ -16,9 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsResponseData;
@@ -141,7 +139,10 @@ final class ShareCoordinator {
       }
       case ApiMessage _ when !has(id) -> reply.refuse(Errors.GROUP_ID_NOT_FOUND);
       case DeleteShareGroupOffsetsRequestData delete -> {
-        forget(id, delete);
+        delete.topics().stream()
+            .map(each -> keyOf(id, each.topicName()))
+            .filter(key -> table.offset(key) != null)
+            .forEach(key -> state.put(key, null));
         reply.answer(new DeleteShareGroupOffsetsResponseData());
       }
       case ShareGroupDescribeRequestData _ ->
@@ -210,21 +211,6 @@ final class ShareCoordinator {
       response.results().add(new DeleteGroupsResponseData.DeletableGroupResult().setGroupId(id));
       reply.answer(response);
     }
-  }
-
-  /** The request has the streams' IDs for names, since a hidden stream may have lost its name. */
-  private void forget(String id, DeleteShareGroupOffsetsRequestData delete) {
-    Set<String> named =
-        delete.topics().stream().map(each -> each.topicName()).collect(Collectors.toSet());
-    table
-        .offsetsAfter(GroupRecordKey.beforeOffsets(id))
-        .filter(
-            note ->
-                cluster.metadata().ownerOf(note.getValue().partitionId()) instanceof Topic stream
-                    && named.contains(stream.id().toString()))
-        .map(Map.Entry::getKey)
-        .toList()
-        .forEach(key -> state.put(key, null));
   }
 
   private void withGroup(String id, Consumer<ShareGroup> action) {
@@ -304,11 +290,10 @@ final class ShareCoordinator {
     return GroupRecordKey.offset(id, stream, 0);
   }
 
-  /** Hidden ones too. */
   private Stream<Topic> streamsOf(String id) {
     return table
         .offsetsAfter(GroupRecordKey.beforeOffsets(id))
-        .map(note -> cluster.metadata().ownerOf(note.getValue().partitionId()))
+        .map(note -> cluster.metadata().topicOf(note.getValue().partitionId()))
         .filter(Objects::nonNull);
   }
 

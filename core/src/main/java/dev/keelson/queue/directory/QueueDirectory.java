@@ -21,6 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
@@ -58,6 +61,9 @@ public final class QueueDirectory {
   /** Several nodes open a new group's queues at once. */
   private static final long BEGINNING_NANOS = Nanos.millis(250);
 
+  private static final int MAX_LISTED = 4_096;
+  private static final long NOTE_RETRY_NANOS = Nanos.seconds(10);
+
   private final Loop loop;
   private final Cluster cluster;
   private final FrontDoor door;
@@ -66,6 +72,10 @@ public final class QueueDirectory {
 
   /** Who awaits each opening, by the stream's ID and the group's name. */
   private final Map<String, List<Consumer<Errors>>> openings = new HashMap<>();
+
+  private record Listed(long sinceVersion, String group, UUID stream) {}
+
+  private final Set<Listed> listed = ConcurrentHashMap.newKeySet();
 
   public QueueDirectory(Loop loop, Cluster cluster, FrontDoor door, Groups groups, Queues queues) {
     this.loop = loop;
@@ -76,7 +86,7 @@ public final class QueueDirectory {
     groups.removeQueuesWith(
         (group, caller, requester, done) -> {
           var ask = new Ask(group, caller, requester);
-          allStreamsOf(ask, streams -> delete(ask, streams, done), done);
+          streamsOf(ask, streams -> delete(ask, streams, done), done);
         });
   }
 
@@ -137,12 +147,60 @@ public final class QueueDirectory {
         });
   }
 
+  /**
+   * A restored stream may have a queue that its group no longer lists, since nothing can delete it
+   * while the stream is hidden. So a node notes each stream from which it hands out jobs, once, and
+   * again when one may have been restored. No take waits for that. Any loop may call.
+   */
+  void keepListed(Ask ask, long partitionId, long startIfUnset) {
+    Topic stream = cluster.metadata().topicOf(partitionId);
+    if (stream == null) {
+      return;
+    } else if (listed.size() > MAX_LISTED) {
+      listed.clear();
+    }
+    var key = new Listed(cluster.metadata().deletionsVersion(), ask.group, stream.id());
+    if (!listed.contains(key) && listed.add(key)) {
+      loop.execute(
+          () ->
+              note(
+                  ask,
+                  stream,
+                  startOf(ask, startIfUnset),
+                  _ -> {},
+                  _ -> loop.schedule(NOTE_RETRY_NANOS, () -> listed.remove(key))));
+    }
+  }
+
   private void noteAndOpen(Ask ask, Topic stream, long startIfUnset, Consumer<Errors> done) {
+    long start = startOf(ask, startIfUnset);
+    note(
+        ask,
+        stream,
+        start,
+        noted ->
+            openAsNoted(
+                ask.group,
+                stream,
+                noted.results().getFirst().partitions().getFirst(),
+                start == Queues.LATEST,
+                done),
+        done);
+  }
+
+  private long startOf(Ask ask, long startIfUnset) {
     boolean isSet =
         QueueSettings.givenFor(cluster.metadata(), ask.group)
             .containsKey(QueueSetting.SHARE_AUTO_OFFSET_RESET.key());
-    long start =
-        isSet ? QueueSettings.of(cluster.metadata(), ask.group).startMillis() : startIfUnset;
+    return isSet ? QueueSettings.of(cluster.metadata(), ask.group).startMillis() : startIfUnset;
+  }
+
+  private void note(
+      Ask ask,
+      Topic stream,
+      long start,
+      Consumer<InitializeShareGroupStateResponseData> done,
+      Consumer<Errors> refused) {
     long fromMillis =
         start == Queues.EARLIEST ? start : Math.max(0, loop.wallMillis() - Math.max(0, start));
     var noting =
@@ -154,15 +212,7 @@ public final class QueueDirectory {
                         .setStartOffset(fromMillis)));
     var request =
         new InitializeShareGroupStateRequestData().setGroupId(ask.group).setTopics(List.of(noting));
-    Consumer<InitializeShareGroupStateResponseData> openAll =
-        noted ->
-            openAsNoted(
-                ask.group,
-                stream,
-                noted.results().getFirst().partitions().getFirst(),
-                start == Queues.LATEST,
-                done);
-    groups.prepare(() -> call(ask, request, 0, openAll, done));
+    groups.prepare(() -> call(ask, request, 0, done, refused));
   }
 
   /**
@@ -204,11 +254,6 @@ public final class QueueDirectory {
 
   /** The streams in which the group has queues. */
   public void streamsOf(Ask ask, Consumer<List<Topic>> done, Consumer<Errors> refused) {
-    allStreamsOf(
-        ask, all -> done.accept(all.stream().filter(each -> !each.isHidden()).toList()), refused);
-  }
-
-  private void allStreamsOf(Ask ask, Consumer<List<Topic>> done, Consumer<Errors> refused) {
     var request =
         new DescribeShareGroupOffsetsRequestData()
             .setGroups(List.of(new DescribeShareGroupOffsetsRequestGroup().setGroupId(ask.group)));
@@ -216,9 +261,7 @@ public final class QueueDirectory {
         response -> {
           List<Topic> streams =
               response.groups().getFirst().topics().stream()
-                  .map(
-                      each ->
-                          cluster.metadata().topicEvenIfHidden(TopicIds.inMetadata(each.topicId())))
+                  .map(each -> cluster.metadata().topic(TopicIds.inMetadata(each.topicId())))
                   .filter(Objects::nonNull)
                   .toList();
           if (streams.size() == response.groups().getFirst().topics().size()) {
@@ -293,7 +336,7 @@ public final class QueueDirectory {
         each ->
             forget
                 .topics()
-                .add(new DeleteShareGroupOffsetsRequestTopic().setTopicName(each.id().toString())));
+                .add(new DeleteShareGroupOffsetsRequestTopic().setTopicName(each.name())));
     List<Long> ids = streams.stream().flatMap(each -> each.partitionIds().stream()).toList();
     BiConsumer<Long, Consumer<QueueOutcome>> deleteOne =
         (id, deleted) -> queues.delete(ask.group, id, deleted);
@@ -317,7 +360,7 @@ public final class QueueDirectory {
   private void ifIdle(Ask ask, List<Long> partitionIds, Runnable then, Consumer<Errors> refused) {
     count(
         ask.group,
-        partitionIds.stream().filter(id -> !cluster.metadata().isHidden(id)).toList(),
+        partitionIds,
         found -> {
           if (found.stream().anyMatch(each -> each.counts != null && each.counts.held() > 0)) {
             refused.accept(Errors.NON_EMPTY_GROUP);

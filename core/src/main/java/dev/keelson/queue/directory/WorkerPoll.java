@@ -108,6 +108,8 @@ public final class WorkerPoll implements Queues.Poll {
       Fanout.<Topic, Errors>each(unopened, this::open, hasJobs ? _ -> {} : _ -> takeAgain());
     }
     if (hasJobs) {
+      var ask = new QueueDirectory.Ask(wanted.group(), caller);
+      taken.jobs().forEach(each -> directory.keepListed(ask, each.partitionId(), startIfUnset));
       done.accept(new Result(taken.jobs(), Map.of()));
     } else if (unopened.isEmpty()) {
       if (loop.nanos() < deadlineNanos && !taken.refusals().isEmpty()) {

@@ -1,7 +1,6 @@
 package dev.keelson.queue.host;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.coordinator.LeaderCalls;
 import dev.keelson.coordinator.Protocol;
 import dev.keelson.loop.Loop;
@@ -145,13 +144,8 @@ final class QueueCalls {
       }
     }
 
-    /** A hidden stream may be restored, so its queues can still be deleted. */
     private boolean hasStream() {
-      Metadata metadata = cluster.metadata();
-      return metadata.topicOf(partitionId) != null
-          || (metadata.isHidden(partitionId)
-              && attempts.next(true) instanceof QueueRequest.Change change
-              && change.order() instanceof QueueRequest.Delete);
+      return cluster.metadata().topicOf(partitionId) != null;
     }
 
     private void onOwnReply(QueueReply answer) {

@@ -189,7 +189,7 @@ class QueueRoutesTest {
   }
 
   @Test
-  void aGroupsDeletionReachesAStreamThatIsDeletedAndComesBack() {
+  void aQueueThatOutlivesItsGroupInADeletedStreamIsListedOnceItIsUsed() {
     Simulation archived =
         Simulation.setup(3)
             .archive(bucket -> bucket.graceNanos = seconds(600))
@@ -204,8 +204,14 @@ class QueueRoutesTest {
     assertThat(worker.call("DELETE " + QUEUE, "", "If-Match: *").status()).isEqualTo(204);
     assertThat(worker.call("POST /v1/streams/jobs/undelete", "").status()).isEqualTo(200);
 
-    assertThat(texts(worker.call(TAKE, ""))).containsExactly("a#1");
+    archived.await("a message", archived.publish("jobs", "b")::isSaved);
+    ReceivedResponse next = worker.call(TAKE, "");
+    assertThat(texts(next)).containsExactly("b#1");
+    finish(worker, "accept", tokenOf(next));
+    archived.runFor(seconds(1));
     assertThat(worker.get(QUEUE).text("/streams/0")).isEqualTo("jobs");
+    assertThat(worker.call("DELETE " + QUEUE, "", "If-Match: *").status()).isEqualTo(204);
+    assertThat(texts(worker.call(TAKE, ""))).containsExactly("a#1");
   }
 
   @Test
