@@ -616,3 +616,4 @@ Models found all of these.
 - [VK2: kafkajs with a `rackId` stays with a dead follower](vk2-kafkajs-stays-with-a-dead-follower.md)
 - [VK4: A read that is slow on every replica is never answered](vk4-slow-reads-chase-the-leader.md)
 - [VT1: kafkajs's sound commit is refused after its gateway has changed](vt1-kafkajs-commit-refused-after-pause.md)
+- [VW1: A raise during a checkpoint lets the earlier release take the folder for damaged](vw1-packed-segment-under-an-old-header.md)

@@ -7,6 +7,7 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.log.StoreContents;
+import dev.keelson.store.segment.Packing;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.wal.Wal;
 import dev.keelson.store.wal.WalFrame;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the write-ahead log, and so the time that a start takes. A checkpoint collects snapshots,
@@ -73,8 +75,12 @@ public final class Checkpointer implements SegmentSyncer.Pace {
 
   /** Whoever moves entries to segments, as {@link #beginIfDue} needs it. */
   public interface Flusher {
-    /** Flushes the entries that the logs' images have and their snapshots cover, and no others. */
-    void flushCaptured(Runnable done);
+    /**
+     * Flushes the entries that the logs' images have and their snapshots cover, and no others.
+     *
+     * @param packing as it was at the cut, since the checkpoint's header has the level of that time
+     */
+    void flushCaptured(@Nullable Packing packing, Runnable done);
 
     /** Flushes and the release of memory may go on. */
     void resume();
@@ -362,6 +368,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   private void cut(boolean isWhole, Map<String, byte[]> notes, Flusher flusher) {
     WalFrame.Place replayFrom = wal.durable();
     int incarnation = node.incarnation();
+    Packing packing = node.packing();
     node.forgetChanges();
     wholeDueNanos = isWhole ? loop.nanos() + MAX_IDLE_NANOS : wholeDueNanos;
     List<Runnable> served = List.copyOf(waiters);
@@ -377,6 +384,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
                         parts.stream().flatMap(each -> each.discarded().stream()).toList();
                     var pending = new Pending(cutPosition, replayFrom, discarded, served);
                     flusher.flushCaptured(
+                        packing,
                         () -> {
                           var checkpoint = checkpointOf(incarnation, replayFrom, notes, parts);
                           draft(checkpoint, isWhole, pending, flusher);

@@ -7,6 +7,7 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.log.StoreContents;
+import dev.keelson.store.segment.Packing;
 import dev.keelson.store.segment.SegmentFiles;
 import dev.keelson.store.wal.Wal;
 import java.nio.ByteBuffer;
@@ -272,10 +273,10 @@ final class SegmentFlusher implements ShardFlusher.Pace, Checkpointer.Flusher {
   }
 
   @Override
-  public void flushCaptured(Runnable done) {
+  public void flushCaptured(@Nullable Packing packing, Runnable done) {
     loop.loops()
         .<ShardFlusher.Result>askShards(
-            (shard, reply) -> shards.get(shard.index()).flushCaptured(reply),
+            (shard, reply) -> shards.get(shard.index()).flushCaptured(packing, reply),
             results -> {
               reportWritten(results);
               done.run();

@@ -11,6 +11,7 @@ import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.StoreContents;
 import dev.keelson.store.log.Tail;
 import dev.keelson.store.segment.Bodies;
+import dev.keelson.store.segment.Packing;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.SegmentFiles;
 import dev.keelson.store.wal.WalMemory;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's part in a flush. It goes through the shard's awake logs in small steps, and has the
@@ -97,11 +99,11 @@ final class ShardFlusher {
   /** Flushes what lies before {@code targetPosition}, and unless {@code isPartial} what follows. */
   void flush(long targetPosition, boolean isPartial, Consumer<Result> done) {
     long limitPosition = isPartial ? targetPosition : Long.MAX_VALUE;
-    new Flush(contents.changes().awakeLogs(), Map.of(), targetPosition, limitPosition, done).step();
+    new Flush(contents.changes().awakeLogs(), Map.of(), contents.packing(), targetPosition, limitPosition, done).step();
   }
 
   /** Flushes what a checkpoint has just captured, but for tails that cost it less than a write. */
-  void flushCaptured(Consumer<Result> done) {
+  void flushCaptured(@Nullable Packing packing, Consumer<Result> done) {
     var tails = new LinkedHashMap<DiskLog, LogChanges<DiskLog>.CapturedTail>();
     Slices.forEach(
         loop,
@@ -111,7 +113,7 @@ final class ShardFlusher {
             tails.put(tail.log(), tail);
           }
         },
-        () -> new Flush(tails.keySet(), tails, Long.MAX_VALUE, Long.MAX_VALUE, done).step());
+        () -> new Flush(tails.keySet(), tails, packing, Long.MAX_VALUE, Long.MAX_VALUE, done).step());
   }
 
   /**
@@ -135,9 +137,10 @@ final class ShardFlusher {
     private final Consumer<Result> done;
     private final Deque<DiskLog> left;
     private final Map<DiskLog, LogChanges<DiskLog>.CapturedTail> captured;
+    private final @Nullable Packing packing;
     private final List<Segment.Growth> written = new ArrayList<>();
     private long entryBytes;
-    private boolean mayWait = contents.packing() != null;
+    private boolean mayWait;
 
     /**
      * What logs hold for which there was no inode. While that is little it waits on the heap and in
@@ -155,11 +158,14 @@ final class ShardFlusher {
     Flush(
         Collection<DiskLog> logs,
         Map<DiskLog, LogChanges<DiskLog>.CapturedTail> captured,
+        @Nullable Packing packing,
         long targetPosition,
         long limitPosition,
         Consumer<Result> done) {
       this.left = new ArrayDeque<>(logs);
       this.captured = captured;
+      this.packing = packing;
+      this.mayWait = packing != null;
       this.targetPosition = targetPosition;
       this.limitPosition = limitPosition;
       this.done = done;
@@ -210,7 +216,7 @@ final class ShardFlusher {
         if (first > last || tail.position(first) >= limitPosition || state.needsNoFile()) {
           continue;
         }
-        Segment segment = segmentFor(log);
+        Segment segment = segmentFor(log, packing);
         long room =
             log.retention()
                 .roomIn(state, segment, settings.segmentBytes(), contents.serviceMillis());
@@ -284,16 +290,16 @@ final class ShardFlusher {
     return grown;
   }
 
-  private Segment segmentFor(DiskLog log) {
+  private Segment segmentFor(DiskLog log, @Nullable Packing packing) {
     LogState state = log.state();
     long nowMillis = contents.serviceMillis();
     Segment last = state.segmentAt(state.flushedIndex());
     if (last != null
         && !state.isSealed()
-        && (last.isPacked() || contents.packing() == null)
+        && (last.isPacked() || packing == null)
         && log.retention().roomIn(state, last, settings.segmentBytes(), nowMillis) > 0) {
       return last;
     }
-    return state.nextSegment(contents.takeSegmentSerial(), nowMillis, contents.packing());
+    return state.nextSegment(contents.takeSegmentSerial(), nowMillis, packing);
   }
 }

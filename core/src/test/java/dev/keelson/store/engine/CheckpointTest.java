@@ -58,8 +58,15 @@ class CheckpointTest {
   private static StoreRig committingAsTheCheckpointBegins(long seed) {
     StoreRig rig = new StoreRig(seed);
     StoredLog log = rig.store.create(1, 7);
-    log.attach(
-        new StoredLog.Owner() {
+    log.attach(committingAtItsSnapshot(log));
+    entries(1, 25).forEach(log::append);
+    rig.sync();
+    log.commit(1);
+    return rig;
+  }
+
+  static StoredLog.Owner committingAtItsSnapshot(StoredLog log) {
+    return new StoredLog.Owner() {
           @Override
           public StoredLog.Snapshot snapshot() {
             log.commit(25);
@@ -71,11 +78,7 @@ class CheckpointTest {
 
           @Override
           public void onDamage(long index) {}
-        });
-    entries(1, 25).forEach(log::append);
-    rig.sync();
-    log.commit(1);
-    return rig;
+};
   }
 
   private static StoreRig committedButNotFlushed(long seed) {

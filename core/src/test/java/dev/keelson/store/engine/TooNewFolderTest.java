@@ -10,11 +10,15 @@ import dev.keelson.schema.Range;
 import dev.keelson.store.FolderLevel;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.UnusableFolderException;
+import dev.keelson.store.checkpoint.CheckpointFiles;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.SimDisk;
+import dev.keelson.store.log.LogState;
+import dev.keelson.store.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A folder that a later release has written is turned down, and left exactly as it is. */
@@ -44,6 +48,38 @@ class TooNewFolderTest {
     }
 
     assertRefused(Feature.LEVELS, "is at feature level " + LATER_LEVEL);
+  }
+
+  /** The header has the level at the checkpoint's cut, and the release of that level reads on. */
+  @Test
+  void aRaiseDuringACheckpointsFlushPutsNoPackedSegmentUnderTheOldHeader() throws IOException {
+    mark(6);
+    // More than one step of a flush takes, on each shard.
+    var late = LongStream.range(2, 26).mapToObj(id -> rig.store.create(id, 7)).toList();
+    for (StoredLog each : late) {
+      StoreRig.entries(1, 25).forEach(each::append);
+      rig.sync();
+    }
+    rig.runMillis(1_000);
+    for (StoredLog each : late) {
+      each.attach(CheckpointTest.committingAtItsSnapshot(each));
+      each.commit(1);
+    }
+    boolean[] isDurable = {false};
+    rig.store.close(() -> isDurable[0] = true);
+    rig.runUntil(() -> late.getFirst().commitIndex() == 25);
+    long bytesAtCut = rig.disk.bytesIn(SimDisk.Kind.SEGMENT);
+    rig.runUntil(() -> rig.disk.bytesIn(SimDisk.Kind.SEGMENT) > bytesAtCut);
+    rig.store.putNote(FolderLevel.NOTE, new FolderLevel(7, 8).encode(), () -> {});
+    rig.startPacking();
+    rig.runUntil(() -> isDurable[0]);
+    rig.disk.cutPower();
+
+    var loaded =
+        new CheckpointFiles(rig.disk, rig.settings, 0).load(rig.disk.list(), new Range(1, 6));
+
+    assertThat(loaded.logs()).flatMap(LogState::allSegments).noneMatch(Segment::isPacked);
+    assertRefused(new Range(1, 6), "is at feature level 7");
   }
 
   @Test
