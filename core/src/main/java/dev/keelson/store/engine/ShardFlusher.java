@@ -99,7 +99,14 @@ final class ShardFlusher {
   /** Flushes what lies before {@code targetPosition}, and unless {@code isPartial} what follows. */
   void flush(long targetPosition, boolean isPartial, Consumer<Result> done) {
     long limitPosition = isPartial ? targetPosition : Long.MAX_VALUE;
-    new Flush(contents.changes().awakeLogs(), Map.of(), contents.packing(), targetPosition, limitPosition, done).step();
+    new Flush(
+            contents.changes().awakeLogs(),
+            Map.of(),
+            contents.packing(),
+            targetPosition,
+            limitPosition,
+            done)
+        .step();
   }
 
   /** Flushes what a checkpoint has just captured, but for tails that cost it less than a write. */
@@ -113,7 +120,8 @@ final class ShardFlusher {
             tails.put(tail.log(), tail);
           }
         },
-        () -> new Flush(tails.keySet(), tails, packing, Long.MAX_VALUE, Long.MAX_VALUE, done).step());
+        () ->
+            new Flush(tails.keySet(), tails, packing, Long.MAX_VALUE, Long.MAX_VALUE, done).step());
   }
 
   /**

@@ -67,18 +67,18 @@ class CheckpointTest {
 
   static StoredLog.Owner committingAtItsSnapshot(StoredLog log) {
     return new StoredLog.Owner() {
-          @Override
-          public StoredLog.Snapshot snapshot() {
-            log.commit(25);
-            return new StoredLog.Snapshot(25, new byte[] {42});
-          }
+      @Override
+      public StoredLog.Snapshot snapshot() {
+        log.commit(25);
+        return new StoredLog.Snapshot(25, new byte[] {42});
+      }
 
-          @Override
-          public void onDurable() {}
+      @Override
+      public void onDurable() {}
 
-          @Override
-          public void onDamage(long index) {}
-};
+      @Override
+      public void onDamage(long index) {}
+    };
   }
 
   private static StoreRig committedButNotFlushed(long seed) {
