@@ -51,7 +51,7 @@ So a KIP-890 batch asks for an *early* join, which is granted after a ReadIndex.
 | | |
 |---|---|
 | A new coordinator lacks the join. | The second question gets a no, and the producer an error that means "unknown". Its retry joins again, and is a duplicate. If it never retries, the batch is an orphan. |
-| The producer is fenced between the two questions. | The same error. Its retry is told that it is fenced. As before, a batch can be stored that was admitted just before the fence. |
+| The producer is fenced between the two questions. | The batch is acknowledged, and aborted with its transaction, as it was before. An error [brought J24 back](bugs/j24-fenced-batch-is-stored.md#it-came-back-as-a-race). |
 | The second question is a `Verify`, and not the join again. | A join that is made again could be dated after a recovery which had dropped the batch, and the commit would then miss that. |
 | Nothing is unsaved when the ReadIndex ends. | The grant says so, and there is no second question. |
 | The older protocol, offsets, and coordinators of 0.5.0 | are as before. |

@@ -1,6 +1,7 @@
 package dev.keelson.transaction;
 
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ public final class Admission {
   }
 
   /**
-   * Tells {@code then} whether the join is known to be saved. If not, the batch's outcome must be
+   * Tells {@code then} whether the batch may be acknowledged. If not, its outcome must be
    * given as unknown. A later call takes the place of one that still waits.
    */
   public void whenSettled(Consumer<Boolean> then) {
@@ -45,12 +46,20 @@ public final class Admission {
     settle(false);
   }
 
-  void settle(boolean isSaved) {
+  /**
+   * The join no longer matters once the transaction is over. An error would then bring a retry,
+   * which is refused as fenced, and the client would take that to mean that nothing was stored.
+   */
+  void onVerified(TransactionReply check) {
+    settle(check.error() == Errors.NONE || check.error() == Errors.PRODUCER_FENCED);
+  }
+
+  private void settle(boolean mayAcknowledge) {
     if (!isSettled) {
       isSettled = true;
-      holds = isSaved;
+      holds = mayAcknowledge;
       if (waiter != null) {
-        waiter.accept(isSaved);
+        waiter.accept(mayAcknowledge);
       }
     }
   }

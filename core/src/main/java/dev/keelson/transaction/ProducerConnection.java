@@ -84,7 +84,7 @@ public final class ProducerConnection {
           if (verdict.isUnsaved()) {
             coordinator.ask(
                 new TransactionRequest.Verify(holder, participants, id, false),
-                check -> admission.settle(check.error() == Errors.NONE));
+                admission::onVerified);
           }
           done.accept(admission);
         };

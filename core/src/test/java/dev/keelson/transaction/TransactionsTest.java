@@ -112,6 +112,26 @@ class TransactionsTest {
     assertThat(cluster.history.of(orders).answers.endOffset()).isEqualTo(2);
   }
 
+  /** Any error would bring a retry, whose refusal the client reports as that of the batch. */
+  @Test
+  void aBatchThatIsStoredJustBeforeItsProducerIsFencedIsAcknowledgedAndAborted() {
+    Holder old = init("a", TIMEOUT_MILLIS);
+    cluster.nodes().forEach(node -> node.disk().setSyncNanos(millis(15)));
+    var successor = new TransactionRequest.Init(new Holder("a", -1, (short) -1), "", 1_000);
+
+    TransactionReply answer =
+        await(
+            done -> {
+              via.publish(old, true, orders, 0, "zombie", done);
+              cluster.after(millis(1) / 10, () -> via.ask(successor, _ -> {}));
+            });
+
+    assertThat(cluster.history.of(orders).answers.endOffset()).isPositive();
+    assertThat(answer.error()).isEqualTo(Errors.NONE);
+    assertThat(end(old, true).error()).isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(read()).isEmpty();
+  }
+
   @Test
   void aBatchOfAnEpochThatWasNeverGivenOutIsNotStored() {
     Holder holder = after(end(init("a", TIMEOUT_MILLIS), true));

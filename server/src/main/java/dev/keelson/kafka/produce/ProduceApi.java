@@ -336,8 +336,8 @@ public final class ProduceApi implements Api<ProduceRequest> {
       }
     }
 
-    private void replyOnceJoined(boolean isJoinSaved) {
-      if (!isJoinSaved) {
+    private void replyOnceJoined(boolean mayAcknowledge) {
+      if (!mayAcknowledge) {
         parts.forEach(Part::withdrawSuccess);
       }
       reply();
