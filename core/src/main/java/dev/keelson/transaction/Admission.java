@@ -30,8 +30,8 @@ public final class Admission {
   }
 
   /**
-   * Tells {@code then} whether the batch may be acknowledged. If not, its outcome must be
-   * given as unknown. A later call takes the place of one that still waits.
+   * Tells {@code then} whether the batch may be acknowledged. If not, its outcome must be given as
+   * unknown. A later call takes the place of one that still waits.
    */
   public void whenSettled(Consumer<Boolean> then) {
     if (isSettled) {
