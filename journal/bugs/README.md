@@ -598,6 +598,7 @@ Models found all of these.
 - [Three assumptions about S3](s3-mismatches.md)
 - [SC2: Devices were falsely told that their sessions were taken over](sc2-false-takeover.md)
 - [A smaller Maximum Packet Size stranded exchanges at QoS 2](smaller-packets-strand-qos2.md)
+- [A full leader used up its reserve](full-leader-eats-its-reserve.md)
 - [A sync can miss a failed write](sync-misses-an-error.md)
 - [SC1: The status said "all is well" while a replica was far behind](sc1-all-is-well-while-behind.md)
 - [UF3: A sick leader did not withdraw beside a disk that was called slow](uf3-sick-leader-beside-a-slow-label.md)

@@ -17,6 +17,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.SimDisk;
 import java.util.List;
@@ -69,6 +70,69 @@ class FullDiskTest {
 
     assertThat(followers).allMatch(node -> fitnessOf(node) == Fitness.SLOW);
     assertThat(five.leaderOf("scans")).isIn(followers);
+  }
+
+  /** Hand-offs take turns, and the busiest partition goes last. */
+  @Test
+  void fullLeaderOfManyPartitionsKeepsItsReserveUntilItHasHandedOff() {
+    cluster.withStreams("quiet", 300);
+    SimNode filling = cluster.leaderOf("bulk");
+    filling.disk().setCapacityBytes(filling.disk().usedBytes() + CAPACITY_BYTES);
+    var producer = cluster.producer("bulk").via(() -> filling).sendSteadily(400, 10_000);
+
+    cluster.runFor(seconds(4));
+
+    assertThat(filling.disk().freeBytes()).isGreaterThan(1 << 20);
+    assertThat(producer.errors()).isZero();
+    assertThat(producer.timings()).filteredOn(t -> t.waitNanos() > millis(300)).isEmpty();
+    producer.stop();
+    var bulk = requireNonNull(cluster.metadata().topic("bulk"));
+    cluster.submit(new Command.AlterSettings(bulk.id(), null, 100_000L, null));
+    cluster.await("room", () -> !filling.store().isFull());
+  }
+
+  /** A producer has saved up its messages while they were refused. */
+  @Test
+  void fullLeaderKeepsItsReserveWhenAMajorityWithRoomReturns() {
+    cluster.withStreams("quiet", 300);
+    cluster.nodes().forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes() + (2 << 20)));
+    cluster.runFor(seconds(3));
+    SimNode full = cluster.leaderOf("bulk");
+    List<SimNode> followers = cluster.followersOf("bulk");
+    var producer = cluster.producer("bulk").via(() -> full).sendSteadily(100, 10_000);
+    cluster.runFor(seconds(5));
+    assertThat(cluster.leaderOf("bulk")).isEqualTo(full);
+
+    followers.forEach(node -> node.disk().setCapacityBytes(10 * CAPACITY_BYTES));
+    producer.stop();
+    cluster.await("the refused publishes", () -> producer.unsaved() == 0);
+
+    assertThat(full.disk().freeBytes()).isGreaterThan(1 << 20);
+  }
+
+  /** What each partition lacks would fit, but not what they lack together. */
+  @Test
+  void fullFollowerCanStillDeleteAfterManyCommitsHaveWaitedForItAtOnce() {
+    cluster.withStreams("s", 40);
+    SimNode full = cluster.node(2);
+    full.disk().setCapacityBytes(CAPACITY_BYTES);
+    var producers =
+        IntStream.range(0, 40)
+            .mapToObj(stream -> cluster.producer("s" + stream).sendSteadily(10, 4_000))
+            .toList();
+    cluster.await("a full disk", () -> fitnessOf(full) == Fitness.FULL);
+    cluster.runFor(seconds(6));
+
+    cluster.node(3).crash();
+    cluster.runFor(seconds(3));
+    producers.forEach(SimProducer::stop);
+
+    var ids =
+        IntStream.range(0, 40)
+            .mapToObj(stream -> requireNonNull(cluster.metadata().topic("s" + stream)).id())
+            .toList();
+    cluster.submit(new Command.DeleteTopics(ids));
+    cluster.await("room", () -> !full.store().isFull());
   }
 
   @Test

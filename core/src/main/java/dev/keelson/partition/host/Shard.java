@@ -1079,6 +1079,11 @@ final class Shard {
     }
 
     @Override
+    public boolean needsLeaderWithRoom() {
+      return anyFull && quorum.needsLeaderWithRoom(replica);
+    }
+
+    @Override
     public boolean mayCommitSoon() {
       return quorum.mayCommitSoon(replica);
     }

@@ -318,9 +318,12 @@ public final class LeaderBalancer {
   /**
    * The ticks over which an unfit node spreads its remaining hand-offs. Commits do not need its
    * disk, so there is no hurry while it has memory to write into. But they all wait for a sick
-   * node.
+   * node, and publishes wait for a disk that has no room left for them.
    */
   private long ticksLeftToHandOff() {
+    if (!links.health().hasRoomForMessages()) {
+      return 1;
+    }
     long unfitNanos = loop.nanos() - couldLeadAtNanos;
     if (links.sickness() != null) {
       return Math.max(1, FEWEST_TICKS_TO_HAND_OFF - unfitNanos / Links.TICK_NANOS);

@@ -63,6 +63,9 @@ public final class LeaderAppender {
     /** Whether a batch must be refused, for lack of a majority whose disks have room. */
     boolean isOutOfSpace(int payloadBytes);
 
+    /** Whether this node's disk has no room, while a majority of the others have. */
+    boolean needsLeaderWithRoom();
+
     boolean mayCommitSoon();
 
     /** The age of this node's oldest write that is not durable. */
@@ -162,7 +165,7 @@ public final class LeaderAppender {
         && !replica.awaitsUnsealing()
         && (!replica.state().producers().isForgetting() || replica.raft().isEstablished())
         && replica.raft().stuckNanos() < TAKE_WHILE_STUCK_NANOS
-        && store.roomBytes() > 0
+        && storeHasRoom()
         && !waitsForBacklog()
         && replica.state().uncommittedBytes() < store.capacityBytes() / 8
         && (!isMuchWaiting() || listener.mayCommitSoon());
@@ -179,7 +182,11 @@ public final class LeaderAppender {
         && !replica.awaitsUnsealing()
         && !replica.isHidden()
         && replica.raft().stuckNanos() < TAKE_WHILE_STUCK_NANOS
-        && store.roomBytes() > 0;
+        && storeHasRoom();
+  }
+
+  private boolean storeHasRoom() {
+    return store.roomBytes() > 0 && !listener.needsLeaderWithRoom();
   }
 
   public boolean isOutOfSpace(int payloadBytes) {

@@ -112,6 +112,24 @@ public final class QuorumHealth {
     return !replica.isController() && !replica.raft().membership().isMajority(hasSpace);
   }
 
+  /**
+   * Whether publishes must wait for another leader: this one's disk has no room left for them, and
+   * the other voters could commit them. A leader stores all that it takes, so it would go on into
+   * the room that its checkpoints need, and could then free nothing.
+   */
+  public boolean needsLeaderWithRoom(Replica replica) {
+    boolean hasRoom =
+        usesReserve(replica)
+            ? replica.isController() || hasRoomFor(replica, links.self(), Integer.MAX_VALUE)
+            : links.health().hasRoomForMessages();
+    LongPredicate isOtherWithRoom =
+        member ->
+            member != replica.raft().self()
+                && !isFull(nodeOf(member))
+                && replica.isReachable(member);
+    return !hasRoom && replica.raft().membership().isMajority(isOtherWithRoom);
+  }
+
   /** Those that use the reserve stop short of what it takes to delete, and to compact them. */
   private boolean hasRoomFor(Replica replica, int node, int payloadBytes) {
     DiskReport disk = links.diskOf(node);

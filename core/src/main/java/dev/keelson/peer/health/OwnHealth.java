@@ -12,6 +12,11 @@ public record OwnHealth(
     return report.fitness();
   }
 
+  /** False once a full disk has used the part of its reserve that messages may take. */
+  public boolean hasRoomForMessages() {
+    return report.bytesForMessages() > 0;
+  }
+
   /**
    * Whether at least two peers, which is enough for a commit, are far quicker than this latency.
    * The median would be a poor standard: half the peers may be slow too, while a partition's own

@@ -1,0 +1,20 @@
+# A full leader used up its reserve
+
+**Found by** `FillingDisksTest` (seed 1, at 1e36eb234), before 0.6.0, and traced by two models. 0.5.0 has the same rule. It was not tried on real nodes.
+
+**How it showed.** A node that was already full, with 1.9 MB free of a reserve of 2.2, stored 1.5 MB of messages in 100 ms. With 5 KB left no checkpoint fitted, so the expired segments never went. Nothing was lost.
+
+**A wrong guess.** We first blamed `Replicator.peerHasRoomFor`, which judges each partition by itself against one report. A trace of all that was sent to the node showed nothing at all in those 100 ms.
+Scripted with 20 to 200 partitions that all begin to wait for a full follower at once, that rule left 0.94 to 1.30 MB in twelve runs. It passes the line for messages, at 1.67 MB, but keeps the room to delete, so it stays.
+
+**Cause.** The node was the leader. A publish was refused only if no majority had room, and the leader's own disk counted as one vote among three, though a leader stores all that it takes.
+A second follower came back, the producer sent what it had saved up, and nothing limited that until the hand-off. Hand-offs are spread over 1.5 s with the busiest partition last, so a steady load on a leader of many partitions does the same.
+
+**Fix.** Once a full leader has used the quarter of the reserve that is for messages, its publishes wait, if the other voters have room (`QuorumHealth.needsLeaderWithRoom`). They are not refused, since one full disk must cause no error.
+The node then hands off at once. With the pace for a node that is short of memory, the test's longest wait was 367 ms; it is now under 300.
+
+**Cost.** If such a leader cannot hand off, because both followers' disks have stalled, its publishes wait where they used to be taken.
+
+**Left.** When all of a partition's disks are full, groups and MQTT's state still go by the majority's room, so a leader with less room than the others can pass its own line.
+
+**Test.** `FullDiskTest.fullLeaderOfManyPartitions...` and `fullLeaderKeepsItsReserveWhen...` ended with 0 and 8 KB free before the fix. `fullFollowerCanStillDelete...` covers the wrong guess.
