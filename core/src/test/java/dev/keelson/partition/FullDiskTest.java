@@ -95,7 +95,9 @@ class FullDiskTest {
   @Test
   void fullLeaderKeepsItsReserveWhenAMajorityWithRoomReturns() {
     cluster.withStreams("quiet", 300);
-    cluster.nodes().forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes() + (2 << 20)));
+    cluster
+        .nodes()
+        .forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes() + (2 << 20)));
     cluster.runFor(seconds(3));
     SimNode full = cluster.leaderOf("bulk");
     List<SimNode> followers = cluster.followersOf("bulk");
