@@ -6,9 +6,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one call has found in a stream.
  *
- * @param messages the oldest first. A search for the latest has that one, and only once it is
- *     complete.
- * @param alsoIn the other partitions in which a search for the latest has met the key
+ * @param messages the oldest first. A search for the latest has none until it is complete. It then
+ *     has the key's last message in each partition, the likeliest first. Past the first, some may
+ *     lack their content.
+ * @param isAmbiguous the first message may not be the latest
  * @param troubled the partition that has the {@code ending}
  * @param cursor null if a search from the end could not find the end
  * @param wasRewound a recovery has taken the search back, so messages may come again
@@ -18,7 +19,7 @@ public record KeyAnswer(
     Ending ending,
     int troubled,
     List<KeyMessage> messages,
-    List<Integer> alsoIn,
+    boolean isAmbiguous,
     @Nullable KeyCursor cursor,
     boolean wasRewound,
     boolean missedExpired) {}

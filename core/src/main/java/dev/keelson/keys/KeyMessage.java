@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 public record KeyMessage(
     int partition, long offset, long timeMillis, int spread, ByteBuffer content) {
   /**
-   * The order of messages of different partitions. Producers choose timestamps, so those decide
-   * only where the logs cannot.
+   * The likeliest order of messages of different partitions. It is never certain: leaders and
+   * producers learn of new partitions at different times, and producers choose timestamps.
    */
   static final Comparator<KeyMessage> AGE =
       Comparator.comparingInt(KeyMessage::spread)
@@ -44,7 +44,11 @@ public record KeyMessage(
         in.list(() -> new Header(in.bytes(), readOptional(in))));
   }
 
+  /** False if it lacks its content. */
   public boolean isTombstone() {
+    if (!hasContent()) {
+      return false;
+    }
     var in = new Decoder(content.duplicate());
     readOptional(in);
     return !in.flag();
@@ -58,12 +62,12 @@ public record KeyMessage(
     return new KeyMessage(number, offset, timeMillis, partitions, content);
   }
 
-  /** What is left takes its place in the order, but cannot be given to a reader. */
+  /** What is left takes its place in the order, but has no {@link #fields}. */
   KeyMessage withoutContent() {
     return new KeyMessage(partition, offset, timeMillis, spread, ByteBuffer.allocate(0));
   }
 
-  boolean hasContent() {
+  public boolean hasContent() {
     return content.hasRemaining();
   }
 

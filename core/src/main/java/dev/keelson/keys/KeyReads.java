@@ -2,6 +2,7 @@ package dev.keelson.keys;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Spreads;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
@@ -89,9 +90,11 @@ public final class KeyReads {
       Consumer<KeyAnswer> done) {
     Consumer<KeyAnswer> reply = loop.loops().replyHere(done);
     loop.execute(
-        () ->
-            new StreamSearch(loop, this::askLeader, gathered, topic, question, cursor, reply)
-                .begin(partitions));
+        () -> {
+          var spreads = Spreads.of(cluster.metadata(), topic);
+          new StreamSearch(loop, this::askLeader, gathered, topic, spreads, question, cursor, reply)
+              .begin(partitions);
+        });
   }
 
   public long indexBytes() {

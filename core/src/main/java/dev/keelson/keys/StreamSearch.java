@@ -3,6 +3,7 @@ package dev.keelson.keys;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
+import dev.keelson.record.Home;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,9 +12,11 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** One call's search of a stream: it asks the partitions, and puts their messages in one order. */
@@ -27,6 +30,7 @@ final class StreamSearch {
   private final BiConsumer<PartitionQuestion, Consumer<PartitionAnswer>> leaders;
   private final MemoryAccount.Share share;
   private final Topic topic;
+  private final SortedSet<Integer> spreads;
   private final KeyQuestion question;
   private final @Nullable KeyCursor cursor;
   private final Consumer<KeyAnswer> done;
@@ -41,6 +45,7 @@ final class StreamSearch {
       BiConsumer<PartitionQuestion, Consumer<PartitionAnswer>> leaders,
       MemoryAccount.Share share,
       Topic topic,
+      SortedSet<Integer> spreads,
       KeyQuestion question,
       @Nullable KeyCursor cursor,
       Consumer<KeyAnswer> done) {
@@ -48,6 +53,7 @@ final class StreamSearch {
     this.leaders = leaders;
     this.share = share;
     this.topic = topic;
+    this.spreads = spreads;
     this.question = cursor == null ? question : question.resumed();
     this.cursor = cursor;
     this.done = done;
@@ -101,10 +107,9 @@ final class StreamSearch {
 
   /** Keeps the messages that are sent first, up to a few pages. The next call finds the rest. */
   private void dropWhatCannotBeSent() {
-    long roomBytes = question.wantsLatest() ? 0 : 2L * PartitionSearch.PAGE_BYTES;
     long keptBytes = 0;
     for (PartitionAnswer each : withMessages()) {
-      if (keptBytes <= roomBytes) {
+      if (keptBytes <= 2L * PartitionSearch.PAGE_BYTES) {
         keptBytes += each.heapBytes();
       } else {
         answers.put(each.messages().getFirst().partition(), each.withoutContents());
@@ -126,10 +131,25 @@ final class StreamSearch {
     List<KeyMessage> lasts =
         withMessages().stream().map(each -> each.messages().getFirst()).toList();
     if (lasts.isEmpty() || gravest().getValue().ending() != Ending.COMPLETE) {
-      return answer(List.of(), List.of(), Ending.COMPLETE, progresses());
+      return answer(List.of(), false, Ending.COMPLETE, progresses());
     }
-    List<Integer> others = lasts.stream().skip(1).map(KeyMessage::partition).sorted().toList();
-    return answer(lasts.subList(0, 1), others, Ending.COMPLETE, progresses());
+    boolean isAmbiguous = lasts.size() > 1 || homeMayHaveForgotten(lasts.getFirst());
+    return answer(lasts, isAmbiguous, Ending.COMPLETE, progresses());
+  }
+
+  /**
+   * If added partitions have moved the key, retention or compaction may have removed a later
+   * message or a tombstone from a newer home, and left this one behind.
+   */
+  private boolean homeMayHaveForgotten(KeyMessage only) {
+    byte[] key = Utils.toArray(question.key());
+    return spreads.stream()
+        .map(spread -> Home.of(key, spread).partition())
+        .dropWhile(home -> home != only.partition())
+        .filter(home -> home != only.partition())
+        .map(answers::get)
+        .anyMatch(
+            home -> home != null && (topic.settings().compacts() || home.progress().from() > 0));
   }
 
   /**
@@ -161,7 +181,7 @@ final class StreamSearch {
       KeyMessage unsent = rest.messages().getFirst();
       progresses.put(unsent.partition(), rest.progress().backTo(unsent.offset()));
     }
-    return answer(messages, List.of(), rests.isEmpty() ? Ending.COMPLETE : Ending.MORE, progresses);
+    return answer(messages, false, rests.isEmpty() ? Ending.COMPLETE : Ending.MORE, progresses);
   }
 
   private SortedMap<Integer, SearchProgress> progresses() {
@@ -178,7 +198,7 @@ final class StreamSearch {
 
   private KeyAnswer answer(
       List<KeyMessage> messages,
-      List<Integer> alsoIn,
+      boolean isAmbiguous,
       Ending ofMerge,
       SortedMap<Integer, SearchProgress> progresses) {
     Map.Entry<Integer, PartitionAnswer> troubled = gravest();
@@ -189,7 +209,7 @@ final class StreamSearch {
         lacksEnd ? Ending.UNAVAILABLE : ofMerge.or(troubled.getValue().ending()),
         troubled.getKey(),
         messages,
-        alsoIn,
+        isAmbiguous,
         lacksEnd ? null : new KeyCursor(topic, question, progresses),
         answers.values().stream().anyMatch(PartitionAnswer::wasRewound),
         answers.values().stream().anyMatch(PartitionAnswer::missedExpired));

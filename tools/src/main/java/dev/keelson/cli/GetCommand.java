@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.cli.common.Quantities;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -114,10 +115,25 @@ final class GetCommand implements Callable<Integer> {
     if (answer.has("expired")) {
       api.err().println("keelson: some messages expired before the search came to them.");
     }
-    if (answer.has("alsoIn")) {
-      api.err().println("keelson: the key is also in partitions " + answer.get("alsoIn") + ".");
+    if (answer.has("ambiguous")) {
+      explainAmbiguity(answer);
     }
     return answer;
+  }
+
+  private void explainAmbiguity(JsonNode answer) {
+    List<Integer> others =
+        answer.path("others").valueStream().map(each -> each.path("partition").asInt()).toList();
+    api.err()
+        .println(
+            others.isEmpty()
+                ? "keelson: the latest is ambiguous. The key has moved to another partition, which"
+                    + " may have removed a later message or a deletion."
+                : "keelson: the latest is ambiguous. The likeliest is in partition %d, but the key is also in %s. See those with --partition."
+                    .formatted(answer.at("/message/partition").asInt(), others));
+    if (answer.at("/message/value").isNull()) {
+      throw new CommandFailure("that key has probably been deleted.");
+    }
   }
 
   /** False if the output has been closed. */

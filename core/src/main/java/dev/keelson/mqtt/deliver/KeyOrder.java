@@ -4,20 +4,16 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.Node;
-import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Spreads;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.StoredMessage;
-import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.record.Home;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -226,34 +222,7 @@ final class KeyOrder {
   }
 
   private NavigableSet<Integer> spreadsOf(Topic stream) {
-    var spreads = new TreeSet<>(stream.earlierCounts());
-    spreads.add(stream.partitions());
-    if (!wereCreatedTogether(stream.partitionId(0), stream.partitionId(1))) {
-      spreads.add(1); // The metadata does not list that one.
-    }
-    return spreads;
-  }
-
-  /** False if a recovery or a restore has left no way to tell. */
-  private boolean wereCreatedTogether(long oneId, long otherId) {
-    Placement one = metadata().placement(oneId);
-    Placement other = metadata().placement(otherId);
-    return one != null
-        && other != null
-        && one.recovery().knownCuts().isEmpty()
-        && !Collections.disjoint(firstGenerationsOf(one), firstGenerationsOf(other));
-  }
-
-  /** A member id is its slot's generation, added to what its node's incarnation gives. */
-  private List<Integer> firstGenerationsOf(Placement placement) {
-    var generations = new ArrayList<Integer>();
-    for (long member : placement.initialVoters()) {
-      Node node = metadata().node(ReplicaSlot.nodeOf(member));
-      if (node != null) {
-        generations.add((int) member - node.incarnation());
-      }
-    }
-    return generations;
+    return Spreads.of(metadata(), stream);
   }
 
   private Metadata metadata() {

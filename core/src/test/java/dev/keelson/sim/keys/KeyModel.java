@@ -43,16 +43,18 @@ final class KeyModel {
           && (text == null ? value == null : UTF_8.encode(text).equals(value));
     }
 
-    /**
-     * Two partitions have no order, unless one message was answered before the other was sent.
-     * While partitions are being added, the guide promises none.
-     */
+    /** Two partitions have no order, unless one message was answered before the other was sent. */
     boolean isOlderThan(Write other) {
       return partition == other.partition
           ? offset() < other.offset()
-          : wasSavedBefore(other.publish.sentNanos())
-              && !isDuringGrowth.getAsBoolean()
-              && !other.isDuringGrowth.getAsBoolean();
+          : wasSavedBefore(other.publish.sentNanos());
+    }
+
+    /** While partitions are being added, even the likeliest order can be wrong. */
+    boolean isPlainlyOlderThan(Write other) {
+      return isOlderThan(other)
+          && (partition == other.partition
+              || !(isDuringGrowth.getAsBoolean() || other.isDuringGrowth.getAsBoolean()));
     }
 
     @Override
@@ -85,16 +87,32 @@ final class KeyModel {
         .orElseThrow(() -> wrong("nobody published " + message));
   }
 
-  void checkLatest(long askedNanos, List<KeyMessage> answer) {
+  /**
+   * An answer that is not ambiguous must be the latest. One that is must have a reason, and must
+   * name the latest, unless that is a tombstone which compaction may have removed.
+   *
+   * @param hasMoved whether added partitions have ever given the key another home
+   */
+  void checkLatest(
+      long askedNanos, List<KeyMessage> answer, boolean isAmbiguous, boolean hasMoved) {
     List<Write> saved = savedBefore(askedNanos);
-    // Compaction may have removed a tombstone, and all before it.
-    List<Write> meant =
-        answer.isEmpty()
-            ? writes.stream().filter(each -> each.text == null && each.offset() >= 0).toList()
-            : List.of(writeOf(answer.getFirst()));
+    List<Write> given = answer.stream().map(this::writeOf).toList();
+    List<Write> tombstones =
+        writes.stream().filter(each -> each.text == null && each.offset() >= 0).toList();
+    if (isAmbiguous ? given.size() < 2 && !hasMoved : given.size() > 1) {
+      throw wrong("%s is given with ambiguous=%s".formatted(given, isAmbiguous));
+    }
+    var meant = new ArrayList<>(given);
+    if (given.isEmpty() || isAmbiguous) {
+      meant.addAll(tombstones); // Compaction may have removed one, and all before it.
+    }
     if (!saved.isEmpty()
         && meant.stream().allMatch(each -> saved.stream().anyMatch(each::isOlderThan))) {
       throw wrong("the latest is not %s, since %s was saved".formatted(meant, saved.getLast()));
+    } else if (isAmbiguous
+        && tombstones.isEmpty()
+        && saved.stream().anyMatch(given.getFirst()::isPlainlyOlderThan)) {
+      throw wrong("the likeliest of %s is not the first".formatted(given));
     }
   }
 

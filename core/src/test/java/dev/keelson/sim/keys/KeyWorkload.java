@@ -32,8 +32,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.collections.MutableBoolean;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code scans} keeps everything, and gains partitions. Half its keys are placed as Keelson
  *       does, with timestamps in any order. The others go anywhere, with rising timestamps.
- *   <li>{@code parcels} is compacted, and has tombstones.
+ *   <li>{@code parcels} is compacted, has tombstones, and gains partitions too.
  *   <li>The table of the {@link TransactionWorkload} is compacted, and written in transactions.
  * </ul>
  */
@@ -91,7 +91,7 @@ public final class KeyWorkload {
     }
     repeat(millis(12), this::publish);
     repeat(millis(40), this::ask);
-    repeat(seconds(5), this::addPartitions);
+    repeat(seconds(4), this::addPartitions);
   }
 
   /** Slow scanners make calls run out of budget, and a small index makes it forget. */
@@ -127,7 +127,7 @@ public final class KeyWorkload {
   }
 
   private void addPartitions() {
-    Topic topic = topic(SCANS);
+    Topic topic = topic(dice.chance(0.7) ? SCANS : PARCELS);
     if (topic.partitions() < 6) {
       var add = new Command.AddPartitions(topic.id(), topic.partitions() + dice.between(1, 2));
       dice.pick(simulation.nodes())
@@ -197,7 +197,7 @@ public final class KeyWorkload {
     begin(
         TransactionWorkload.TABLE,
         KeyQuestion.latest(id, id.getBytes(UTF_8)),
-        found -> {
+        (found, _) -> {
           long step = found.isEmpty() ? 0 : stepOf(found.getFirst());
           if (step < committed || step > transactions.lastStep(id, false)) {
             throw new AssertionError(
@@ -216,7 +216,12 @@ public final class KeyWorkload {
     begin(
         model.stream,
         KeyQuestion.latest("ann", model.key.getBytes(UTF_8)),
-        found -> model.checkLatest(askedNanos, found));
+        (found, last) -> model.checkLatest(askedNanos, found, last.isAmbiguous(), hasMoved(model)));
+  }
+
+  private boolean hasMoved(KeyModel model) {
+    return KeyReads.homesOf(topic(model.stream), model.key.getBytes(UTF_8)).size() > 1
+        && !topic(model.stream).earlierCounts().isEmpty();
   }
 
   private void askHistory(KeyModel model) {
@@ -228,10 +233,10 @@ public final class KeyWorkload {
         model.stream,
         new KeyQuestion(
             "bob", key, KeyQuestion.Kind.HISTORY, from, to, (int) dice.scaled(5, 5_000)),
-        found -> model.checkHistory(askedNanos, from, to, model.stream.equals(PARCELS), found));
+        (found, _) -> model.checkHistory(askedNanos, from, to, model.stream.equals(PARCELS), found));
   }
 
-  private void begin(String stream, KeyQuestion question, Consumer<List<KeyMessage>> check) {
+  private void begin(String stream, KeyQuestion question, BiConsumer<List<KeyMessage>, KeyAnswer> check) {
     searches++;
     call(stream, question, null, new ArrayList<>(), check);
   }
@@ -242,7 +247,7 @@ public final class KeyWorkload {
       KeyQuestion question,
       @Nullable String cursor,
       List<KeyMessage> found,
-      Consumer<List<KeyMessage>> check) {
+      BiConsumer<List<KeyMessage>, KeyAnswer> check) {
     SimNode via = dice.pick(simulation.nodes());
     Topic topic = topic(stream);
     via.<Optional<KeyAnswer>>request(
@@ -267,7 +272,7 @@ public final class KeyWorkload {
           }
           searches--;
           if (!mayHaveLostData.getAsBoolean()) {
-            check.accept(found);
+            check.accept(found, answer.orElseThrow());
             checked++;
           }
         });

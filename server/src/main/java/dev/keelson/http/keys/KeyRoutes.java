@@ -222,7 +222,7 @@ public final class KeyRoutes {
         throw new Problem(Problem.Kind.NO_SUCH_KEY, "No message has that key.");
       }
       KeyMessage message = latest.getFirst();
-      if (message.isTombstone()) {
+      if (latest.stream().allMatch(KeyMessage::isTombstone)) {
         throw new Problem(Problem.Kind.NO_SUCH_KEY, "That key has been deleted.")
             .with("partition", message.partition())
             .with("offset", message.offset())

@@ -5,6 +5,7 @@ import dev.keelson.keys.KeyAnswer;
 import dev.keelson.keys.KeyCursor;
 import dev.keelson.keys.KeyMessage;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.Objects;
 
 /** What a read by key has found, as JSON or as server-sent events. */
@@ -44,21 +45,28 @@ public final class KeyPage {
       return;
     }
     write("\"message\":", answer.messages().getFirst());
-    if (!answer.alsoIn().isEmpty()) {
-      out.write(",\"alsoIn\":" + answer.alsoIn());
+    if (answer.isAmbiguous()) {
+      out.write(",\"ambiguous\":true,\"others\":");
+      writeList(answer.messages().subList(1, answer.messages().size()));
     }
     out.write(",\"complete\":true}");
   }
 
   private void writeHistory(KeyAnswer answer) {
-    out.write("{\"messages\":[");
+    out.write("{\"messages\":");
+    writeList(answer.messages());
+    out.write(',');
+    writeProgress(answer);
+  }
+
+  private void writeList(List<KeyMessage> messages) {
+    out.write('[');
     String before = "";
-    for (KeyMessage message : answer.messages()) {
+    for (KeyMessage message : messages) {
       write(before, message);
       before = ",";
     }
-    out.write("],");
-    writeProgress(answer);
+    out.write(']');
   }
 
   private void writeProgress(KeyAnswer answer) {
@@ -89,6 +97,10 @@ public final class KeyPage {
 
   private void write(String before, KeyMessage message) {
     out.write(before).write("{\"partition\":").writeNumber(message.partition()).write(',');
-    MessageJson.write(out, message.offset(), message.timeMillis(), message.fields());
+    if (message.hasContent()) {
+      MessageJson.write(out, message.offset(), message.timeMillis(), message.fields());
+    } else {
+      out.write("\"offset\":%d,\"timestamp\":%d}".formatted(message.offset(), message.timeMillis()));
+    }
   }
 }

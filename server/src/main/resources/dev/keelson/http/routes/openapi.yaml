@@ -109,7 +109,7 @@ paths:
         - &cursorHeader {name: Keelson-Cursor, in: header, description: "The same, for one that is too long for an address.", schema: {type: string}}
       responses:
         "200":
-          description: No older than any message that was acknowledged before the first call.
+          description: No older than any message that was acknowledged before the first call, unless it is `ambiguous`.
           content:
             application/json:
               schema:
@@ -118,7 +118,11 @@ paths:
                 properties:
                   message: &foundMessage
                     allOf: [{$ref: "#/components/schemas/Message"}, {required: [partition], properties: {partition: {type: integer}}}]
-                  alsoIn: {type: array, items: {type: integer}, description: Other partitions that have the key.}
+                  ambiguous: {const: true, description: "The key is or may have been in several partitions, so `message` is only the likeliest. It can be a tombstone."}
+                  others:
+                    type: array
+                    description: The key's last message in each other partition. Past 512 KiB, they have only these fields.
+                    items: {type: object, required: [partition, offset, timestamp]}
                   complete: {const: true}
         "202":
           description: The call has used its second. Ask again with the `cursor`.

@@ -114,7 +114,7 @@ class KeyRoutesTest {
     save("p7&timestamp=4&partition=" + (home + 1) % 5, "fourth");
 
     assertThat(latest("p7")).isEqualTo("fourth");
-    assertThat(client.get(LATEST + "p7").text("/alsoIn/0")).isEqualTo("" + home);
+    assertThat(client.get(LATEST + "p7").text("/others/0/partition")).isEqualTo("" + home);
     assertThat(latest("p7&partition=home")).isEqualTo("third");
     assertThat(wholeHistory("p7&limit=3")).containsExactly("first", "second", "third", "fourth");
   }
@@ -130,6 +130,47 @@ class KeyRoutesTest {
       assertThat(latest("" + key)).isEqualTo("new");
       assertThat(wholeHistory(key + "&partition=home")).containsExactly("old", "new");
     }
+  }
+
+  @Test
+  void aKeyInTwoPartitionsIsAmbiguousAndTheAnswerHasBoth() {
+    save("p7&timestamp=9000", "old");
+    grow(2);
+    save("p7&timestamp=1000&partition=1", "new");
+    save("p8", "alone");
+
+    ReceivedResponse answer = client.get(LATEST + "p7");
+
+    assertThat(answer.text("/ambiguous")).isEqualTo("true");
+    assertThat(List.of(answer.text("/message/value"), answer.text("/others/0/value")))
+        .containsExactlyInAnyOrder("old", "new");
+    assertThat(client.get(LATEST + "p7&partition=1").body()).doesNotContain("ambiguous");
+    assertThat(client.get(LATEST + "p8").body()).doesNotContain("ambiguous");
+  }
+
+  @Test
+  void aKeyIsSaidToBeDeletedOnlyIfEachPartitionSaysSo() {
+    grow(2);
+    String tombstone = "{\"messages\":[{\"key\":\"p7\",\"value\":null}]}";
+    client.call("POST " + STREAM + "/batches?partition=0", tombstone);
+    save("p7&timestamp=1000&partition=1", "back");
+
+    assertThat(client.get(LATEST + "p7").text("/others/0/value")).isEqualTo("back");
+    client.call("POST " + STREAM + "/batches?partition=1", tombstone);
+    assertThat(client.get(LATEST + "p7").status()).isEqualTo(404);
+  }
+
+  @Test
+  void rivalsThatAreTooLargeAreOnlyNamed() {
+    grow(3);
+    for (int partition = 0; partition < 3; partition++) {
+      save("p7&partition=" + partition, "x".repeat(300_000));
+    }
+
+    ReceivedResponse answer = client.get(LATEST + "p7");
+
+    assertThat(answer.text("/others/1/partition")).isEqualTo("0");
+    assertThat(answer.body().length()).isLessThan(700_000);
   }
 
   @Test

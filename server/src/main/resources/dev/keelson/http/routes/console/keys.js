@@ -129,11 +129,12 @@ class KeySearch {
     redraw();
   }
 
-  #take({ message, messages = message ? [message] : [], complete, cursor, heldBack, alsoIn, rewound, expired }) {
-    this.found.push(...messages);
+  #take({ message, messages = message ? [message] : [], complete, cursor, heldBack, ambiguous, others = [], rewound, expired }) {
+    this.found.push(...messages, ...others.filter(each => 'value' in each || 'valueBase64' in each));
     Object.assign(this, { isComplete: complete, isHeldBack: heldBack });
     this.#cursor = cursor;
-    if (alsoIn) this.notices.add(`The key also has older messages in partition ${alsoIn.join(', ')}.`);
+    if (others.length) this.notices.add(`The latest is ambiguous: the key is in ${others.length + 1} partitions, which have no common order. The likeliest comes first.`);
+    else if (ambiguous) this.notices.add('The latest is ambiguous: the key has moved to another partition, which may have removed a later message or a deletion.');
     if (rewound) this.notices.add('The stream has been recovered, so some messages may repeat.');
     if (expired) this.notices.add('Some messages expired before the search came to them.');
   }
