@@ -21,7 +21,9 @@ import java.util.PriorityQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
@@ -39,11 +41,16 @@ import picocli.CommandLine.Parameters;
       "Each partition's messages keep their order. Those already saved are merged by timestamp."
     })
 final class TailCommand implements Callable<Integer> {
-  /** One page of each partition is held while they are merged, so the pages share this limit. */
-  private static final int MESSAGES_HELD = 10_000;
+  /** Each partition has a page that is being merged, and one read ahead. Each set gets so much. */
+  private static final long PAGES_BYTES = 32 << 20;
 
+  /** What a message is taken to need, until a page has shown it. */
+  private static final int GUESSED_MESSAGE_BYTES = 3 << 10;
+
+  private static final int JSON_NODE_BYTES = 100;
   private static final int MIN_PAGE_MESSAGES = 10;
-  private static final int FIRST_READS_AT_ONCE = 64;
+  private static final int MAX_PAGE_MESSAGES = 10_000;
+  private static final int READS_AT_ONCE = 64;
   private static final int WAIT_SECONDS = 20;
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
   private static final Duration NEW_PARTITIONS_INTERVAL = Duration.ofSeconds(10);
@@ -89,8 +96,21 @@ final class TailCommand implements Callable<Integer> {
   /** Completed when following must stop: normally if the output was closed. */
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
+  private final ExecutorService readers =
+      Executors.newFixedThreadPool(READS_AT_ONCE, Thread.ofVirtual().factory());
+
   @Override
   public Integer call() throws Exception {
+    try {
+      return tail();
+    } catch (ExecutionException e) {
+      throw causeOf(e);
+    } finally {
+      readers.shutdownNow();
+    }
+  }
+
+  private int tail() throws Exception {
     String first = firstPosition();
     ApiClient client = api.client();
     List<Integer> numbers =
@@ -100,15 +120,15 @@ final class TailCommand implements Callable<Integer> {
     if (numbers.size() > 1 && first.matches("\\d+|-?\\d+\\..*")) {
       throw api.misuse("Each partition has its own offsets. Add --partition");
     }
-    int limit = Math.max(MIN_PAGE_MESSAGES, MESSAGES_HELD / numbers.size());
-    List<Cursor> cursors = numbers.stream().map(n -> new Cursor(client, n, first, limit)).toList();
+    long pageBytes = PAGES_BYTES / numbers.size();
+    List<Cursor> cursors = numbers.stream().map(n -> new Cursor(client, n, first, pageBytes)).toList();
 
     List<Cursor> opened = open(cursors);
     if (!printSaved(opened, from == null && sinceMillis == null && cursors.size() > 1)) {
       return 0;
     }
     if (follow) {
-      follow(client, cursors, limit);
+      follow(client, cursors, pageBytes);
     } else if (opened.size() < cursors.size()) {
       throw new CommandFailure("some partitions could not be read. See 'keelson status'.");
     }
@@ -142,16 +162,11 @@ final class TailCommand implements Callable<Integer> {
       return cursors;
     }
     var opened = new ArrayList<Cursor>();
-    try (var readers =
-        Executors.newFixedThreadPool(FIRST_READS_AT_ONCE, Thread.ofVirtual().factory())) {
-      var reads = cursors.stream().map(cursor -> readers.submit(() -> cursor.tryRead(0))).toList();
-      for (int i = 0; i < cursors.size(); i++) {
-        if (reads.get(i).get()) {
-          opened.add(cursors.get(i));
-        }
+    var reads = cursors.stream().map(cursor -> readers.submit(() -> cursor.tryRead(0))).toList();
+    for (int i = 0; i < cursors.size(); i++) {
+      if (reads.get(i).get()) {
+        opened.add(cursors.get(i));
       }
-    } catch (ExecutionException e) {
-      throw causeOf(e);
     }
     return opened;
   }
@@ -184,17 +199,15 @@ final class TailCommand implements Callable<Integer> {
     return print(held);
   }
 
-  private void follow(ApiClient client, List<Cursor> cursors, int limit) throws Exception {
+  private void follow(ApiClient client, List<Cursor> cursors, long pageBytes) throws Exception {
     cursors.forEach(this::startFollowing);
     for (int known = cursors.size(); ; ) {
       try {
         ended.get(NEW_PARTITIONS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         return;
-      } catch (ExecutionException e) {
-        throw causeOf(e);
       } catch (TimeoutException _) {
         for (int total = partition == null ? countPartitions(client) : 0; known < total; known++) {
-          startFollowing(new Cursor(client, known, "start", limit));
+          startFollowing(new Cursor(client, known, "start", pageBytes));
         }
       }
     }
@@ -222,6 +235,14 @@ final class TailCommand implements Callable<Integer> {
     return failure.getCause() instanceof Exception cause ? cause : failure;
   }
 
+  private static long heapBytesOf(JsonNode json) {
+    long bytes = JSON_NODE_BYTES + (json.isTextual() ? json.textValue().length() : 0);
+    for (JsonNode child : json) {
+      bytes += heapBytesOf(child);
+    }
+    return bytes;
+  }
+
   /** Empties the queue. False if the output was closed, as in 'keelson tail | head'. */
   private synchronized boolean print(ArrayDeque<JsonNode> messages) throws IOException {
     for (JsonNode message; (message = messages.poll()) != null; out.write('\n')) {
@@ -236,7 +257,9 @@ final class TailCommand implements Callable<Integer> {
     final int number;
     final ArrayDeque<JsonNode> unprinted = new ArrayDeque<>();
     private final ApiClient client;
-    private final int limit;
+    private final long pageBytes;
+    private int limit;
+    private @Nullable Future<JsonNode> pageAhead;
     private String position;
     private long nextOffset;
     private long firstEndOffset = -1;
@@ -246,11 +269,16 @@ final class TailCommand implements Callable<Integer> {
     /** How many of the messages from its position on come before the last few. */
     private long surplus;
 
-    Cursor(ApiClient client, int number, String position, int limit) {
+    Cursor(ApiClient client, int number, String position, long pageBytes) {
       this.client = client;
       this.number = number;
       this.position = position;
-      this.limit = limit;
+      this.pageBytes = pageBytes;
+      fitLimitTo(GUESSED_MESSAGE_BYTES);
+    }
+
+    private void fitLimitTo(long messageBytes) {
+      limit = Math.clamp(pageBytes / messageBytes, MIN_PAGE_MESSAGES, MAX_PAGE_MESSAGES);
     }
 
     long nextTimestamp() {
@@ -259,10 +287,24 @@ final class TailCommand implements Callable<Integer> {
 
     /** Whether a message is left from before the first read, which it reads if need be. */
     boolean hasSaved() throws Exception {
-      while (unprinted.isEmpty() && nextOffset < firstEndOffset) {
-        readPatiently(0);
+      readAhead();
+      while (unprinted.isEmpty() && pageAhead != null) {
+        take(pageAhead.get());
+        pageAhead = null;
+        readAhead();
       }
       return !unprinted.isEmpty();
+    }
+
+    /** The partitions of a merge run out at about the same time, so their reads must overlap. */
+    private void readAhead() {
+      if (pageAhead == null && nextOffset < firstEndOffset) {
+        if (!unprinted.isEmpty()) {
+          fitLimitTo(unprinted.stream().mapToLong(TailCommand::heapBytesOf).sum() / unprinted.size());
+        }
+        String where = position;
+        pageAhead = readers.submit(() -> api.persist(() -> get(where, 0)));
+      }
     }
 
     void readPatiently(int waitSeconds) throws Exception {
