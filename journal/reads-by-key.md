@@ -23,11 +23,9 @@ The price: a first search reads the log, and so does the first after a change of
 - **Compaction can remove the message while the search goes back.** It does so only for a later one, so the search ends by going forward until a read reaches the end which that read reports.
 - **An open transaction stops readers short of acknowledged publishes.** The search looks at what lies behind it. A plain message there is the answer. The oldest open transaction is known to be undecided. Any other is waited for.
 - **A node may not know of new partitions,** so each call has the controller confirm the metadata.
-- **Partitions have no common order.** Their milestones say whether a message came after a growth, and otherwise timestamps decide. A stream that grows from one partition has no milestone.
+- **Partitions have no common order,** so a key that is in several is [ambiguous](bugs/latest-across-partitions.md). Milestones and then timestamps give only the likeliest.
 
-`bin/simulate --keys` compares each read with a model. Its first failure was the last point's limit: a publish that was sent to a key's old partition, and stored after the growth,
-had a later timestamp than the next. Preferring the key's present partition would mend that, and be wrong for the five minutes in which a Java client has yet to hear of the growth.
-So the rule stayed, the guide states it, and the model leaves such pairs unordered.
+`bin/simulate --keys` compares each read with a model.
 
 ## The numbers
 

@@ -618,3 +618,4 @@ Models found all of these.
 - [VK4: A read that is slow on every replica is never answered](vk4-slow-reads-chase-the-leader.md)
 - [VT1: kafkajs's sound commit is refused after its gateway has changed](vt1-kafkajs-commit-refused-after-pause.md)
 - [VW1: A raise during a checkpoint lets the earlier release take the folder for damaged](vw1-packed-segment-under-an-old-header.md)
+- [The latest message of a key that has moved was a guess](latest-across-partitions.md)

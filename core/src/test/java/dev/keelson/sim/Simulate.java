@@ -257,7 +257,7 @@ public final class Simulate implements Callable<Integer> {
         failure instanceof Invariant.Violation ? failure.getMessage() : failure.toString();
     System.out.printf(
         "FAILED, replay with bin/simulate%s%s%s --seed %d: %s%n",
-        (spares ? " --spares" : "") + (queues ? " --queues" : ""),
+        (spares ? " --spares" : "") + (queues ? " --queues" : "") + (keys ? " --keys" : ""),
         transactions
             ? " --transactions"
             : crowds

@@ -3,7 +3,6 @@ package dev.keelson.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.cli.common.Quantities;
-import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -22,9 +21,11 @@ import picocli.CommandLine.Parameters;
     name = "get",
     description = {
       "Print the latest value of a key, or its messages between two times.",
-      "The exit code is 1 if the key has no value, or has been deleted."
+      "The exit code is 1 if the key has no value, or has been deleted, and 3 if the value that is"
+ + " printed is only the likeliest."
     })
 final class GetCommand implements Callable<Integer> {
+  private static final int AMBIGUOUS = 3;
   private static final int WAIT_SECONDS = 20;
 
   /** A transaction that stays open may hold a key back for minutes. Each call takes a second. */
@@ -94,7 +95,7 @@ final class GetCommand implements Callable<Integer> {
       String wait = follow ? "&wait=" + WAIT_SECONDS : "";
       answer = ask(client, path + wait, Map.of("Keelson-Cursor", answer.path("cursor").asText()));
     }
-    return 0;
+    return answer.has("ambiguous") ? AMBIGUOUS : 0;
   }
 
   private static String parameter(String name, @Nullable String value) {
@@ -132,7 +133,7 @@ final class GetCommand implements Callable<Integer> {
                 : "keelson: the latest is ambiguous. The likeliest is in partition %d, but the key is also in %s. See those with --partition."
                     .formatted(answer.at("/message/partition").asInt(), others));
     if (answer.at("/message/value").isNull()) {
-      throw new CommandFailure("that key has probably been deleted.");
+      api.err().println("keelson: the likeliest is a deletion.");
     }
   }
 

@@ -53,6 +53,17 @@ class OperatorIT {
   }
 
   @Test
+  void getSaysWhenItsValueIsOnlyTheLikeliest() {
+    keelson("stream create moved --partitions 2").output();
+    piped("publish moved --key k --partition 0", "old\n").output();
+    piped("publish moved --key k --partition 1", "new\n").output();
+
+    assertThat(piped("get moved k", ""))
+        .matches(ran -> ran.exitCode() == 3 && ran.err().contains("ambiguous"));
+    assertThat(piped("get moved k --partition 0", "").output()).isEqualTo("old\n");
+  }
+
+  @Test
   void aPatternChangesManyStreamsAfterAPreview() {
     keelson("stream create depot.1 --retention 1h").output();
     keelson("stream create depot.2").output();
