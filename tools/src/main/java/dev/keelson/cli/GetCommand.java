@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Print the latest value of a key, or its messages between two times.",
       "The exit code is 1 if the key has no value, or has been deleted, and 3 if the value that is"
- + " printed is only the likeliest."
+          + " printed is only the likeliest."
     })
 final class GetCommand implements Callable<Integer> {
   private static final int AMBIGUOUS = 3;

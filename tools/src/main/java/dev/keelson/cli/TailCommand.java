@@ -121,7 +121,8 @@ final class TailCommand implements Callable<Integer> {
       throw api.misuse("Each partition has its own offsets. Add --partition");
     }
     long pageBytes = PAGES_BYTES / numbers.size();
-    List<Cursor> cursors = numbers.stream().map(n -> new Cursor(client, n, first, pageBytes)).toList();
+    List<Cursor> cursors =
+        numbers.stream().map(n -> new Cursor(client, n, first, pageBytes)).toList();
 
     List<Cursor> opened = open(cursors);
     if (!printSaved(opened, from == null && sinceMillis == null && cursors.size() > 1)) {
@@ -300,7 +301,8 @@ final class TailCommand implements Callable<Integer> {
     private void readAhead() {
       if (pageAhead == null && nextOffset < firstEndOffset) {
         if (!unprinted.isEmpty()) {
-          fitLimitTo(unprinted.stream().mapToLong(TailCommand::heapBytesOf).sum() / unprinted.size());
+          fitLimitTo(
+              unprinted.stream().mapToLong(TailCommand::heapBytesOf).sum() / unprinted.size());
         }
         String where = position;
         pageAhead = readers.submit(() -> api.persist(() -> get(where, 0)));

@@ -233,10 +233,12 @@ public final class KeyWorkload {
         model.stream,
         new KeyQuestion(
             "bob", key, KeyQuestion.Kind.HISTORY, from, to, (int) dice.scaled(5, 5_000)),
-        (found, _) -> model.checkHistory(askedNanos, from, to, model.stream.equals(PARCELS), found));
+        (found, _) ->
+            model.checkHistory(askedNanos, from, to, model.stream.equals(PARCELS), found));
   }
 
-  private void begin(String stream, KeyQuestion question, BiConsumer<List<KeyMessage>, KeyAnswer> check) {
+  private void begin(
+      String stream, KeyQuestion question, BiConsumer<List<KeyMessage>, KeyAnswer> check) {
     searches++;
     call(stream, question, null, new ArrayList<>(), check);
   }

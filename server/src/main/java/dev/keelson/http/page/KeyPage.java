@@ -100,7 +100,8 @@ public final class KeyPage {
     if (message.hasContent()) {
       MessageJson.write(out, message.offset(), message.timeMillis(), message.fields());
     } else {
-      out.write("\"offset\":%d,\"timestamp\":%d}".formatted(message.offset(), message.timeMillis()));
+      out.write(
+          "\"offset\":%d,\"timestamp\":%d}".formatted(message.offset(), message.timeMillis()));
     }
   }
 }
