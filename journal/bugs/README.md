@@ -592,6 +592,7 @@ Models found all of these.
 - [PA3, PA4 and PA7: Links depended on DNS at each dial](pa3-dns-outage-stops-writes.md)
 - [PA5: A stream that was just made again says that it starts and ends at 0](pa5-remade-stream-says-zero.md)
 - [PA6: A full disk stops a node that does not speak English](pa6-full-disk-in-german.md)
+- [PK1: Damage in a packed file cost more than its block](pk1-damage-in-packed-files.md)
 - [RA1: A stall during an orderly stop left no witness](ra1-stall-at-a-stop.md)
 - [RA2: A burst stops all writes, well after it is over](ra2-burst-stops-writes.md)
 - [RA3: A brief shortage of room stops a stream for good](ra3-brief-shortage-lasts.md)

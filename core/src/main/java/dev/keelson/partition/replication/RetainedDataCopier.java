@@ -27,6 +27,8 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the retained data of compacted partitions from their other replicas, for a replica that
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * copies what is sound in its own log, and asks for the rest out of the files that peers set aside.
  */
 final class RetainedDataCopier {
+  private static final Logger LOG = LoggerFactory.getLogger(RetainedDataCopier.class);
   private static final int PIECE_BYTES = 128 << 10;
   private static final int MAX_PIECES_UNDER_WAY = 4;
 
@@ -221,8 +224,22 @@ final class RetainedDataCopier {
           // A file that was compacted less far may have a value whose tombstone is gone here.
           boolean fits =
               piece == null || salvaged == null || salvaged.join(piece.marks()).areSafe();
+          if (piece != null && fits && source == Source.SET_ASIDE_AS_COMPACTED) {
+            warnIfPassedOver(copy, piece);
+          }
           onReply(copy, offset, fits ? piece : null, room::release);
         });
+  }
+
+  private static void warnIfPassedOver(Copy copy, Piece piece) {
+    if (!piece.payloads().isEmpty() && !BatchFilter.isWhole(piece.payloads().getFirst())) {
+      LOG.warn(
+          "partition {} passes over a damaged message at offset {}, which node {} had compacted"
+              + " away. Its key may have no value now, and a later one in STREAM.returned.",
+          copy.replica.partitionId(),
+          copy.rebuild.nextOffset(),
+          copy.source);
+    }
   }
 
   private void onReply(Copy copy, long offset, @Nullable Piece piece, Runnable releaseRoom) {

@@ -41,6 +41,17 @@ record Block(long filePosition, long position, int bytes, int storedBytes, boole
         : null;
   }
 
+  /** How many places to pass, if no header begins here. No marker begins with a zero. */
+  static int placesWithoutHeader(ByteBuffer in, int at) {
+    int from = at + MARKER;
+    int to = in.limit() - (HEADER_BYTES - MARKER);
+    int next = from;
+    while (next <= to && in.getLong(next) == 0) {
+      next += Long.BYTES;
+    }
+    return Math.max(1, next - from);
+  }
+
   void write(ByteBuffer stored, FileStamp stamp, ByteBuffer into) {
     int at = into.position();
     into.putInt(0).putInt(stamp.marker()).putLong(position);

@@ -74,7 +74,8 @@ final class BlockFinder {
     long high = fileBytes;
     while (high - low > LEAST_READ_BYTES) {
       long middle = (low + high) / 2;
-      Block found = firstBetween(middle, high);
+      // In long damage it turns back, since the search from the result will go over that anyway.
+      Block found = firstBetween(middle, Math.min(high, middle + 2 * Block.MAX_BYTES));
       if (found == null || found.position() > position) {
         high = middle;
       } else {
@@ -110,7 +111,7 @@ final class BlockFinder {
     int at = (int) (from - windowPosition);
     while (at + Block.HEADER_BYTES <= window.limit()
         && Block.claimedBy(window, at, 0, stamp) == null) {
-      at++;
+      at += Block.placesWithoutHeader(window, at);
     }
     return windowPosition + at;
   }

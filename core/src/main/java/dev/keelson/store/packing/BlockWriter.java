@@ -49,7 +49,7 @@ public final class BlockWriter {
     return bytes + Block.HEADER_BYTES * (2 * bytes / blockBytes + 1);
   }
 
-  /** No block will reach beyond this place in the file. */
+  /** No block will reach beyond this place in the file, so each is packed for any gain. */
   BlockWriter limitedTo(long filePosition) {
     fileLimit = filePosition;
     return this;
@@ -82,12 +82,14 @@ public final class BlockWriter {
   private ByteBuffer toStore(ByteBuffer content) {
     int bytes = content.remaining();
     boolean isDueForTry = unshrunkBytes >= BLOCKS_PER_TRY * blockBytes;
-    boolean tries = unshrunkBytes < blockBytes || isDueForTry || fileLimit != Long.MAX_VALUE;
+    boolean mustFit = fileLimit != Long.MAX_VALUE;
+    boolean tries = unshrunkBytes < blockBytes || isDueForTry || mustFit;
     ByteBuffer packed =
         tries
             ? Compressor.ofThisThread().pack(content.array(), content.arrayOffset(), bytes)
             : null;
     if (packed != null
+        && !mustFit
         && bytes > blockBytes / SMALL_BLOCKS_PER_BLOCK
         && packed.limit() > bytes / 2) {
       packed = null;

@@ -42,7 +42,12 @@ public record SetAsideFile(
     long comparedVersion)
     implements SetAsideFiles.Name {
   /** The file's entries in their plain layout. */
-  private record Contents(Source source, long size) {}
+  private record Contents(Source source, long size) {
+    /** Where to go on after a header that is damaged. Only a packed file's blocks can say. */
+    long entryAfter(long position) {
+      return source instanceof PackedFile packed ? Math.min(size, packed.itemAfter(position)) : size;
+    }
+  }
 
   /** Marks messages that a leader lacked. Only an operator reads such a file. */
   public static final long DISCARDED = -1;
@@ -196,9 +201,13 @@ public record SetAsideFile(
     for (long at = 0, bytes = 0; at + header.capacity() <= size && bytes < maxBytes; ) {
       file.read(header.clear(), at);
       int length = header.getInt(Integer.BYTES);
-      int order = entries.isEmpty() ? place.applyAsInt(header) : 0;
       long mostBytes = Math.min(EntryBody.MAX_BYTES, size - at - Segment.RECORD_HEADER_BYTES);
-      if (length < EntryBody.HEADER_BYTES || length > mostBytes || order > 0) {
+      if (length < EntryBody.HEADER_BYTES || length > mostBytes) {
+        at = entries.isEmpty() ? contents.entryAfter(at) : size;
+        continue;
+      }
+      int order = entries.isEmpty() ? place.applyAsInt(header) : 0;
+      if (order > 0) {
         break;
       } else if (order == 0) {
         var record = ByteBuffer.allocate(Segment.RECORD_HEADER_BYTES + length);

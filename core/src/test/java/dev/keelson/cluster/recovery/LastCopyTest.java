@@ -451,6 +451,23 @@ class LastCopyTest {
     assertThat(operator.returnedOf("scans")).containsExactly(keyed(3) + "lost");
   }
 
+  /** The fifth shares a block with the fourth, so one flipped bit destroys both. */
+  @Test
+  void aValueInTheSameBlockAsTheDamageIsPassedOverToo() {
+    var shared = new ArrayList<>(keyedTexts(0, 20));
+    loseTheOthersAfterTheyCompact(shared, List.of(keyed(4) + "lost"), false);
+    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
+    cluster.history.of(cluster.partitionOf("scans")).compaction.isOnNoDisk(4);
+    operator.recover(survivor);
+
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    shared.remove(4);
+    assertThat(cluster.readAll("scans")).isEqualTo(shared);
+    assertThat(operator.returnedOf("scans")).containsExactly(keyed(4) + "lost");
+  }
+
   @Test
   @KnownBug(id = "J9", failsWith = "a value of that key")
   void aKeyWhoseDamagedValueWasPassedOverStillHasAValue() {

@@ -251,6 +251,48 @@ class PackedSegmentTest {
     assertThat(rig.readAll(restart())).isEqualTo(saved);
   }
 
+  /** Such a file may have the only good copy of what is damaged on a recovery's survivor. */
+  @Test
+  void damageInASetAsideFileHidesNoLaterBlockFromARepair() throws IOException {
+    StoredLog log = packedLog();
+    var isSetAside = new AtomicBoolean();
+    log.setAsideAfter(503, 9, 0, _ -> isSetAside.set(true));
+    rig.runUntil(isSetAside::get);
+
+    rig.disk.flipBit("stream1-0.set-aside-9-from-1006", 1_000);
+
+    assertThat(SetAsideFile.find(rig.disk, 1, 900, 1)).isEqualTo(entries(900, 900));
+    assertThat(SetAsideFile.findByOffset(rig.disk, 1, 9, 1_799, 1).entries())
+        .isEqualTo(entries(900, 900));
+  }
+
+  /** Small blocks are packed for a smaller gain than large ones, and a repair joins them. */
+  @Test
+  void smallBlocksThatShrinkLittleAreRepairedInPlaceOnAFullDisk() throws IOException {
+    rig.startPacking();
+    StoredLog log = rig.newLog(1);
+    var random = new SplittableRandom(1);
+    for (int index = 1; index <= 30; index++) {
+      var payload = ByteBuffer.allocate(200);
+      random.ints(200, 'a', 'q').forEach(letter -> payload.put((byte) letter));
+      saved.add(new Entry(index, 1, Entry.Kind.DATA, 2, 10L * index, payload.flip()));
+      log.append(saved.getLast());
+      rig.sync();
+      log.commit(index);
+      rig.runMillis(1_000);
+    }
+    log = restart();
+    try (Disk.File file = rig.disk.open(FILE)) {
+      file.write(ByteBuffer.allocate(2_048), 0);
+    }
+    rig.disk.setCapacityBytes(rig.disk.usedBytes());
+    rig.runMillis(1_000);
+
+    repairAll(log, 30);
+
+    assertThat(rig.disk.list()).doesNotContain(PATCH);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 40, 200, 500})
   void oldDamageHidesNothingFromTheReplaysOfTwoStartsInARow(int bytesBeforeEnd) throws IOException {

@@ -66,6 +66,31 @@ public class PackedFileFuzzTest {
     }
   }
 
+  @Test
+  void longRunOfZerosIsReadOnlyOnceAndHidesNoBlockAfterIt() throws IOException {
+    for (int zeros = 16 << 20; zeros < (16 << 20) + Long.BYTES; zeros++) {
+      try (Disk.File file = new SimDisk(new SimLoop(new Scheduler(1))).openOrCreate("packed")) {
+        var writer = new BlockWriter(file, STAMP, 0, BLOCK_BYTES, ByteBuffer.allocate(4096), 0);
+        writer.add(ByteBuffer.wrap(CONTENT), 100, true);
+        writer.flush();
+        var bytes = ByteBuffer.allocate(zeros + (int) writer.fileEnd());
+        file.read(bytes.position(zeros), 0);
+        long[] readBytes = {0};
+        Source counted =
+            (into, at) -> {
+              readBytes[0] += into.remaining();
+              PackedBytes.sourceOf(bytes.clear()).read(into, at);
+            };
+
+        var read = ByteBuffer.allocate(100 + CONTENT.length);
+        new PackedFile(counted, bytes.limit(), STAMP, 0, Source.EMPTY).read(read, 0);
+
+        assertThat(read.position(100)).isEqualTo(ByteBuffer.wrap(CONTENT));
+        assertThat(readBytes[0]).isLessThan(zeros * 3L / 2);
+      }
+    }
+  }
+
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
     ByteBuffer edits = ByteBuffer.wrap(input);
     boolean forges = edits.hasRemaining() && (edits.get() & 1) == 0;

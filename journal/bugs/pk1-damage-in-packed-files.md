@@ -1,0 +1,16 @@
+# PK1: Damage in a packed file cost more than its block
+
+**Found by** a tester, a model, before packing was released. The first two were found by reading, and shown only in the simulated store.
+
+| how it showed | cause | fix |
+|---|---|---|
+| After one flipped bit in a set-aside file, none of its later entries could repair a recovery's survivor. | The search steps from header to header, and a bad block takes its headers with it. | It goes on at the next block that begins with an entry. |
+| On a full disk, a zeroed sector in a slow partition's segment was never repaired. | A repair joins small blocks, and a large block was packed only if it halved. So text that shrinks by a third no longer fitted. | A repair packs for any gain. |
+| On real nodes, a segment of 100 MB that had become zeros was repaired at 256 KB in 6 s, with one core busy. | Each job looks through all the damage for the next block. It did so twice, a byte at a time. | The bisection turns back in long damage, and zeros are passed eight at a time. The whole repair then took about 50 s. |
+| A survivor passed over a destroyed message ([J9](j9-damaged-value-on-the-survivor.md)) and told nobody. | Nothing logged it, and a block now widens that loss to its other messages. | It logs each offset. |
+
+**What is left.** The repair's time still grows with the square of one unbroken stretch of damage, and other bytes than zeros are passed slowly. A missing file has no such cost: 100 MB took 10 s.
+The set-aside copy of a segment that had a patch marks no block as beginning with an entry, so the first fix does not help there.
+
+**Tests.** `PackedSegmentTest.damageInASetAsideFileHidesNoLaterBlockFromARepair` and `smallBlocksThatShrinkLittleAreRepairedInPlaceOnAFullDisk`,
+`PackedFileFuzzTest.longRunOfZerosIsReadOnlyOnceAndHidesNoBlockAfterIt`, and `LastCopyTest.aValueInTheSameBlockAsTheDamageIsPassedOverToo`.
