@@ -185,6 +185,7 @@ public final class FolderFixture {
         LevelSixContents.prepare(cluster);
         LevelFiveContents.write(cluster, 0);
         LevelSixContents.write(cluster, 0);
+        PackedContents.write(cluster);
         packed.add(LevelFiveContents.TOKENS);
       }
 
@@ -208,6 +209,9 @@ public final class FolderFixture {
       cluster.nodes().nodes().forEach(LocalNode::kill);
       try (Stream<Path> files = Files.list(cluster.nodes().node(1).dataDirectory())) {
         assertThat(files).anyMatch(file -> file.toString().endsWith(".segment"));
+      }
+      if (isThisBuild) {
+        PackedContents.requireCompressedBlocksIn(cluster.nodes().node(1).dataDirectory());
       }
     }
     pack(work, archive, packed);
