@@ -45,7 +45,9 @@ public record SetAsideFile(
   private record Contents(Source source, long size) {
     /** Where to go on after a header that is damaged. Only a packed file's blocks can say. */
     long entryAfter(long position) {
-      return source instanceof PackedFile packed ? Math.min(size, packed.itemAfter(position)) : size;
+      return source instanceof PackedFile packed
+          ? Math.min(size, packed.itemAfter(position))
+          : size;
     }
   }
 
