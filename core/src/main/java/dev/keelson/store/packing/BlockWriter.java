@@ -3,6 +3,7 @@ package dev.keelson.store.packing;
 import dev.keelson.store.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 
 /** Writes blocks one after another. A block that does not shrink is stored as it is. */
 public final class BlockWriter {
@@ -15,6 +16,14 @@ public final class BlockWriter {
    * of the bytes.
    */
   private static final int SMALL_BLOCKS_PER_BLOCK = 8;
+
+  private static final int SAMPLED_BYTES = 256;
+
+  /** A sample of noise has about 162 different values, or 152 among headers. Text has under 100. */
+  private static final int VALUES_IN_NOISE = 136;
+
+  /** Even steps could meet the same field of every record. */
+  private static final int GOLDEN_RATIO = 0x9e3779b9;
 
   private final Disk.File file;
   private final FileStamp stamp;
@@ -83,7 +92,12 @@ public final class BlockWriter {
     int bytes = content.remaining();
     boolean isDueForTry = unshrunkBytes >= BLOCKS_PER_TRY * blockBytes;
     boolean mustFit = fileLimit != Long.MAX_VALUE;
-    boolean tries = unshrunkBytes < blockBytes || isDueForTry || mustFit;
+    boolean lastShrank = unshrunkBytes == 0 && fileEnd > 0;
+    boolean tries =
+        lastShrank
+            || isDueForTry
+            || mustFit
+            || (unshrunkBytes < blockBytes && !looksLikeNoise(content));
     ByteBuffer packed =
         tries
             ? Compressor.ofThisThread().pack(content.array(), content.arrayOffset(), bytes)
@@ -96,6 +110,19 @@ public final class BlockWriter {
     }
     unshrunkBytes = packed != null ? 0 : isDueForTry ? bytes : unshrunkBytes + bytes;
     return packed == null ? content : packed;
+  }
+
+  /**
+   * Whether the content seems to be compressed or encrypted already. A try costs a hundred times as
+   * much, and where segments are small or many, most bytes are among a file's first.
+   */
+  private static boolean looksLikeNoise(ByteBuffer content) {
+    var values = new BitSet(1 << Byte.SIZE);
+    for (int i = 0; i < SAMPLED_BYTES; i++) {
+      long share = Integer.toUnsignedLong(i * GOLDEN_RATIO);
+      values.set(Byte.toUnsignedInt(content.get((int) ((share * content.limit()) >>> 32))));
+    }
+    return values.cardinality() >= VALUES_IN_NOISE;
   }
 
   /** Writes the blocks that are still in the buffer. */
