@@ -28,7 +28,7 @@ and at worst for as much again as the log that it replays. So as the disk fills,
 
 | part | is for |
 |---|---|
-| the first quarter | messages that a commit is waiting for, and copies of compacted data |
+| the first quarter | messages that a commit is waiting for, a leader's until it has handed off, and copies of compacted data |
 | the next eighth | MQTT's sessions and retained messages, and transactions' state |
 | the next eighth | what compaction writes before it can free anything |
 | the rest, and 64 inodes | checkpoints, the controller, consumer groups, small records of that state, entries with no messages, and the next start |

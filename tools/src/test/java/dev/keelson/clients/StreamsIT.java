@@ -34,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Kafka Streams at its default settings, counting scans by depot through a repartition topic. */
 class StreamsIT {
   private static final String CHANGELOG = "counter-totals-changelog";
-  private static final int DEPOTS = 200;
+  private static final int DEPOTS = 2_000;
 
   @AutoClose private final LocalCluster cluster = LocalCluster.ofNodes(3).start();
   @AutoClose private final TopicsOf topics = new TopicsOf(cluster.bootstrapServers());
@@ -125,7 +125,7 @@ class StreamsIT {
   /**
    * Each replica compacts in its own time, and a consumer sees only the leader's. They end with the
    * same records, but not with the same few entries that hold none, such as those of elections. A
-   * partition that has yet to be compacted is larger by 1,400 bytes or more.
+   * partition that has yet to be compacted is larger by 2,800 bytes or more, though packed.
    */
   private boolean replicasAgreeInSize() throws Exception {
     var nodes = topics.admin.describeLogDirs(List.of(1, 2, 3)).allDescriptions().get().values();
