@@ -105,7 +105,9 @@ class RetryComparisonTest {
     cluster.await("an answer", other::isAnswered);
 
     assertThat(other.isSaved()).isTrue();
-    assertThat(flood).filteredOn(Publish::isAnswered).hasSizeLessThan(10);
+    assertThat(flood)
+        .filteredOn(retry -> retry.isAnswered() && retry.waitNanos() <= other.waitNanos())
+        .hasSizeLessThan(5);
   }
 
   @Test
