@@ -56,6 +56,15 @@ So a KIP-890 batch asks for an *early* join, which is granted after a ReadIndex.
 | Nothing is unsaved when the ReadIndex ends. | The grant says so, and there is no second question. |
 | The older protocol, offsets, and coordinators of 0.5.0 | are as before. |
 
+On 32 cores, with the sixteen producers of [the section on speed](#speed), three runs of each alternated. The later build has the other changes of its time too, and lacks the fix for [the race that a tester found](bugs/j24-fenced-batch-is-stored.md).
+
+| | commits a second | p99, ms |
+|---|---|---|
+| 0.5.0 | 1,005; 1,051; 1,007 | 19.4; 18.6; 19.9 |
+| a9d12d309 | 1,260; 1,273; 1,246 | 16.2; 15.7; 17.0 |
+
+The aim was 1,400. Each of the three rounds takes about 3.8 ms, of which 2 are the fsync. The markers' round stays, since an answer before them [hides a commit](bugs/README.md) from its own producer (J15).
+
 ## A late EndTxn of the older protocol
 
 It does not say which transaction it means (KAFKA-17754). It counts only on the connection that last added to the transaction, and in that connection's order.

@@ -55,7 +55,6 @@ final class Leader implements Role {
   private long committedHere;
 
   private boolean stalled;
-  private long stalledSinceNanos;
   private boolean commitRefused;
   private boolean readIndexRefused;
   private long durableAtLastCheck;
@@ -369,10 +368,6 @@ final class Leader implements Role {
     return stalled;
   }
 
-  long stalledNanos() {
-    return stalled ? host.nanos() - stalledSinceNanos : 0;
-  }
-
   @Override
   public void onLinkChanged(long member) {
     Progress follower = progressOf(member);
@@ -389,7 +384,6 @@ final class Leader implements Role {
 
   @Override
   public void tick(long nowNanos) {
-    stalledSinceNanos = stalled ? stalledSinceNanos : host.nanos();
     stalled = log.commitIndex() == commitAtTick && commitAtTick < lastIndexAtTick;
     commitAtTick = log.commitIndex();
     lastIndexAtTick = log.lastIndex();

@@ -47,8 +47,6 @@ final class Replicator {
   /** Credit may come in another shard's frame, so a shard that waits for it must look. */
   private static final long LOOK_FOR_CREDIT_NANOS = Nanos.millis(1);
 
-  private static final long LONGEST_HICCUP_NANOS = Nanos.millis(250);
-
   private static final long WAIT_FOR_REPAIR_NANOS = Nanos.millis(200);
 
   /** One follower of one partition, and where it stands in this replicator's queues. */
@@ -150,20 +148,9 @@ final class Replicator {
       return follower.nextIndex() <= replica.log().commitIndex();
     }
 
-    /** Whether a commit is waiting for this follower, which is then sent entries with no pace. */
+    /** Whether a commit is waiting for this follower. */
     private boolean isUrgent() {
-      return follower.isVoter() && replica.raft().isStalled() && !isOutrunByOthers();
-    }
-
-    /**
-     * A follower that is far behind cannot end a short stall, and a flood to it would hold up the
-     * follower that can. That would be the next stall: see journal/capped-machines.md.
-     */
-    private boolean isOutrunByOthers() {
-      return replica.raft().stalledNanos() < LONGEST_HICCUP_NANOS
-          && isBehind()
-          && (peerFitness == Fitness.SLOW || replica.log().cached(follower.nextIndex()) == null)
-          && quorum.mayCommitSoon(replica);
+      return follower.isVoter() && replica.raft().isStalled();
     }
   }
 
