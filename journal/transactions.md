@@ -63,7 +63,7 @@ On 32 cores, with the sixteen producers of [the section on speed](#speed), three
 | 0.5.0 | 1,005; 1,051; 1,007 | 19.4; 18.6; 19.9 |
 | a9d12d309 | 1,260; 1,273; 1,246 | 16.2; 15.7; 17.0 |
 
-The aim was 1,400. Each of the three rounds takes about 3.8 ms, of which 2 are the fsync. The markers' round stays, since an answer before them [hides a commit](bugs/README.md) from its own producer (J15).
+The aim was 1,400. Each of the three rounds takes about 3.8 ms, of which 2 are the fsync. The markers' round stays, since an answer before them [hides a commit](bugs/j15-read-after-commit-lacks-it.md) from its own producer (J15).
 
 ## A late EndTxn of the older protocol
 
