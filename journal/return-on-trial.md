@@ -52,6 +52,9 @@ So the rules were replayed on those histograms, in steps of 5 s. The replay keep
 The margin does nearly all of it, and costs a disk that is wholly well again no time. The five minutes were left out: two disks of three that had each been slow twice would leave the third node leading everything.
 The limit is 1%, and twice the share of the second calmest peer, so noise that all disks have keeps no node out. A sick node's trial waits for the same. `NoisyDiskTest` has the cases.
 
+Two calm peers are enough to keep any number of others out. On four real nodes, two that had been slow once and then stalled for 300 ms in every 4 s led nothing until that ended, and after a drain one node led everything.
+Drains, stops and `node check` went on as usual, but the status said that all was well. It now names a node that waits for this reason.
+
 ## Two smaller changes
 
 **Distance was blamed for a starved host.** A host that lacks CPU delays packets outside the process too, and the links can pass their limit before the stalls do. A node with late links and more stalls than its peers is now called short of CPU.

@@ -202,6 +202,9 @@ public interface ReplicaManager {
   /** What this node tells its peers of its disk. */
   DiskReport disk();
 
+  /** Whether this node has been slow or sick, and must wait for its fsyncs to be calm. */
+  boolean isKeptOutByNoise();
+
   /** Null unless this node is sick. */
   @Nullable Sickness sickness();
 

@@ -277,6 +277,13 @@ public final class NodeMonitor {
               : "waits for a trial before it leads again";
       all.add(new Notice(false, "node %d has been sick, and %s".formatted(cluster.self(), state)));
     }
+    if (replicaManager.isKeptOutByNoise()) {
+      all.add(
+          new Notice(
+              false,
+              "node %d gets its partitions back once its fsyncs stall no more often than its peers'"
+                  .formatted(cluster.self())));
+    }
     for (int peer : replicaManager.unsteadyPeers()) {
       all.add(
           new Notice(

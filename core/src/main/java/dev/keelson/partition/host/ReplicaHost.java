@@ -492,6 +492,11 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
+  public boolean isKeptOutByNoise() {
+    return links.health().isKeptOutByNoise();
+  }
+
+  @Override
   public void describeReplicas(Consumer<Description> done) {
     askShards(Shard::describe, parts -> done.accept(Description.sum(parts)));
   }

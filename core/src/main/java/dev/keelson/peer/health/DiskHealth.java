@@ -45,6 +45,7 @@ public final class DiskHealth {
   private Fitness logged;
   private boolean leaving;
   private boolean awaitsCalm;
+  private boolean isCalm = true;
   private long lastSyncNanos;
   private long syncedAtNanos;
   private long ticksWithoutRoom;
@@ -104,6 +105,11 @@ public final class DiskHealth {
         : detector.fitness();
   }
 
+  /** Whether a node that has been slow or sick must wait for its fsyncs to be calm. */
+  public boolean isKeptOutByNoise() {
+    return !isCalm && detector.fitness() == Fitness.FIT && fitness() == Fitness.RECOVERING;
+  }
+
   public OwnHealth now() {
     return new OwnHealth(report(), peersNanos, secondQuickestPeerNanos, isMemoryShort());
   }
@@ -149,7 +155,7 @@ public final class DiskHealth {
     long standardNanos = Math.max(secondQuickestPeerNanos, excusedNanos);
     detector.observe(tickNanos * (behind ? speedUp : 1), waitNanos, standardNanos);
     lateShare.onTick(SlowDiskDetector.isFarBehind(waitNanos, standardNanos));
-    boolean isCalm = lateShare.isCalmBeside(peers);
+    isCalm = lateShare.isCalmBeside(peers);
     awaitsCalm =
         detector.fitness() == Fitness.SLOW
             || (awaitsCalm && !(isCalm && detector.fitness() == Fitness.FIT));
