@@ -53,7 +53,7 @@ public final class DrainProgress {
   public static String besideSpares(String left, List<Integer> replaced) {
     return replaced.isEmpty()
         ? left
-        : "%s%s Spares vote in place of %s. Partitions there finish moving only once that ends: mend the cause, or drain %3$s too."
+        : "%s%s Spares vote in place of %s. The drain may have to wait until that ends: mend the cause, or drain %3$s too."
             .formatted(left, left.endsWith(".") ? "" : ".", Words.nodes(replaced));
   }
 
