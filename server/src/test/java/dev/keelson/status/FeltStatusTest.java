@@ -83,14 +83,17 @@ class FeltStatusTest {
     leader.disk().setSyncNanos(millis(500));
     cluster.runFor(seconds(6));
 
-    leader.disk().setSyncNanos(() -> Math.max(millis(1), millis(70) - cluster.nanos() % millis(710)));
+    leader
+        .disk()
+        .setSyncNanos(() -> Math.max(millis(1), millis(70) - cluster.nanos() % millis(710)));
     for (long end = cluster.nanos() + seconds(40); cluster.nanos() < end; ) {
       call("POST /v1/streams/scans/messages", "scan");
       cluster.runFor(millis(20));
     }
     assertThat(verdict())
         .startsWith("healthy: ")
-        .contains("node " + leader.id() + " gets its partitions back once its fsyncs stall no more");
+        .contains(
+            "node " + leader.id() + " gets its partitions back once its fsyncs stall no more");
 
     leader.disk().setSyncNanos(millis(1));
     cluster.runFor(seconds(20));
