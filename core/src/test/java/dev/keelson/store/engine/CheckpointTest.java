@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.store.StoredLog;
+import dev.keelson.store.StoredLog.Base;
+import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.store.disk.SimDisk.Kind;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Stories of a checkpoint that does not finish. */
@@ -51,6 +54,50 @@ class CheckpointTest {
       rig.scheduler.runFor(Nanos.micros(micros));
 
       assertNothingIsLostToAPowerCut(rig);
+    }
+  }
+
+  /** The flush has yet to reach some of the logs, and is writing to others. */
+  @Test
+  void logsThatAreResetDeletedOrTruncatedWhileACheckpointFlushesOutlastAPowerCut() {
+    for (long micros = 0; micros < 2_000; micros += 50) {
+      var rig = new StoreRig(micros);
+      rig.startPacking();
+      var logs = LongStream.range(0, 24).mapToObj(id -> rig.store.create(id, 7)).toList();
+      for (StoredLog log : logs) {
+        entries(1, 27).forEach(log::append);
+        rig.sync();
+      }
+      rig.runMillis(1_000);
+      for (StoredLog log : logs) {
+        log.attach(committingAtItsSnapshot(log));
+        log.commit(1);
+      }
+      int incarnation = rig.store.incarnation();
+      boolean[] isDurable = {false};
+      rig.store.close(() -> isDurable[0] = true);
+      rig.runUntil(() -> logs.getFirst().commitIndex() == 25);
+      rig.scheduler.runFor(Nanos.micros(micros));
+
+      for (int id = 0; id < 24; id += 4) {
+        logs.get(id).reset(new Base(40, 2, 80), 80, new Snapshot(40, new byte[] {1}));
+        logs.get(id + 1).delete();
+        logs.get(id + 2).truncateAfter(25);
+        logs.get(id + 2).append(StoreRig.entry(26, 2));
+      }
+      rig.sync();
+      rig.runUntil(() -> isDurable[0]);
+      rig.cutPowerAndStart();
+
+      assertThat(rig.store.incarnation()).isEqualTo(incarnation);
+      assertThat(rig.store.logs()).hasSize(18);
+      for (int id = 0; id < 24; id += 4) {
+        assertThat(rig.log(id).base()).isEqualTo(new Base(40, 2, 80));
+        assertThat(rig.readAll(rig.log(id + 2))).isEqualTo(entries(1, 25));
+        assertThat(rig.log(id + 2).lastIndex()).isEqualTo(26);
+        assertThat(rig.log(id + 2).termAt(26)).isEqualTo(2);
+        assertThat(rig.readAll(rig.log(id + 3))).isEqualTo(entries(1, 25));
+      }
     }
   }
 
