@@ -36,6 +36,7 @@ In every state:
 | two spares | 5 | 1 | a wipe, deletions † | 2,104,391 |
 | two spares | 5 | 1 | a rollback † | 20,732,859 |
 | a spare and a whole replica | 5 | 1 | a wipe, recoveries † | 2,633,636 |
+| a spare and a whole replica | 5 | 1 | a wipe, deletions † | 3,061,178 |
 | a spare | 5 | 1 | a rollback, an absence, deletions † | 5,422,174 |
 | a spare | 4 | 2 | a rollback, an absence † | 50,012,653 |
 
