@@ -70,7 +70,20 @@ A dictionary for each segment was not tried: damage to it would spoil the whole 
         --rate 1 --seconds 7 --consumers 2 -- --disk-caps 125,3000 --memory 512m
 
 Three nodes and their clients shared the four cores, so the packed replay was probably bound by CPU. The rebuild was not bound by the volume either: its pace was still rising when it ended, and the new node's
-JVM was cold. That command's own refill, over its first 7 and 10 s only, was slower than 0.5.0's: 10 against 28 MB/s, and 22 against 40. The cause was not traced. All of these want a quiet machine.
+JVM was cold. That command's own refill, over its first 7 and 10 s only, was slower than 0.5.0's: 10 against 28 MB/s, and 22 against 40. All of these want a quiet machine.
+
+A tester, a model, then logged the paces through two refills of 560,000 events at each level, on four shared cores. The guess was that a pace holds the refill back by counting unpacked bytes. It does not.
+
+| | level 6 | packed |
+|---|---|---|
+| events a second | 46,800; 66,800 | 42,600; 56,000 |
+| the cores' idle time | 7%; 38% | 3%; 4% |
+| CPU of the new node's log and flush threads, s | 2.0; 1.9 | 5.6; 4.5 |
+| what it took in at most, MB/s | 107; 102 | 118; 136 |
+| its disk was behind | in most ticks, once it was fast | seldom |
+
+In the slow first seconds the paces allowed about half as much again as was used, or more. So a packed refill was bound by CPU, with a cold JVM that packs each entry twice, and a plain one ends up bound by the volume.
+Whether spare cores give three times is not known. Not packing the log's frames during a catch-up would save CPU, but would spend the volume, which is what packing is meant to spare.
 
 Kafka 4.3.2 keeps 1.088 of the same events, and 0.746 with `compression.type=zstd`, since it can pack only one batch at a time.
 Noise keeps 1.122 against 1.121, and took no more CPU to write (1.47 against 1.74 µs a KB) or to replay (1.29 against 1.36). Its p99 was not compared.

@@ -7,7 +7,7 @@
 | After one flipped bit in a set-aside file, none of its later entries could repair a recovery's survivor. | The search steps from header to header, and a bad block takes its headers with it. | It goes on at the next block that begins with an entry. |
 | On a full disk, a zeroed sector in a slow partition's segment was never repaired. | A repair joins small blocks, and a large block was packed only if it halved. So text that shrinks by a third no longer fitted. | A repair packs for any gain. |
 | On real nodes, a segment of 100 MB that had become zeros was repaired at 256 KB in 6 s, with one core busy. | Each job looks through all the damage for the next block. It did so twice, a byte at a time. | The bisection turns back in long damage, and zeros are passed eight at a time. The whole repair then took about 50 s. |
-| A survivor passed over a destroyed message ([J9](j9-damaged-value-on-the-survivor.md)) and told nobody. | Nothing logged it, and a block now widens that loss to its other messages. | It logs each offset. |
+| A survivor passed over a destroyed message ([J9](j9-damaged-value-on-the-survivor.md)) and told nobody. | Nothing logged it, and a block now widens that loss to its other messages. | It logs each offset. On real nodes, one flipped bit took the values of 200 keys of 1,000, and 200 offsets were logged. |
 
 **What is left.** The repair's time still grows with the square of one unbroken stretch of damage, and other bytes than zeros are passed slowly. A missing file has no such cost: 100 MB took 10 s.
 The set-aside copy of a segment that had a patch marks no block as beginning with an entry, so the first fix does not help there.
