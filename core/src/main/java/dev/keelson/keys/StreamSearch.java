@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SortedMap;
@@ -36,7 +37,7 @@ final class StreamSearch {
   private final Consumer<KeyAnswer> done;
   private final long deadlineNanos;
   private final Queue<Integer> unasked = new ArrayDeque<>();
-  private final SortedMap<Integer, PartitionAnswer> answers = new TreeMap<>();
+  private final NavigableMap<Integer, PartitionAnswer> answers = new TreeMap<>();
   private int awaited;
   private long heldBytes;
 

@@ -47,7 +47,7 @@ final class TailCommand implements Callable<Integer> {
   /** What a message is taken to need, until a page has shown it. */
   private static final int GUESSED_MESSAGE_BYTES = 3 << 10;
 
-  private static final int JSON_NODE_BYTES = 100;
+  private static final long JSON_NODE_BYTES = 100;
   private static final int MIN_PAGE_MESSAGES = 10;
   private static final int MAX_PAGE_MESSAGES = 10_000;
   private static final int READS_AT_ONCE = 64;

@@ -1,6 +1,7 @@
 package dev.keelson.store.engine;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,7 +79,7 @@ class TooNewFolderTest {
     var loaded =
         new CheckpointFiles(rig.disk, rig.settings, 0).load(rig.disk.list(), new Range(1, 6));
 
-    assertThat(loaded.logs()).flatMap(LogState::allSegments).noneMatch(Segment::isPacked);
+    assertThat(requireNonNull(loaded).logs()).flatMap(LogState::allSegments).noneMatch(Segment::isPacked);
     assertRefused(new Range(1, 6), "is at feature level 7");
   }
 
