@@ -79,7 +79,9 @@ class TooNewFolderTest {
     var loaded =
         new CheckpointFiles(rig.disk, rig.settings, 0).load(rig.disk.list(), new Range(1, 6));
 
-    assertThat(requireNonNull(loaded).logs()).flatMap(LogState::allSegments).noneMatch(Segment::isPacked);
+    assertThat(requireNonNull(loaded).logs())
+        .flatMap(LogState::allSegments)
+        .noneMatch(Segment::isPacked);
     assertRefused(new Range(1, 6), "is at feature level 7");
   }
 
