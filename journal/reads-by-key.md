@@ -43,3 +43,8 @@ A day meets its aim once there are filters, and the first read does not. **The l
 - **Bytes decide a history.** With publishes late, the throttle allows 24 MB a second, which is about what the first build got, at 128 KiB for each hit. A filter now also names the part, of about one batch, for 4 more bits a key.
 - **What decides the latest is not known.** One guess was the 20 ms between a node's confirmations, which gained 7 ms at most. The next was five ReadIndex rounds. With two, and the confirmation beside them, nothing was gained.
   Untried: a partition's last messages have no filter, and each search is charged 128 KiB of the throttle to read them again. The benchmark has yet to run on a quiet machine.
+
+## Large messages
+
+With a key that has 800 kB in each of 32 partitions, 25 searches at once got mostly 503, probably because what searches hold is bounded for the whole node. The same user's searches of a stream of 300,000 small keys were refused too.
+A bound for each user was tried and not kept: another user's searches of a small stream were refused neither with it (117) nor without it (64).
