@@ -130,17 +130,6 @@ class MovingProducersTest {
   }
 
   @Test
-  void theMoreIsForwardedTheSoonerProducersMoveUpToALimit() {
-    List<Wire> clients = Stream.generate(this::forwardedProducer).limit(200).toList();
-    node.runMillis(2_000);
-
-    for (int millis = 0; millis < 10; millis++) {
-      assertThat(clients.stream().map(this::publish)).containsOnlyOnce(NOT_LEADER_OR_FOLLOWER);
-      node.runMillis(1);
-    }
-  }
-
-  @Test
   void onlyOneBatchIsRefusedAndThoseBesideAndBehindItAreForwarded() {
     Wire client = forwardedProducer();
     node.runMillis(2_000);

@@ -4,7 +4,7 @@ import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import java.util.concurrent.atomic.AtomicInteger;
+import io.netty.util.AttributeKey;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -23,23 +23,20 @@ final class ProducerMover {
   private static final long BETWEEN_MOVES_NANOS = Nanos.millis(5);
 
   /**
-   * To forward this many batches costs more than a move, so the next then comes sooner. A client
-   * that must sign in again keeps to the usual pace, since its move costs ten times as much.
-   */
-  private static final int BATCHES_WORTH_A_MOVE = 16;
-
-  /** However much is forwarded, the leaders' control loops must keep time for their heartbeats. */
-  private static final long SHORTEST_BETWEEN_MOVES_NANOS = Nanos.micros(500);
-
-  /**
    * How long a connection is left alone after a hint, since a client that cannot use the hint backs
    * off instead. Forwarding that is longer ago than this is forgotten.
    */
   private static final long REMEMBER_NANOS = Nanos.seconds(30);
 
+  /** Belongs to the connection's loop. */
+  private static final class Turn {
+    long dueAtNanos = Long.MIN_VALUE;
+  }
+
+  private static final AttributeKey<Turn> TURN = AttributeKey.valueOf("turnToMove");
+
   private final Loop loop;
-  private final AtomicLong movedAtNanos = new AtomicLong(-BETWEEN_MOVES_NANOS);
-  private final AtomicInteger forwardedSinceMove = new AtomicInteger();
+  private final AtomicLong nextMoveAtNanos = new AtomicLong();
 
   ProducerMover(Loop loop) {
     this.loop = loop;
@@ -54,22 +51,16 @@ final class ProducerMover {
       return false;
     }
     long nowNanos = loop.nanos();
-    ProducerSession producer = ProducerSession.of(client);
-    if (nowNanos > producer.movesAtNanos + REMEMBER_NANOS) {
-      producer.movesAtNanos = nowNanos + SETTLE_NANOS;
+    Turn turn = client.state(TURN, _ -> new Turn());
+    if (nowNanos > turn.dueAtNanos + REMEMBER_NANOS) {
+      turn.dueAtNanos = nowNanos + SETTLE_NANOS;
     }
-    if (nowNanos < producer.movesAtNanos) {
+    long nextAtNanos = nextMoveAtNanos.get();
+    if (nowNanos < Math.max(turn.dueAtNanos, nextAtNanos)
+        || !nextMoveAtNanos.compareAndSet(nextAtNanos, nowNanos + BETWEEN_MOVES_NANOS)) {
       return false;
     }
-    boolean isWorthIt =
-        forwardedSinceMove.incrementAndGet() > BATCHES_WORTH_A_MOVE && !client.isSignedIn();
-    long lastNanos = movedAtNanos.get();
-    if (nowNanos - lastNanos < (isWorthIt ? SHORTEST_BETWEEN_MOVES_NANOS : BETWEEN_MOVES_NANOS)
-        || !movedAtNanos.compareAndSet(lastNanos, nowNanos)) {
-      return false;
-    }
-    forwardedSinceMove.set(0);
-    producer.movesAtNanos = nowNanos + REMEMBER_NANOS;
+    turn.dueAtNanos = nowNanos + REMEMBER_NANOS;
     return true;
   }
 }

@@ -44,9 +44,6 @@ public final class ProducerSession {
   /** Null until the present producer's first final answer. */
   private @Nullable Acknowledged acknowledged;
 
-  /** From when {@link ProducerMover} may send the client to a leader. */
-  long movesAtNanos = Long.MIN_VALUE;
-
   public ProducerSession(ClientContext client) {
     this.client = client;
   }
