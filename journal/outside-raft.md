@@ -44,7 +44,7 @@ The simulator still delivers a link's frames on one shard. `SharedReadingTest` a
 
 **Producers move sooner.** The slow node spent 2.4 of the 10.2 cores on forwarding, because [200 moves a second](moving-producers.md) take 50 s for 10,000 devices. Now a move also follows every 16 forwarded batches, up to 2,000 a second.
 Clients that sign in keep the old pace, since each move is a handshake. Ten seconds into the fault the nodes had 5.0, 0.8 and 4.2 cores, beside a generator that took 4.7.
-We had expected a tenth less in all. But the leaders take on the sockets, and go from four threads to eight, so **no gain in CPU or p99 was shown here.** It is kept for the round trip that it saves on a real network, which was not measured.
+We had expected a tenth less in all. But the leaders take on the sockets, and go from four threads to eight, so **no gain in CPU or p99 was shown here.** So 5bdea208 was reverted by the commit "Move producers at 200 a second again". The round trip that it saves on a real network was not measured. The runs of main below still have it.
 
 **A jump gets its threads at once.** A backlog doubled the threads, after 3, 6 and 12 ms, and the mean of the loads then took some away again. With `--rate 7500 --burst 4,2,20` beside a slow disk:
 
@@ -92,10 +92,39 @@ The trial did that at any backlog. The rule that was kept does it only on a node
 | MQTT | **with** | 0.7% | 8.1 | 19.7 | 7,312 |
 
 - Only the median at 150,000 is clearly better. The pair at 250,000 is spoilt by the host, and as it stands shows a loss.
-- **350,000 was far worse than at d02051a1,** from before the fault on, and its check was incomplete, as in the trial with twelve shards. The cause was not traced. Pauses took 17 to 45, and the disk threads 0.4 cores more on each sound node.
+- **350,000 was far worse than at d02051a1,** from before the fault on, and its check was incomplete, as in the trial with twelve shards. See [below](#the-regressions-traced). Pauses took 17 to 45, and the disk threads 0.4 cores more on each sound node.
 - **MQTT cost a quarter more CPU than at d02051a1,** on a host that was a tenth slower, and stayed on eight threads. Packing and the rule for a risen load are the suspects. HTTP was not run again.
 - **The cap stays at eight shards.** Sixteen were dearer at 150,000, and their better run at 250,000 had the quieter host. One shard for each thread was not built.
 - At light load (three nodes, 8,750 a second, on five cores of a busy machine) a CPU-second carried 3,456 and 3,688 without, and 4,013 and 3,585 with. Nodes stayed on one thread.
+
+## The regressions, traced
+
+A tester, a model, ran both builds in one sitting, with the same generator.
+
+**Packing tried noise far too often.** It gave up on a file only after 64 KB. But a retention of 8 s begins a segment every 2 s, and a slow partition takes long to fill that much. Zstandard took 5.5% of a node's CPU
+at 12,000 messages a second, and 4% with MQTT, in profiles on a busy machine. `BlockWriter` now samples 256 bytes first. Noise that repeats is still found by the one try in 64 blocks.
+
+The runs are in their order. "Main" has that fix.
+
+| load | build | stolen | p50; p99 | a CPU-second | disk threads of the sound nodes, cores | check |
+|---|---|---|---|---|---|---|
+| 350,000, 16 shards | d02051a1 | 4.5% | 238; 3,650 | 18,339 | 0.86, 1.16 | incomplete |
+| | main | 1.4% | 155; 1,380 | 18,301 | 0.89, 1.04 | passed |
+| | main with one reader, doubling and the smaller young generation | 0.1% | 133; 1,320 | 18,187 | 0.89, 1.03 | passed |
+| | main, trying noise | 0.4% | 520; 7,790 | 18,476 | 1.47, 1.14 | incomplete |
+| MQTT | d02051a1 | 0 | 9.7; 26.2 | 8,986 | 0.31, 0.30 | passed |
+| | main | 0 | 8.0; 19.7 | 8,502 | 0.31, 0.31 | passed |
+| 250,000 | main | 0.3% | 8.5; 31.8 | 14,777 | 0.70, 0.66 | passed |
+| | d02051a1 | 0.1% | 9.5; 31.1 | 14,779 | 0.70, 0.70 | passed |
+| 350,000, 16 shards | main | 0 | 26; 180 | 17,319 | 0.89, 0.82 | passed |
+| | d02051a1 | 0 | 29; 209 | 17,125 | 0.90, 0.91 | passed |
+
+- **The disk threads cost what they did before packing.** Trying noise added up to 0.6 cores on a full machine, and that run was the worst.
+- **One run at 350,000 says little.** The same build had 209 and 3,650, and d02051a1 was incomplete too. That meant only that the consumer fell behind the retention of 8 s.
+  In all those runs but the last, one sound node had far less work than the other, and so had probably handed off its partitions. That was not traced.
+- **MQTT is 5% dearer, and its p99 a quarter lower.** The generator took 6% more in that run too. The sound nodes stayed on eight threads, where d02051a1 mostly had four to six.
+- **At 250,000 nothing differs** but the median, and the pauses: 17 to 19 every 7 s, against 7 to 11 every 2.8 s. So the larger young generation gains nothing there.
+- **Not measured:** light load after the fix, and shared reading with many links. Each turn asks every link, and a node of a large cluster has ten to sixteen.
 
 ## What stands in the way
 

@@ -92,6 +92,7 @@ Noise keeps 1.122 against 1.121, and took no more CPU to write (1.47 against 1.7
 
 - **That any gain of an eighth is worth having.** Kafka's `ProducerPerformance` sends random letters, which shrink to 0.6. Packing them tripled the flush threads' CPU, and cost a fifth of the messages
   for each CPU-second. A large block must now halve. Batches of JSON still pay about 3 µs a KB on each replica.
+- **That noise costs nothing, since a file soon gives up on it.** That was timed on one long file. Real nodes have many short ones, and [paid 4 to 6%](outside-raft.md#the-regressions-traced).
 - **That the tests covered the search for a block.** A bisection could end on a block that had left its window. The read threw, which stopped the node, and then each next leader. A replay of large batches
   seemed only slow. The search began at 64 KB, which no simulated file reached, so it now begins at 4 KB. `PackedFileFuzzTest` reads a large file at any position.
 - **That damage would hide as little as before.** A damaged entry's length is gone with its block, so a read must go on at the next block that begins with an entry. `LastCopyTest` showed the need for that.
