@@ -33,6 +33,8 @@ If the client hears through its own refresh, it leaves the partition, and the no
 - `ShareApisTest` has the bugs that Kafka fixed after 4.4.0 and that belong to a door: a late opening, an old connection's end, starved partitions, and a partition that is named only once.
 - By hand, Java 4.2.0, 4.3.2 and 4.4.0 and two HTTP workers shared a group on three real nodes, beside librdkafka's example, built from its source after 2.16. Nodes were slowed, killed, stopped and paused, and a worker was killed.
   In two runs, of 9,544 and 9,920 jobs, none was lost, accepted twice, delivered after its acceptance, or delivered more than its limit. The author wrote that check.
+- A tester, a model, checked three more records with its own checker: 65,211 jobs, each for two groups, on three and five real nodes. Two runs had kills, pauses, cuts, wipes and jobs that kill their workers, and broke no promise.
+  In the third, with only slow disks and moves, no acknowledgment of a held job failed, and no delivery was used up. In the second, one good job died: its three seen deliveries ended with no acknowledgment, beside poisonous jobs. No worker saw its last, which a Java client had probably fetched ahead when another job killed it.
 - `RequestCostTest` found that describing groups' offsets one after another cost 2,500 steps for each, against a limit of 2,000. They now go together. It also showed that DeleteGroups was within about 1% of that limit.
 
 ## Measured
