@@ -13,7 +13,9 @@ A second follower came back, the producer sent what it had saved up, and nothing
 **Fix.** Once a full leader has used the quarter of the reserve that is for messages, its publishes wait, if the other voters have room (`QuorumHealth.needsLeaderWithRoom`). They are not refused, since one full disk must cause no error.
 The node then hands off at once. With the pace for a node that is short of memory, the test's longest wait was 367 ms; it is now under 300.
 
-**Cost.** If such a leader cannot hand off, because both followers' disks have stalled, its publishes wait where they used to be taken.
+A review found that the first version could wait for ever: followers whose syncs took half a second were no successors. Such a leader now hands off to any slow follower (`leaderWithNoRoomLeftHandsOff...`).
+
+**Cost.** Publishes wait for the hand-off, where they used to be taken.
 
 **Left.** When all of a partition's disks are full, groups and MQTT's state still go by the majority's room, so a leader with less room than the others can pass its own line.
 

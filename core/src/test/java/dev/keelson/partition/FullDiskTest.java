@@ -72,6 +72,22 @@ class FullDiskTest {
     assertThat(five.leaderOf("scans")).isIn(followers);
   }
 
+  @Test
+  void leaderWithNoRoomLeftHandsOffEvenToAVerySlowFollower() {
+    Simulation five = Simulation.ofNodes(5).withStream("scans").withStreams("other", 10);
+    SimNode leader = five.leaderOf("scans");
+    List<SimNode> followers = five.followersOf("scans");
+    followers.forEach(node -> node.disk().setSyncNanos(seconds(2)));
+    five.await("slow disks", () -> followers.stream().allMatch(n -> fitnessOf(n) == Fitness.SLOW));
+    leader.disk().setCapacityBytes(leader.disk().usedBytes() + (1 << 20));
+    five.runFor(seconds(3));
+
+    Publish publish = five.publish("scans", MESSAGE);
+    five.await("an answer", publish::isAnswered);
+
+    assertThat(publish).isSaved();
+  }
+
   /** Hand-offs take turns, and the busiest partition goes last. */
   @Test
   void fullLeaderOfManyPartitionsKeepsItsReserveUntilItHasHandedOff() {

@@ -513,7 +513,8 @@ public final class LeaderBalancer {
 
   /**
    * A disk counts as slow for some seconds after it has recovered. It is still the better choice
-   * when this node's disk is full, or when this node is running out of memory to write into.
+   * when this node's disk is full, or when this node is running out of memory to write into. Any
+   * slow disk is better than one that has no room left for messages.
    */
   private boolean isFitterThan(Fitness own, Progress follower) {
     Fitness theirs = fitnessOf(follower);
@@ -525,6 +526,7 @@ public final class LeaderBalancer {
         || (theirs == Fitness.SICK && (own == Fitness.FULL || links.health().isMemoryShort()))
         || (own == Fitness.LEAVING && theirs != own)
         || (own == Fitness.FULL && theirs == Fitness.SLOW && disk != null && isWell(disk))
+        || (theirs == Fitness.SLOW && !links.health().hasRoomForMessages())
         || (theirs == Fitness.SLOW
             && disk != null
             && links.health().isMemoryShort()
