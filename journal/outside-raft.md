@@ -102,7 +102,7 @@ The trial did that at any backlog. The rule that was kept does it only on a node
 A tester, a model, ran both builds in one sitting, with the same generator.
 
 **Packing tried noise far too often.** It gave up on a file only after 64 KB. But a retention of 8 s begins a segment every 2 s, and a slow partition takes long to fill that much. Zstandard took 5.5% of a node's CPU
-at 12,000 messages a second, and 4% with MQTT, in profiles on a busy machine. `BlockWriter` now samples 256 bytes first. Noise that repeats is still found by the one try in 64 blocks.
+at 12,000 messages a second, and 4% with MQTT, in profiles on a busy machine. `BlockWriter` now samples 256 bytes first, and the 5.5% became 0.1%. Noise that repeats is still found by the one try in 64 blocks.
 
 The runs are in their order. "Main" has that fix.
 
@@ -124,7 +124,7 @@ The runs are in their order. "Main" has that fix.
   In all those runs but the last, one sound node had far less work than the other, and so had probably handed off its partitions. That was not traced.
 - **MQTT is 5% dearer, and its p99 a quarter lower.** The generator took 6% more in that run too. The sound nodes stayed on eight threads, where d02051a1 mostly had four to six.
 - **At 250,000 nothing differs** but the median, and the pauses: 17 to 19 every 7 s, against 7 to 11 every 2.8 s. So the larger young generation gains nothing there.
-- **Not measured:** light load after the fix, and shared reading with many links. Each turn asks every link, and a node of a large cluster has ten to sixteen.
+- **Not measured:** the CPU of a whole cluster at light load after the fix, and shared reading with many links. Each turn asks every link, and a node of a large cluster has ten to sixteen.
 
 ## What stands in the way
 
