@@ -135,3 +135,16 @@ The runs are in their order. "Main" has that fix.
 | p99 20 at 250,000 | Quiet seconds have 12 to 19. In the hand-off's they have 36 to 54, and the generator's threads already wait for a core. |
 | p99 20 at 350,000 | Nodes and generator take 29 to 30 of the 32 cores. It needs a machine for the generator. |
 | p99 15 for devices | Seconds with no pause have 12 to 18. Pauses of 9 to 15 come every 5 s on each of the two nodes that every commit needs. |
+
+## The light load, beside 0.5.0
+
+The outside check's loads, on 32 cores, with three runs of each in turn. The host was busy in some: the last column is how many seconds its cores waited for it. Each of the three runs that failed had over 240.
+
+| load | build | p99, ms | messages a CPU-second | the host's wait |
+|---|---|---|---|---|
+| no fault | 0.5.0 | 5.4; 7.0; 5.8 | 3,721; 3,589; 3,861 | 2; 65; 12 |
+| | a9d12d309, which still tried to pack noise | 11.3; **26.2**; 5.8 | 3,544; 3,496; 3,786 | 174; 243; 51 |
+| on a slow disk's streams | 0.5.0 | 7.1; **24.0**; 6.5 | 3,960; 3,317; 3,884 | 24; 460; 1 |
+| | 2c48569df | **33.6**; 6.9; 6.8 | 3,013; 3,821; 3,572 | 698; 109; 1 |
+
+On a quiet host the p99 is the same. A message costs 2 to 8% more CPU than in 0.5.0, by the runs that can be paired. Spares had already cost about 6% with a slow disk.

@@ -620,3 +620,4 @@ Models found all of these.
 - [VT1: kafkajs's sound commit is refused after its gateway has changed](vt1-kafkajs-commit-refused-after-pause.md)
 - [VW1: A raise during a checkpoint lets the earlier release take the folder for damaged](vw1-packed-segment-under-an-old-header.md)
 - [The latest message of a key that has moved was a guess](latest-across-partitions.md)
+- [A partition that grows gave one node two votes](sp7-vote-beside-a-lost-one.md)

@@ -117,7 +117,8 @@ final class Lineup {
             .toList();
     int surplus = now.voters().size() - assignment.slots().size();
     Stream<Membership> steps;
-    if (surplus < 0) {
+    // A lost voter is replaced first. A new vote beside it would only raise the majority.
+    if (surplus < 0 && worstFirst.stream().noneMatch(voter -> rankOf(voter) == Rank.LOST)) {
       steps = candidates().map(now::withVoter);
     } else if (surplus > 0) {
       steps =

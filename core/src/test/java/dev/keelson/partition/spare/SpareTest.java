@@ -76,6 +76,29 @@ class SpareTest {
     }
   }
 
+  /** A fourth vote beside the lost one would raise the majority, or be refused for ever. */
+  @Test
+  void wipedNodeTakesOverItsLostVoteWhileThePartitionGrows() {
+    start();
+    old.disk().setSyncNanos(millis(100));
+    new Cover(cluster).awaitVotersOff(old);
+    SimNode added = cluster.addNode();
+    cluster.runFor(seconds(3));
+    other.crash();
+    other.wipe();
+    List<Integer> four = List.of(leader.id(), other.id(), old.id(), added.id());
+    cluster.submit(new Command.Reassign(List.of(new Command.Reassignment(partitionId(), four))));
+    added.disk().freeze();
+    other.start();
+
+    for (int tick = 0; tick < 400; tick++) {
+      cluster.runFor(millis(25));
+      assertThat(cluster.votersOf(partitionId())).allSatisfy(nodes -> assertThat(nodes).doesNotHaveDuplicates());
+    }
+
+    assertThat(replicaOn(leader).raft().membership().voters()).contains(replicaOn(other).raft().self());
+  }
+
   @Test
   void spareServesNoFollowerRead() {
     start();
