@@ -93,10 +93,12 @@ class SpareTest {
 
     for (int tick = 0; tick < 400; tick++) {
       cluster.runFor(millis(25));
-      assertThat(cluster.votersOf(partitionId())).allSatisfy(nodes -> assertThat(nodes).doesNotHaveDuplicates());
+      assertThat(cluster.votersOf(partitionId()))
+          .allSatisfy(nodes -> assertThat(nodes).doesNotHaveDuplicates());
     }
 
-    assertThat(replicaOn(leader).raft().membership().voters()).contains(replicaOn(other).raft().self());
+    assertThat(replicaOn(leader).raft().membership().voters())
+        .contains(replicaOn(other).raft().self());
   }
 
   @Test
