@@ -188,7 +188,7 @@ public final class LocalCluster implements AutoCloseable {
       flags.addAll(List.of("--archive", "file://" + directory.resolve("archive")));
     }
     if (plan.hasMqtt) {
-      flags.addAll(List.of(LocalNode.MQTT_OPTION, ports.mqtt(id).toString()));
+      flags.addAll(List.of(LocalNode.MQTT_OPTION, plan.mqtt.apply(ports, id).toString()));
     }
     flags.addAll(plan.flags);
     var node = new LocalNode(id, ports, directory, flags, plan.environment, reaper, this::found);
@@ -203,6 +203,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<String, String> environment = new HashMap<>();
     private IntFunction<Ports> ports = _ -> Ports.free();
     private BiFunction<Integer, Address, Address> detour = (_, listened) -> listened;
+    private BiFunction<Ports, Integer, Address> mqtt = Ports::mqtt;
     private int racks;
     private boolean hasMqtt;
     private boolean hasArchive;
@@ -264,6 +265,13 @@ public final class LocalCluster implements AutoCloseable {
     /** Puts node 1 on 9092 (Kafka) and 8080 (HTTP), node 2 on the next, and so on, where free. */
     public Builder usualPorts() {
       ports = Ports::usual;
+      return this;
+    }
+
+    /** Gives each node five ports in a row, from this one on. */
+    public Builder portsFrom(int first) {
+      ports = id -> Ports.from(first + 5 * (id - 1));
+      mqtt = (own, _) -> own.next();
       return this;
     }
 

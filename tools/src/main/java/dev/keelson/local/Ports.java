@@ -38,6 +38,20 @@ public record Ports(Address kafka, Address peer, Address http, ServerSocket clai
     throw new UncheckedIOException(new IOException("found no free port on " + HOST));
   }
 
+  /** The four ports from {@code first} on. */
+  static Ports from(int first) {
+    Ports ports = claim(first + 1, first + 2, first + 3, first);
+    if (ports == null) {
+      throw new UncheckedIOException(new IOException("a port from " + first + " on is taken"));
+    }
+    return ports;
+  }
+
+  /** The port after those of {@link #from}. */
+  Address next() {
+    return new Address(HOST, http.port() + 1);
+  }
+
   /**
    * MQTT's usual port if this node has the usual ones and that is free, or else one that goes with
    * the claim.

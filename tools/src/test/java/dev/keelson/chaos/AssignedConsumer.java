@@ -37,7 +37,7 @@ final class AssignedConsumer extends ChaosClient {
   }
 
   @Override
-  void step() {
+  protected void step() {
     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(100))) {
       int stream = record.partition();
       long nowNanos = history.nanos();
@@ -64,7 +64,7 @@ final class AssignedConsumer extends ChaosClient {
   }
 
   @Override
-  void finish() {
+  protected void finish() {
     consumer.close(CloseOptions.timeout(TIMEOUT));
   }
 }

@@ -41,7 +41,7 @@ final class BulkPublisher extends ChaosClient {
   }
 
   @Override
-  void step() {
+  protected void step() {
     send(sent++);
     consumer.poll(Duration.ZERO).forEach(this::check);
     rest(20);
@@ -81,7 +81,7 @@ final class BulkPublisher extends ChaosClient {
   }
 
   @Override
-  void finish() {
+  protected void finish() {
     producer.close(Duration.ofMinutes(1));
     consumer.close(CloseOptions.timeout(TIMEOUT));
   }

@@ -1,10 +1,7 @@
 package dev.keelson.chaos;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
 
-import dev.keelson.chaos.OffsetMonitor.Question;
-import dev.keelson.chaos.Promise.Breach;
+import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,7 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine;
@@ -23,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "chaos",
     mixinStandardHelpOptions = true,
-    description = "Checks Keelson's promises on five real nodes, under load and random faults.")
+    description = "Checks Keelson's promises on real nodes, under load and random faults.")
 final class Chaos implements Callable<Integer> {
   private static final int EXAMPLES_PER_PROMISE = 5;
 
@@ -44,10 +42,30 @@ final class Chaos implements Callable<Integer> {
       description = "Begin with these, however long they take: ${COMPLETION-CANDIDATES}.")
   List<ChaosNemesis.Fault> faults = List.of();
 
+  @Option(names = "--nodes", description = "Three or more (default: ${DEFAULT-VALUE}).")
+  int nodes = 5;
+
+  @Option(
+      names = "--workloads",
+      split = ",",
+      description = "Run only these: ${COMPLETION-CANDIDATES}.")
+  List<Workloads> chosen = List.of(Workloads.values());
+
+  @Option(names = "--no-bucket", description = "Give the nodes no archive.")
+  boolean lacksBucket;
+
+  @Option(names = "--first-port", description = "Take five ports a node from here, not free ones.")
+  int firstPort;
+
+  @Option(names = "--plant", description = "Then plant wrongs in the record, and expect each found.")
+  boolean plants;
+
   private final ClientHistory history = new ClientHistory();
+  private final Map<Workloads, Workload> workloads = new EnumMap<>(Workloads.class);
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Chaos()).execute(arguments));
+    System.exit(
+        new CommandLine(new Chaos()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
   }
 
   @Override
@@ -56,24 +74,22 @@ final class Chaos implements Callable<Integer> {
   }
 
   /** Returns a few examples for each promise that was broken, and then keeps the nodes' folders. */
-  List<Breach> run() throws IOException, InterruptedException {
+  List<String> run() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory(Files.createDirectories(parent), seed + "-");
-    System.out.printf("Seed %d, for %s minutes, in %s%n", seed, minutes, directory);
-    List<List<Long>> logs;
-    try (var cluster = new ChaosCluster(history, directory)) {
-      logs = torment(cluster);
+    System.out.printf("Seed %d, %d nodes, for %s minutes, in %s%n", seed, nodes, minutes, directory);
+    var whole = new Verdict();
+    try (var cluster = new ChaosCluster(history, plan(directory))) {
+      chosen.forEach(name -> workloads.put(name, name.on(cluster, history)));
+      torment(cluster);
       cluster.examineLogs();
-      System.out.printf("Memory: at most %d MiB in a node%n", cluster.peakMib());
+      whole.count("MiB in a node at most", cluster.peakMib());
     }
-    summarize();
-    var examples = new ArrayList<Breach>();
-    Checker.check(history, logs).stream()
-        .collect(groupingBy(Breach::promise))
-        .forEach(
-            (promise, all) -> {
-              System.out.printf("BROKEN %d times: %s%n", all.size(), promise);
-              all.stream().limit(EXAMPLES_PER_PROMISE).forEach(examples::add);
-            });
+    history.breaches.forEach(one -> whole.breach(one.promise(), one.evidence()));
+    var examples = new ArrayList<>(report("CLUSTER", whole));
+    workloads.forEach((name, workload) -> examples.addAll(report(name.name(), workload.check())));
+    if (plants && examples.isEmpty()) {
+      workloads.forEach((name, workload) -> examples.addAll(missedPlants(name, workload)));
+    }
     examples.forEach(System.out::println);
     if (examples.isEmpty()) {
       FolderDamage.delete(directory);
@@ -84,16 +100,21 @@ final class Chaos implements Callable<Integer> {
     return examples;
   }
 
-  /**
-   * Runs the clients and the faults. Returns what the streams hold in the end; nothing if they
-   * cannot be read.
-   */
-  private List<List<Long>> torment(ChaosCluster cluster) throws InterruptedException {
-    cluster.open();
+  private LocalCluster.Builder plan(Path directory) {
+    LocalCluster.Builder plan = LocalCluster.ofNodes(nodes).in(directory);
+    if (firstPort > 0) {
+      plan.portsFrom(firstPort);
+    }
+    return lacksBucket ? plan : plan.archiveInFolder();
+  }
+
+  /** Runs the clients and the faults, and then lets the clients read what is left. */
+  private void torment(ChaosCluster cluster) throws InterruptedException {
+    cluster.startAll();
+    workloads.values().forEach(Workload::start);
     var nemesis = new ChaosNemesis(cluster, history, seed);
-    List<ChaosClient> clients = clients(cluster);
-    clients.forEach(ChaosClient::start);
     try {
+      cluster.awaitWhole();
       nemesis.awaitProgress();
       long endNanos = history.nanos() + Duration.ofSeconds(Math.round(60 * minutes)).toNanos();
       faults.forEach(nemesis::deal);
@@ -106,54 +127,45 @@ final class Chaos implements Callable<Integer> {
       history.breach(Promise.NO_CRASH, "a node cannot be started: " + e.getMessage());
     }
     System.out.println("Faults: " + nemesis.counts());
-    clients.forEach(ChaosClient::stop);
-    var lastReader = new OffsetMonitor("last-reader", Question.END_OFFSET, cluster, history);
-    try {
-      nemesis.mend();
-      for (ChaosClient client : clients) {
-        client.join();
+    workloads.values().forEach(Workload::stop);
+    for (Map.Entry<Workloads, Workload> one : workloads.entrySet()) {
+      try {
+        nemesis.mend();
+        one.getValue().drain();
+      } catch (RuntimeException e) {
+        history.breach(Promise.PROGRESS, one.getKey() + " cannot be read in the end: " + e);
       }
-      return lastReader.readEverything();
-    } catch (RuntimeException e) {
-      history.breach(Promise.PROGRESS, "the streams cannot be read in the end: " + e);
-      return List.of();
-    } finally {
-      lastReader.finish();
     }
   }
 
-  private List<ChaosClient> clients(ChaosCluster cluster) {
-    var clients =
-        new ArrayList<>(
-            List.of(
-                KafkaPublisher.idempotent("idempotent", "none", cluster, history),
-                KafkaPublisher.idempotent("idempotent-lz4", "lz4", cluster, history),
-                KafkaPublisher.plain("plain", cluster, history),
-                AssignedConsumer.live("live-reader", cluster, history),
-                AssignedConsumer.wandering("wandering-reader", cluster, history),
-                new HttpReader("http-reader", cluster, history),
-                new BulkPublisher(cluster, history),
-                new SettingsOperator(cluster, history),
-                new GroupConsumer("member-1", cluster, history),
-                new GroupConsumer("member-2", cluster, history),
-                new OffsetMonitor("end-inspector-1", Question.END_OFFSET, cluster, history),
-                new OffsetMonitor("end-inspector-2", Question.END_OFFSET, cluster, history),
-                new OffsetMonitor(
-                    "commit-inspector", Question.COMMITTED_OFFSET, cluster, history)));
-    for (int stream = 0; stream < ChaosCluster.STREAMS; stream++) {
-      clients.add(new HttpPublisher(stream, cluster, history));
-    }
-    return clients;
+  /** Prints the counts, and returns a few examples for each broken promise. */
+  private static List<String> report(String name, Verdict verdict) {
+    System.out.printf("%s: %s%n  Excused: %s%n", name, verdict.counts(), verdict.excuses());
+    var examples = new ArrayList<String>();
+    verdict
+        .breaches()
+        .forEach(
+            (promise, all) -> {
+              System.out.printf("  BROKEN %d times: %s%n", all.size(), promise);
+              all.stream()
+                  .limit(EXAMPLES_PER_PROMISE)
+                  .forEach(evidence -> examples.add(promise + ": " + evidence));
+            });
+    return examples;
   }
 
-  private void summarize() {
-    System.out.printf(
-        "Publishes: %s%nReads: %d. End offsets: %d. Commits: %d. Committed offsets: %d.%n",
-        history.publishes.stream()
-            .collect(groupingBy(ClientHistory.Publish::answer, TreeMap::new, counting())),
-        history.reads.size(),
-        history.endOffsets.size(),
-        history.commits.size(),
-        history.committedOffsets.size());
+  private static List<String> missedPlants(Workloads name, Workload workload) {
+    var missed = new ArrayList<String>();
+    workload
+        .plants()
+        .forEach(
+            (wrong, check) -> {
+              var broken = check.get().breaches().keySet();
+              System.out.printf("%s with %s: %s%n", name, wrong, broken);
+              if (broken.isEmpty()) {
+                missed.add("The check of " + name + " misses " + wrong);
+              }
+            });
+    return missed;
   }
 }

@@ -11,42 +11,42 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Somebody who uses the cluster, a step at a time on a thread of their own, until told to stop. */
-abstract class ChaosClient {
+public abstract class ChaosClient {
   static final List<TopicPartition> PARTITIONS =
       IntStream.range(0, ChaosCluster.STREAMS)
           .mapToObj(n -> new TopicPartition(ChaosCluster.TOPIC, n))
           .toList();
 
   /** Shorter than a stock client's, so that a paused node does not hold up a run for long. */
-  static final Duration TIMEOUT = Duration.ofSeconds(3);
+  public static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  final String name;
-  final ChaosCluster cluster;
-  final ClientHistory history;
+  protected final String name;
+  protected final ChaosCluster cluster;
+  protected final ClientHistory history;
   private final Thread thread;
   private volatile boolean stopping;
 
-  ChaosClient(String name, ChaosCluster cluster, ClientHistory history) {
+  protected ChaosClient(String name, ChaosCluster cluster, ClientHistory history) {
     this.name = name;
     this.cluster = cluster;
     this.history = history;
     thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
   }
 
-  abstract void step();
+  protected abstract void step();
 
   /** Settles what is still unanswered, and lets go of connections. */
-  abstract void finish();
+  protected abstract void finish();
 
-  final void start() {
+  public final void start() {
     thread.start();
   }
 
-  final void stop() {
+  public final void stop() {
     stopping = true;
   }
 
-  final void join() throws InterruptedException {
+  public final void join() throws InterruptedException {
     thread.join();
   }
 
@@ -58,7 +58,7 @@ abstract class ChaosClient {
     history.progressed(activity + " on " + stream, beganNanos);
   }
 
-  final Map<String, Object> kafkaSettings(Map<String, Object> own) {
+  protected final Map<String, Object> kafkaSettings(Map<String, Object> own) {
     var settings = new HashMap<>(own);
     settings.put("bootstrap.servers", cluster.bootstrapServers());
     settings.put("client.id", name);
@@ -68,12 +68,12 @@ abstract class ChaosClient {
     return settings;
   }
 
-  final KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> own) {
+  protected final KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> own) {
     var bytes = new ByteArrayDeserializer();
     return new KafkaConsumer<>(kafkaSettings(own), bytes, bytes);
   }
 
-  static void rest(int millis) {
+  protected static void rest(int millis) {
     LockSupport.parkNanos(Duration.ofMillis(millis).toNanos() * (ChaosCluster.IS_CRAMPED ? 4 : 1));
   }
 

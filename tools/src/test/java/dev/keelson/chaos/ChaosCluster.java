@@ -24,18 +24,17 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes under test, as their operator sees them. */
-final class ChaosCluster implements AutoCloseable {
+public final class ChaosCluster implements AutoCloseable {
   static final String TOPIC = "scans";
   static final int STREAMS = 10;
   static final int SEEDS = 3;
 
   /**
-   * With fewer cores than nodes, clients send less, and nodes run without the JVM's optimizing
+   * With under five cores, clients send less, and nodes run without the JVM's optimizing
    * compiler.
    */
-  static final boolean IS_CRAMPED = Runtime.getRuntime().availableProcessors() < ChaosCluster.NODES;
+  static final boolean IS_CRAMPED = Runtime.getRuntime().availableProcessors() < 5;
 
-  private static final int NODES = 5;
   private static final int MEMORY_MIB = 256;
 
   /** What {@code keelson server --help} says that the JVM needs besides. */
@@ -47,7 +46,7 @@ final class ChaosCluster implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** {@code status} is 0 if no answer came. */
-  record Reply(int status, JsonNode body) {}
+  public record Reply(int status, JsonNode body) {}
 
   /** Ends a run, once the broken promise that caused it has been recorded. */
   static final class StuckException extends RuntimeException {
@@ -64,14 +63,15 @@ final class ChaosCluster implements AutoCloseable {
   private final Set<LocalNode> meantToRun = ConcurrentHashMap.newKeySet();
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Set<String> streams = ConcurrentHashMap.newKeySet();
   private long peakMib;
   private int probes;
 
-  ChaosCluster(ClientHistory history, Path directory) {
+  /** {@code plan} has the number of nodes, their folder and ports, and their bucket if any. */
+  ChaosCluster(ClientHistory history, LocalCluster.Builder plan) {
     this.history = history;
     cluster =
-        LocalCluster.ofNodes(NODES)
-            .in(directory)
+        plan.withMqtt()
             .flags("--faults", "--memory", MEMORY_MIB + "m")
             .environment(
                 "KEELSON_JAVA_OPTS",
@@ -81,26 +81,23 @@ final class ChaosCluster implements AutoCloseable {
     members.addAll(cluster.nodes());
   }
 
-  void open() {
-    startAll();
-    order("PUT", "/v1/streams/" + TOPIC, "{\"partitions\":" + STREAMS + "}");
-    order(
-        "PUT",
-        "/v1/streams/" + BulkPublisher.TOPIC,
-        "{\"retentionBytes\":" + BulkPublisher.RETENTION_BYTES + "}");
-    awaitWhole();
+  /** Makes a stream, which every node must then list for good. {@code settings} is JSON. */
+  public void createStream(String name, String settings) {
+    order("PUT", "/v1/streams/" + name, settings);
+    streams.add(name);
   }
 
-  List<LocalNode> members() {
+  /** Each has addresses for Kafka, HTTP and MQTT. Some may be down, and drains replace nodes. */
+  public List<LocalNode> members() {
     return List.copyOf(members);
   }
 
-  LocalNode anyMember() {
+  public LocalNode anyMember() {
     List<LocalNode> now = members();
     return now.get(ThreadLocalRandom.current().nextInt(now.size()));
   }
 
-  String bootstrapServers() {
+  public String bootstrapServers() {
     return members.stream()
         .limit(SEEDS)
         .map(node -> node.kafka().toString())
@@ -172,7 +169,7 @@ final class ChaosCluster implements AutoCloseable {
   /**
    * Sends an administrative request to any node, and repeats it until one answers that it is done.
    */
-  void order(String method, String path, String body) {
+  public void order(String method, String path, String body) {
     await(
         () -> {
           Reply reply = call(anyMember(), method, path, body);
@@ -183,7 +180,7 @@ final class ChaosCluster implements AutoCloseable {
   /** Waits until every node calls the cluster healthy, and the controller takes changes. */
   void awaitWhole() {
     order("PUT", "/v1/streams/probe-" + (probes + 1), "");
-    order("DELETE", "/v1/streams/probe-" + probes, "");
+    order("DELETE", "/v1/streams/probe-" + probes + "?erase=true", "");
     probes++;
     for (LocalNode node : members) {
       await(
@@ -197,14 +194,14 @@ final class ChaosCluster implements AutoCloseable {
           () -> {
             JsonNode streams = call(node, "GET", "/v1/streams", "").body();
             List<String> names = streams.findValuesAsText("name");
-            boolean right = names.equals(List.of(BulkPublisher.TOPIC, "probe-" + probes, TOPIC));
+            boolean right = names.containsAll(this.streams) && names.stream().filter(name -> name.startsWith("probe-")).toList().equals(List.of("probe-" + probes));
             return right ? null : "node " + node.id() + " lists the streams " + names;
           });
     }
   }
 
   /** Waits until {@code obstacle}, which describes what is still awaited, returns null. */
-  void await(Supplier<@Nullable String> obstacle) {
+  public void await(Supplier<@Nullable String> obstacle) {
     await(Promise.PROGRESS, obstacle);
   }
 
@@ -220,7 +217,7 @@ final class ChaosCluster implements AutoCloseable {
     }
   }
 
-  Reply send(HttpRequest request) {
+  public Reply send(HttpRequest request) {
     try {
       var response = http.send(request, BodyHandlers.ofByteArray());
       return new Reply(response.statusCode(), JSON.readTree(response.body()));
@@ -248,7 +245,8 @@ final class ChaosCluster implements AutoCloseable {
     http.shutdownNow();
   }
 
-  private Reply call(LocalNode node, String method, String path, String body) {
+  /** One request, which waits for up to ten seconds. */
+  public Reply call(LocalNode node, String method, String path, String body) {
     var request = HttpRequest.newBuilder(node.httpUri(path));
     if (method.equals("DELETE") || path.endsWith("/dead")) {
       request.header("If-Match", "*");

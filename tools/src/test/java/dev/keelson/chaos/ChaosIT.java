@@ -12,6 +12,8 @@ class ChaosIT {
     var chaos = new Chaos();
     chaos.seed = 1;
     chaos.minutes = 0;
+    chaos.chosen = List.of(Workloads.MESSAGES);
+    chaos.lacksBucket = true;
     chaos.faults =
         List.of(
             Fault.FROZEN_DISK,

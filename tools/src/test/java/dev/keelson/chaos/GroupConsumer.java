@@ -40,7 +40,7 @@ final class GroupConsumer extends ChaosClient implements ConsumerRebalanceListen
   }
 
   @Override
-  void step() {
+  protected void step() {
     var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(100))) {
       int stream = record.partition();
@@ -99,7 +99,7 @@ final class GroupConsumer extends ChaosClient implements ConsumerRebalanceListen
   }
 
   @Override
-  void finish() {
+  protected void finish() {
     consumer.close(CloseOptions.timeout(TIMEOUT));
   }
 }

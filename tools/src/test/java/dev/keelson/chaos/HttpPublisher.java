@@ -30,7 +30,7 @@ final class HttpPublisher extends ChaosClient {
   }
 
   @Override
-  void step() {
+  protected void step() {
     if (!inDoubt) {
       message = history.newMessage();
       sentNanos = history.nanos();
@@ -95,7 +95,7 @@ final class HttpPublisher extends ChaosClient {
   }
 
   @Override
-  void finish() {
+  protected void finish() {
     if (inDoubt) {
       record(Answer.UNKNOWN, ClientHistory.NO_OFFSET);
     }

@@ -15,7 +15,7 @@ final class HttpReader extends ChaosClient {
   }
 
   @Override
-  void step() {
+  protected void step() {
     stream = (stream + 1) % ChaosCluster.STREAMS;
     long askedNanos = history.nanos();
     String path =
@@ -45,5 +45,5 @@ final class HttpReader extends ChaosClient {
   }
 
   @Override
-  void finish() {}
+  protected void finish() {}
 }

@@ -50,7 +50,7 @@ final class KafkaPublisher extends ChaosClient {
   }
 
   @Override
-  void step() {
+  protected void step() {
     int stream = ThreadLocalRandom.current().nextInt(ChaosCluster.STREAMS);
     long message = history.newMessage();
     long sentNanos = history.nanos();
@@ -90,7 +90,7 @@ final class KafkaPublisher extends ChaosClient {
   }
 
   @Override
-  void finish() {
+  protected void finish() {
     producer.close(Duration.ofMinutes(1));
   }
 }

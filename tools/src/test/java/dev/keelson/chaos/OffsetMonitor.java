@@ -43,7 +43,7 @@ final class OffsetMonitor extends ChaosClient {
   }
 
   @Override
-  void step() {
+  protected void step() {
     long askedNanos = history.nanos();
     history.progressed(name, 0);
     try {
@@ -116,7 +116,7 @@ final class OffsetMonitor extends ChaosClient {
   }
 
   @Override
-  void finish() {
+  protected void finish() {
     consumer.close(CloseOptions.timeout(TIMEOUT));
   }
 }

@@ -23,7 +23,7 @@ final class SettingsOperator extends ChaosClient {
   }
 
   @Override
-  void step() {
+  protected void step() {
     long beganNanos = history.nanos();
     askedMillis++;
     Reply changed = send("PATCH", "{\"retentionMillis\":" + askedMillis + "}");
@@ -52,5 +52,5 @@ final class SettingsOperator extends ChaosClient {
   }
 
   @Override
-  void finish() {}
+  protected void finish() {}
 }

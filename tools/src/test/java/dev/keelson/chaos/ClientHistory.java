@@ -1,13 +1,15 @@
 package dev.keelson.chaos;
 
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** All that clients sent and were told. Times are from the start of the run, on one clock. */
-final class ClientHistory {
+public final class ClientHistory {
   static final long NO_OFFSET = -1;
 
   enum Answer {
@@ -57,22 +59,27 @@ final class ClientHistory {
   /** For each thing that some client keeps doing, when it began its latest success. */
   final Map<String, Long> progressNanos = new ConcurrentHashMap<>();
 
+  /** The recoveries and restores so far. */
+  public final List<Loss> losses = new CopyOnWriteArrayList<>();
+
   private final long startNanos = System.nanoTime();
   private final AtomicLong messages = new AtomicLong();
 
-  long nanos() {
+  public long nanos() {
     return System.nanoTime() - startNanos;
   }
 
-  long newMessage() {
+  public long newMessage() {
     return messages.incrementAndGet();
   }
 
-  void progressed(String activity, long beganNanos) {
+  /** Notes a success of something that a client keeps doing. Announce it first with time 0. */
+  public void progressed(String activity, long beganNanos) {
     progressNanos.merge(activity, beganNanos, Math::max);
   }
 
-  void breach(Promise promise, String evidence) {
+  /** Fails the run, and ends its faults. */
+  public void breach(Promise promise, String evidence) {
     breaches.add(new Promise.Breach(promise, "at %.3f s, %s".formatted(nanos() / 1e9, evidence)));
   }
 }

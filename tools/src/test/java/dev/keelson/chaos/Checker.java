@@ -32,7 +32,7 @@ final class Checker {
 
   /** {@code logs} has each stream's messages, from offset 0. */
   static List<Breach> check(ClientHistory history, List<List<Long>> logs) {
-    var breaches = new ArrayList<>(history.breaches);
+    var breaches = new ArrayList<Breach>();
     for (int stream = 0; stream < logs.size(); stream++) {
       breaches.addAll(new Checker(history, stream, logs.get(stream)).check());
     }

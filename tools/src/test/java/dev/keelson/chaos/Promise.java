@@ -1,7 +1,7 @@
 package dev.keelson.chaos;
 
 /** The promises that a chaos run checks. */
-enum Promise {
+public enum Promise {
   /** An acknowledged message is in its stream, at the offset that was given. */
   SAVED_STAYS,
   /** A stream holds only what was sent to it, byte for byte. */

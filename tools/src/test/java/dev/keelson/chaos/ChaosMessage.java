@@ -6,13 +6,13 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A message is known by a number, from which every byte of it follows. */
-final class ChaosMessage {
+public final class ChaosMessage {
   /** The id that stands for bytes which no client sent. */
-  static final long GARBLED = -1;
+  public static final long GARBLED = -1;
 
   private ChaosMessage() {}
 
-  static byte[] bytes(long id) {
+  public static byte[] bytes(long id) {
     var random = new SplittableRandom(id);
     byte[] bytes = new byte[Long.BYTES + random.nextInt(random.nextInt(200) == 0 ? 40_000 : 300)];
     random.nextBytes(bytes);
@@ -20,7 +20,7 @@ final class ChaosMessage {
     return bytes;
   }
 
-  static long idOf(byte @Nullable [] bytes) {
+  public static long idOf(byte @Nullable [] bytes) {
     if (bytes == null || bytes.length < Long.BYTES) {
       return GARBLED;
     }

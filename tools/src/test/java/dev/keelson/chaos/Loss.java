@@ -1,0 +1,32 @@
+package dev.keelson.chaos;
+
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * What a recovery or a restore may have lost. Times are those of {@link ClientHistory#nanos}.
+ *
+ * @param fromNanos what was answered before this is kept
+ * @param untilNanos what was first sent after this is kept
+ * @param safeBelow for each partition that the operator was told of, Keelson's own too, the offset
+ *     below which all is kept. Its offsets then jump. After a recovery, the others have lost nothing.
+ */
+public record Loss(
+    Kind kind, long fromNanos, long untilNanos, Map<TopicPartition, Long> safeBelow) {
+  /** Which guide the operator followed. */
+  public enum Kind {
+    RECOVERY,
+    RESTORE
+  }
+
+  /** Whether something that was first sent and last answered at these times may be undone. */
+  public boolean covers(long sentNanos, long answeredNanos) {
+    return answeredNanos >= fromNanos && sentNanos <= untilNanos;
+  }
+
+  /** Whether any partition of a stream, such as {@code __mqtt}, may have lost its end. */
+  public boolean touches(String stream) {
+    return kind == Kind.RESTORE
+        || safeBelow.keySet().stream().anyMatch(partition -> partition.topic().equals(stream));
+  }
+}

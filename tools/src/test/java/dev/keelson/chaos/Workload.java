@@ -1,0 +1,34 @@
+package dev.keelson.chaos;
+
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Clients of one kind, the record of what they sent and were told, and the check of that record.
+ * Each is named in {@link Workloads}. Its methods are called from one thread, in their order here.
+ *
+ * <p>After each fault the run waits until every activity that was ever given to {@link
+ * ClientHistory#progressed} has begun and succeeded again.
+ */
+public interface Workload {
+  /** Makes its streams and groups on the healthy cluster, and sets its clients to work. */
+  void start();
+
+  /**
+   * Tells that a recovery or a restore has just been done. The clients have run all through it, and
+   * the nodes have their old addresses. The loss is also in {@link ClientHistory#losses}.
+   */
+  default void lost(Loss loss) {}
+
+  /** Tells the clients to begin nothing new, and returns at once. Faults may still be there. */
+  void stop();
+
+  /** With every fault mended, settles what is unanswered, reads what is stored, and hangs up. */
+  void drain() throws InterruptedException;
+
+  /** Checks the record. It is called even if {@link #drain} failed, and the nodes are gone. */
+  Verdict check();
+
+  /** By name, checks of the record with one wrong planted in it. Each must find a breach. */
+  Map<String, Supplier<Verdict>> plants();
+}

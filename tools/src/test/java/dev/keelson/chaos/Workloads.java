@@ -1,0 +1,20 @@
+package dev.keelson.chaos;
+
+import java.util.function.BiFunction;
+
+/** Every workload, by the name that {@code --workloads} takes. */
+enum Workloads {
+  MESSAGES(MessagesWorkload::new),
+  ;
+
+  @SuppressWarnings("ImmutableEnumChecker") // A constructor has no state.
+  private final BiFunction<ChaosCluster, ClientHistory, Workload> constructor;
+
+  Workloads(BiFunction<ChaosCluster, ClientHistory, Workload> constructor) {
+    this.constructor = constructor;
+  }
+
+  Workload on(ChaosCluster cluster, ClientHistory history) {
+    return constructor.apply(cluster, history);
+  }
+}
