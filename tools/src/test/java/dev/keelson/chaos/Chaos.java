@@ -1,6 +1,5 @@
 package dev.keelson.chaos;
 
-
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -57,7 +56,9 @@ final class Chaos implements Callable<Integer> {
   @Option(names = "--first-port", description = "Take five ports a node from here, not free ones.")
   int firstPort;
 
-  @Option(names = "--plant", description = "Then plant wrongs in the record, and expect each found.")
+  @Option(
+      names = "--plant",
+      description = "Then plant wrongs in the record, and expect each found.")
   boolean plants;
 
   private final ClientHistory history = new ClientHistory();
@@ -76,7 +77,8 @@ final class Chaos implements Callable<Integer> {
   /** Returns a few examples for each promise that was broken, and then keeps the nodes' folders. */
   List<String> run() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory(Files.createDirectories(parent), seed + "-");
-    System.out.printf("Seed %d, %d nodes, for %s minutes, in %s%n", seed, nodes, minutes, directory);
+    System.out.printf(
+        "Seed %d, %d nodes, for %s minutes, in %s%n", seed, nodes, minutes, directory);
     var whole = new Verdict();
     try (var cluster = new ChaosCluster(history, plan(directory))) {
       chosen.forEach(name -> workloads.put(name, name.on(cluster, history)));

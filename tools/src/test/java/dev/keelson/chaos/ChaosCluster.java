@@ -30,8 +30,7 @@ public final class ChaosCluster implements AutoCloseable {
   static final int SEEDS = 3;
 
   /**
-   * With under five cores, clients send less, and nodes run without the JVM's optimizing
-   * compiler.
+   * With under five cores, clients send less, and nodes run without the JVM's optimizing compiler.
    */
   static final boolean IS_CRAMPED = Runtime.getRuntime().availableProcessors() < 5;
 
@@ -194,7 +193,12 @@ public final class ChaosCluster implements AutoCloseable {
           () -> {
             JsonNode streams = call(node, "GET", "/v1/streams", "").body();
             List<String> names = streams.findValuesAsText("name");
-            boolean right = names.containsAll(this.streams) && names.stream().filter(name -> name.startsWith("probe-")).toList().equals(List.of("probe-" + probes));
+            boolean right =
+                names.containsAll(this.streams)
+                    && names.stream()
+                        .filter(name -> name.startsWith("probe-"))
+                        .toList()
+                        .equals(List.of("probe-" + probes));
             return right ? null : "node " + node.id() + " lists the streams " + names;
           });
     }

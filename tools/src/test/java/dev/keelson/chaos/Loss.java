@@ -9,7 +9,8 @@ import org.apache.kafka.common.TopicPartition;
  * @param fromNanos what was answered before this is kept
  * @param untilNanos what was first sent after this is kept
  * @param safeBelow for each partition that the operator was told of, Keelson's own too, the offset
- *     below which all is kept. Its offsets then jump. After a recovery, the others have lost nothing.
+ *     below which all is kept. Its offsets then jump. After a recovery, the others have lost
+ *     nothing.
  */
 public record Loss(
     Kind kind, long fromNanos, long untilNanos, Map<TopicPartition, Long> safeBelow) {
