@@ -10,12 +10,12 @@ The options that lost were only reasoned about, and none was built.
 | settings | in the metadata, as one value for each group | At the coordinator, every partition's leader would need a cache and a way to drop it. |
 | members | on the groups' coordinators, in the records that consumer groups use | |
 | assignments | nowhere. Each heartbeat is answered from the members and the metadata. | A saved target needs epochs, and an answer that is lost at a hand-off strands its member, as in [the consumer protocol](groups-consumer-protocol.md). |
-| which streams a group has queues in | at the coordinator, as one offset for each stream | In the metadata, any worker could fill its room. As an offset it already follows renamings, deletions and each user's share of the room. |
+| which streams a group has queues in | at the coordinator, as an offset for each partition | In the metadata, any worker could fill its room. As an offset it already follows renamings, deletions and each user's share of the room. |
 | a session | on its connection | Kafka's table by member lets an old connection's end close the new session. Java, librdkafka and franz-go send both requests on one connection. |
 | a token | nowhere: it is the partition, the offset and a random number for the take | A table of tokens would tie a worker to one node. |
 
 **A take never makes a queue.** It is told that there is none, and its door then has the coordinator note the stream, and opens all the partitions. So the name and the room are checked once, with no cache to go stale after a deletion.
-The note holds the stream's number of partitions, so one that is added later is read from its start.
+The note holds [each partition's start](bugs/qu2-late-opening-goes-by-timestamps.md). One that is added later has none, and is read from its first message.
 
 **Each partition has two readers.** The first idea was to give every member every partition, which needs no assignment at all. But Java's client asks all its leaders at once, and buffers what comes. On 120 nodes a worker would lock 120 batches while it worked on one.
 One reader, as in Kafka, lets a hung worker hold up its partition, which is what queues are for avoiding.

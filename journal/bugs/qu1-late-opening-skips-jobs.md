@@ -18,7 +18,7 @@ The author of the queues' doors named all three bugs here from reading. A tester
 | the log's `Ages` | They are as coarse as its segments. |
 | no partition opens until all can | The others would skip more meanwhile. |
 
-**Left.** Timestamps alone decide if the same leader has led all along, and for what a leader in between has stored.
+**Left.** Timestamps alone decide if the same leader has led all along, and for what a leader in between has stored. [QU2](qu2-late-opening-goes-by-timestamps.md) replaced this rule.
 
 ## Two more, in the same code
 

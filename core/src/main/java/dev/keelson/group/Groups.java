@@ -37,6 +37,7 @@ import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DeleteShareGroupStateRequestData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.InitializeShareGroupStateRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -422,6 +423,7 @@ public final class Groups {
               InitializeShareGroupStateRequestData _,
               DescribeShareGroupOffsetsRequestData _,
               AlterShareGroupOffsetsRequestData _,
+              DeleteShareGroupStateRequestData _,
               DeleteShareGroupOffsetsRequestData _ ->
               true;
           case ConsumerGroupHeartbeatRequestData beat -> beat.subscribedTopicNames() != null;

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsResponseData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -26,6 +27,8 @@ import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.DeleteShareGroupOffsetsResponseData;
+import org.apache.kafka.common.message.DeleteShareGroupStateRequestData;
+import org.apache.kafka.common.message.DeleteShareGroupStateResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
@@ -54,13 +57,15 @@ import org.jspecify.annotations.Nullable;
  * The part of a {@link GroupCoordinator} that has the share groups: their members, and the streams
  * in which each has queues. The queues themselves are in those streams' partitions.
  *
- * <p>A stream is noted as an offset of its first partition, and so follows it through renamings and
- * goes with it. The offset is the number of partitions that the stream had then, and its metadata
- * says where the group began.
+ * <p>A stream is noted as an offset for each of its partitions, and so follows it through renamings
+ * and goes with it. The offset is where that partition's queue is to begin, or {@link #UNDECIDED}.
+ * A partition that has none was added later, and begins at its first message.
  */
 final class ShareCoordinator {
   /** Refuses to delete a group that has queues. See {@link Groups#removeQueuesWith}. */
   static final Errors HAS_QUEUES = Errors.INCONSISTENT_GROUP_PROTOCOL;
+
+  private static final long UNDECIDED = -1;
 
   private final Loop loop;
   private final Cluster cluster;
@@ -98,6 +103,7 @@ final class ShareCoordinator {
       case InitializeShareGroupStateRequestData open -> open.groupId();
       case AlterShareGroupOffsetsRequestData alter -> alter.groupId();
       case DeleteShareGroupOffsetsRequestData delete -> delete.groupId();
+      case DeleteShareGroupStateRequestData delete -> delete.groupId();
       case DescribeShareGroupOffsetsRequestData asked ->
           asked.groups().isEmpty() ? "" : asked.groups().getFirst().groupId();
       default -> null;
@@ -122,15 +128,19 @@ final class ShareCoordinator {
     switch (envelope.request()) {
       case ShareGroupHeartbeatRequestData beat -> group.heartbeat(envelope.caller(), beat, reply);
       case InitializeShareGroupStateRequestData open -> open(open, reply);
-      case AlterShareGroupOffsetsRequestData _, DeleteShareGroupOffsetsRequestData _
+      case AlterShareGroupOffsetsRequestData _,
+          DeleteShareGroupOffsetsRequestData _,
+          DeleteShareGroupStateRequestData _
           when !group.members().isEmpty() ->
           reply.refuse(Errors.NON_EMPTY_GROUP);
-      case AlterShareGroupOffsetsRequestData _, DeleteShareGroupOffsetsRequestData _
+      case AlterShareGroupOffsetsRequestData _,
+          DeleteShareGroupOffsetsRequestData _,
+          DeleteShareGroupStateRequestData _
           when isInDoubt(envelope, id) ->
           reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
       case AlterShareGroupOffsetsRequestData alter -> {
         if (alter.topics().stream()
-            .allMatch(each -> note(id, cluster.metadata().topic(each.topicName()), "") != null)) {
+            .allMatch(each -> note(id, cluster.metadata().topic(each.topicName())))) {
           group.noteChange();
           reply.answer(new AlterShareGroupOffsetsResponseData());
         } else {
@@ -139,11 +149,15 @@ final class ShareCoordinator {
       }
       case ApiMessage _ when !has(id) -> reply.refuse(Errors.GROUP_ID_NOT_FOUND);
       case DeleteShareGroupOffsetsRequestData delete -> {
-        delete.topics().stream()
-            .map(each -> keyOf(id, each.topicName()))
-            .filter(key -> table.offset(key) != null)
-            .forEach(key -> state.put(key, null));
+        delete.topics().forEach(each -> forget(id, each.topicName()));
         reply.answer(new DeleteShareGroupOffsetsResponseData());
+      }
+      case DeleteShareGroupStateRequestData delete -> {
+        delete.topics().stream()
+            .map(each -> topicWith(each.topicId()))
+            .filter(topic -> topic != null && noteOf(id, topic, 0) != null)
+            .forEach(topic -> forgetStarts(id, topic));
+        reply.answer(new DeleteShareGroupStateResponseData());
       }
       case ShareGroupDescribeRequestData _ ->
           reply.answer(new ShareGroupDescribeResponseData().setGroups(List.of(group.describe())));
@@ -230,69 +244,98 @@ final class ShareCoordinator {
   }
 
   /**
-   * Notes one stream. The answer has the first partition that it lacked when first noted. Its only
-   * text has the start that was first asked for, a space, and that request's age in milliseconds.
+   * Notes one stream, and takes the given starts for those of its partitions that are undecided.
+   * The answer has each partition's start as its only text, which is negative if still undecided.
    */
   private void open(InitializeShareGroupStateRequestData open, GroupReply<ApiMessage> reply) {
-    Topic topic =
-        open.topics().isEmpty() || open.topics().getFirst().partitions().isEmpty()
-            ? null
-            : cluster.metadata().topic(TopicIds.inMetadata(open.topics().getFirst().topicId()));
-    Offset noted =
-        topic == null
-            ? null
-            : note(
-                open.groupId(),
-                topic,
-                Long.toString(open.topics().getFirst().partitions().getFirst().startOffset()));
-    if (noted == null) {
+    String id = open.groupId();
+    Topic topic = open.topics().isEmpty() ? null : topicWith(open.topics().getFirst().topicId());
+    if (topic == null || !note(id, topic)) {
       reply.refuse(topic == null ? Errors.UNKNOWN_TOPIC_ID : Errors.GROUP_MAX_SIZE_REACHED);
       return;
     }
-    var firstAdded =
-        new InitializeShareGroupStateResponseData.PartitionResult()
-            .setErrorMessage(noted.metadata() + " " + (state.nowMillis() - noted.commitMillis()));
-    var result =
-        new InitializeShareGroupStateResponseData.InitializeStateResult()
-            .setPartitions(List.of(firstAdded.setPartition((int) noted.offset())));
+    for (var given : open.topics().getFirst().partitions()) {
+      if (startIn(id, topic, given.partition()) == UNDECIDED) {
+        putStart(id, topic, given.partition(), Math.max(0, given.startOffset()));
+      }
+    }
+    var result = new InitializeShareGroupStateResponseData.InitializeStateResult();
+    for (int number = 0; number < topic.partitions(); number++) {
+      var start = new InitializeShareGroupStateResponseData.PartitionResult().setPartition(number);
+      result.partitions().add(start.setErrorMessage(Long.toString(startIn(id, topic, number))));
+    }
     reply.answer(new InitializeShareGroupStateResponseData().setResults(List.of(result)));
   }
 
-  /** Null if the stream has gone, or there is no room. A reset gives an empty {@code start}. */
-  private @Nullable Offset note(String id, @Nullable Topic topic, String start) {
-    if (topic == null) {
-      return null;
-    }
-    GroupRecordKey key = keyOf(id, topic.name());
-    Offset before = table.offset(key);
-    long partitions = topic.partitions();
-    if (before != null && before.partitionId() == topic.partitionId(0)) {
-      if (start.isEmpty() || !before.metadata().isEmpty()) {
-        return before;
-      }
-      partitions = before.offset();
-    }
-    long nowMillis = state.nowMillis();
-    var note =
-        new Offset(topic.partitionId(0), partitions, -1, start, nowMillis, 0, Long.MAX_VALUE);
-    if (!table.hasRoom(id, table.growthBytes(key, note))) {
-      return null;
-    }
-    if (!has(id)) {
-      state.put(GroupRecordKey.summary(id), Summary.ofSharers(Phase.EMPTY, 0, nowMillis));
-    }
-    MergedOffsets.spareNamesakes(key, note.partitionId(), state, cluster.metadata());
-    state.put(key, note);
-    return note;
+  private @Nullable Topic topicWith(Uuid id) {
+    return cluster.metadata().topic(TopicIds.inMetadata(id));
   }
 
-  private static GroupRecordKey keyOf(String id, String stream) {
-    return GroupRecordKey.offset(id, stream, 0);
+  private @Nullable Offset noteOf(String id, Topic topic, int number) {
+    Offset note = table.offset(GroupRecordKey.offset(id, topic.name(), number));
+    return note != null && note.partitionId() == topic.partitionId(number) ? note : null;
+  }
+
+  private long startIn(String id, Topic topic, int number) {
+    Offset note = noteOf(id, topic, number);
+    return note == null ? 0 : note.offset();
+  }
+
+  /** False if the stream has gone, or there is no room. */
+  private boolean note(String id, @Nullable Topic topic) {
+    if (topic == null || noteOf(id, topic, 0) != null) {
+      return topic != null;
+    }
+    long growthBytes = 0;
+    for (int number = 0; number < topic.partitions(); number++) {
+      GroupRecordKey key = GroupRecordKey.offset(id, topic.name(), number);
+      growthBytes += table.growthBytes(key, startAt(topic, number, UNDECIDED));
+    }
+    if (!table.hasRoom(id, growthBytes)) {
+      return false;
+    } else if (!has(id)) {
+      state.put(GroupRecordKey.summary(id), Summary.ofSharers(Phase.EMPTY, 0, state.nowMillis()));
+    }
+    forgetStarts(id, topic);
+    return true;
+  }
+
+  /**
+   * A successor may find any prefix of these changes. The first partition goes last, since its note
+   * says that the others are there.
+   */
+  private void forgetStarts(String id, @Nullable Topic topic) {
+    if (topic != null) {
+      for (int number = topic.partitions() - 1; number >= 0; number--) {
+        putStart(id, topic, number, UNDECIDED);
+      }
+    }
+  }
+
+  private void putStart(String id, Topic topic, int number, long offset) {
+    GroupRecordKey key = GroupRecordKey.offset(id, topic.name(), number);
+    MergedOffsets.spareNamesakes(key, topic.partitionId(number), state, cluster.metadata());
+    state.put(key, startAt(topic, number, offset));
+  }
+
+  private Offset startAt(Topic topic, int number, long offset) {
+    return new Offset(
+        topic.partitionId(number), offset, -1, "", state.nowMillis(), 0, Long.MAX_VALUE);
+  }
+
+  private void forget(String id, String stream) {
+    table
+        .offsetsAfter(GroupRecordKey.offset(id, stream, -1))
+        .map(Map.Entry::getKey)
+        .takeWhile(key -> key.name().equals(stream))
+        .toList()
+        .forEach(key -> state.put(key, null));
   }
 
   private Stream<Topic> streamsOf(String id) {
     return table
         .offsetsAfter(GroupRecordKey.beforeOffsets(id))
+        .filter(note -> note.getKey().partition() == 0)
         .map(note -> cluster.metadata().topicOf(note.getValue().partitionId()))
         .filter(Objects::nonNull);
   }

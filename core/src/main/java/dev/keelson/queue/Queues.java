@@ -2,6 +2,7 @@ package dev.keelson.queue;
 
 import dev.keelson.partition.window.Holder;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,14 +49,15 @@ public interface Queues {
   void release(String group, long partitionId, Holder holder, Consumer<QueueOutcome> done);
 
   /**
-   * Gives the group a start in the partition. It does nothing if the group has one.
+   * Finds the offset at which a new queue would begin now. It is empty if no leader has answered
+   * for much longer than an election takes.
    *
    * @param fromMillis {@link #EARLIEST}, {@link #LATEST}, or a timestamp
-   * @param ageNanos how long ago the group began. Whatever the timestamps say, it gets all that was
-   *     stored by a leader which has taken over since.
    */
-  void open(
-      String group, long partitionId, long fromMillis, long ageNanos, Consumer<QueueOutcome> done);
+  void findStart(long partitionId, long fromMillis, Consumer<OptionalLong> done);
+
+  /** As {@link #moveStart}, but it does nothing if the group has a queue in the partition. */
+  void open(String group, long partitionId, long offset, Consumer<QueueOutcome> done);
 
   /**
    * Makes every message from {@code offset} on a new job, and forgets all locks and counts. An

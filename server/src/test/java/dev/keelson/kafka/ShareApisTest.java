@@ -26,6 +26,7 @@ import dev.keelson.schema.Feature;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.ShareFetchRequestData;
 import org.apache.kafka.common.message.ShareFetchResponseData;
@@ -342,7 +344,7 @@ class ShareApisTest implements KafkaAuthorizer {
   }
 
   @Test
-  void aPartitionWithNoLeaderWhenItsGroupBeginsSkipsOnlyWhatItHeldThen() {
+  void aPartitionThatStaysDownWhileItsGroupBeginsIsReadFromItsStart() {
     cluster = serve(Simulation.ofNodes(3).withStream("jobs", 1));
     grow(3);
     SimNode door = cluster.leaderOf("jobs");
@@ -361,7 +363,89 @@ class ShareApisTest implements KafkaAuthorizer {
     absent.start();
     publishTo(1, 1);
     assertThat(jobsIn(new Client(absent).fetched(fetch("m", 0, id(), 1).setMaxWaitMs(5_000))))
-        .containsExactly("2#1");
+        .containsExactly("0#1", "1#1", "2#1");
+  }
+
+  @Test
+  void aGroupThatBeginsDuringAnElectionGetsNoOldJobs() {
+    grow(3);
+    SimNode door = cluster.leaderOf("jobs");
+    SimNode absent = cluster.leaderOf(partitionId(1));
+    assertThat(absent).isNotEqualTo(door);
+    publishTo(1, 2);
+    Client client = new Client(door);
+    absent.crash();
+    assertThat(client.take()).isEmpty();
+    publishDated(1, 1_000);
+
+    Client other = new Client(cluster.leaderOf(partitionId(1)));
+    assertThat(jobsIn(other.fetched(fetch("m", 0, id(), 1)))).containsExactly("2#1");
+  }
+
+  @Test
+  void aPartitionThatOpensLateBeginsWhereItEndedThenWhateverItsTimestamps() {
+    cluster = serve(Simulation.ofNodes(1).withStream("jobs", 1));
+    grow(2);
+    publish(2);
+    Client client = new Client(cluster.node(1));
+    for (int i = 0; i < 100; i++) {
+      assertThat(client.errorOf(ShareRequests.reset("jobs", 0).setGroupId("crowd" + i)))
+          .isEqualTo(Errors.NONE);
+    }
+    client.fetched(fetch("m", client.epoch++, id(), 1)); // Partition 0 has no room for the queue.
+    cluster.runFor(seconds(60));
+    publishDated(0, 1_000);
+    assertThat(client.errorOf(new DeleteGroupsRequestData().setGroupsNames(List.of("crowd0"))))
+        .isEqualTo(Errors.NONE);
+
+    assertThat(new Client(cluster.node(1)).take()).containsExactly("2#1");
+  }
+
+  @Test
+  void aPartitionThatWasDownWhenItsGroupBeganSkipsNothingThoughLeadersChange() {
+    cluster = serve(Simulation.ofNodes(3).withStream("jobs", 1));
+    grow(3);
+    SimNode door = cluster.leaderOf("jobs");
+    SimNode absent = cluster.leaderOf(partitionId(1));
+    absent.crash();
+    cluster.runFor(seconds(3));
+    worker(door);
+    cluster.runFor(seconds(60));
+    absent.start();
+    cluster.runFor(seconds(5));
+    publishDated(1, 1_000);
+    absent.crash();
+    absent.start();
+    cluster.runFor(seconds(5));
+
+    assertThat(jobsIn(new Client(absent).fetched(fetch("m", 0, id(), 1).setMaxWaitMs(5_000))))
+        .containsExactly("0#1");
+  }
+
+  /** Neither the group nor a new one at its place would get them. */
+  @Test
+  void aDeletionThatFailsHalfWayBringsNoAcceptedJobBack() {
+    cluster = serve(Simulation.ofNodes(3).withStream("jobs", 1));
+    grow(2);
+    SimNode door = cluster.leaderOf("jobs");
+    SimNode stuck = cluster.leaderOf(partitionId(1));
+    Client client = worker(door);
+    cluster.runFor(seconds(5));
+    publish(2);
+    assertThat(client.take()).hasSize(2);
+    assertThat(client.finish(0, 1, ACCEPT)).isEqualTo(Errors.NONE);
+    cluster.runFor(seconds(5));
+    stuck.disk().freeze();
+
+    assertThat(
+            new Client(door).errorOf(new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP))))
+        .isEqualTo(Errors.REQUEST_TIMED_OUT);
+    stuck.disk().thaw();
+    cluster.runFor(seconds(5));
+
+    assertThat(client.take()).isEmpty();
+    publish(1);
+    assertThat(client.take()).containsExactly("2#1");
   }
 
   @Test
@@ -437,6 +521,13 @@ class ShareApisTest implements KafkaAuthorizer {
       producer.send("job");
       cluster.await("a message", () -> producer.unsaved() == 0);
     }
+  }
+
+  private void publishDated(int partition, long timeMillis) {
+    var publish = new Publish(cluster, partitionId(partition), null, 1);
+    publish.timeMillis = timeMillis;
+    publish.send(cluster.leaderOf(partitionId(partition)), List.of(new byte[3]));
+    cluster.await("a message", publish::isSaved);
   }
 
   /** One whose session is open, and whose group's queue begins here. */

@@ -48,11 +48,6 @@ record LeadersQueueLog(
   }
 
   @Override
-  public long firstOffsetIfYoungerThan(long ageNanos) {
-    return leadership.firstOffsetIfYoungerThan(ageNanos);
-  }
-
-  @Override
   public long messagesBetween(long fromOffset, long toOffset) {
     return OffsetJump.messagesBetween(ReplicaJumps.of(replica), fromOffset, toOffset);
   }

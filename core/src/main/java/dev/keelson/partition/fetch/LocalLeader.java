@@ -48,8 +48,6 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
   private final Replica replica;
   private final Cleanup cleanup;
   private final int epoch;
-  private final long beganNanos;
-  private final long firstOffset;
   private final ArrayDeque<PendingReadIndex> pendingReadIndexes = new ArrayDeque<>(0);
   private final ReplicaReader reader;
   private long confirmedRound;
@@ -81,12 +79,6 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
         new ReplicaReader(
             loop, replica, coldReads, endings, this, rounds::takeTicket, appender.traffic());
     this.epoch = reader.epoch();
-    this.beganNanos = loop.nanos();
-    this.firstOffset = reader.endOffset();
-  }
-
-  long firstOffsetIfYoungerThan(long ageNanos) {
-    return loop.nanos() - beganNanos <= ageNanos ? firstOffset : Long.MAX_VALUE;
   }
 
   public void onCommit() {

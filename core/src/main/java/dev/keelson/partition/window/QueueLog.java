@@ -29,13 +29,6 @@ public interface QueueLog {
    */
   boolean hasCarriedOut(long request);
 
-  /**
-   * Where this leadership began, if that was at most so long ago. Otherwise the greatest long. So a
-   * partition that had no leader then has stored nothing since below the answer, unless it has had
-   * another leader in between.
-   */
-  long firstOffsetIfYoungerThan(long ageNanos);
-
   /** The most messages that there can be from one offset to below the other. */
   long messagesBetween(long fromOffset, long toOffset);
 

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +31,8 @@ import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestTopic;
 import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData.DeleteShareGroupOffsetsRequestTopic;
+import org.apache.kafka.common.message.DeleteShareGroupStateRequestData;
+import org.apache.kafka.common.message.DeleteShareGroupStateRequestData.DeleteStateData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData;
@@ -57,9 +60,6 @@ public final class QueueDirectory {
 
   /** One partition's queue. {@code counts} is null if there is none, or no leader has answered. */
   public record Found(long partitionId, boolean isAnswered, @Nullable QueueCounts counts) {}
-
-  /** Several nodes open a new group's queues at once. */
-  private static final long BEGINNING_NANOS = Nanos.millis(250);
 
   private static final int MAX_LISTED = 4_096;
   private static final long NOTE_RETRY_NANOS = Nanos.seconds(10);
@@ -152,7 +152,7 @@ public final class QueueDirectory {
    * while the stream is hidden. So a node notes each stream from which it hands out jobs, once, and
    * again when one may have been restored. No take waits for that. Any loop may call.
    */
-  void keepListed(Ask ask, long partitionId, long startIfUnset) {
+  void keepListed(Ask ask, long partitionId) {
     Topic stream = cluster.metadata().topicOf(partitionId);
     if (stream == null) {
       return;
@@ -166,82 +166,101 @@ public final class QueueDirectory {
               note(
                   ask,
                   stream,
-                  startOf(ask, startIfUnset),
+                  List.of(),
                   _ -> {},
                   _ -> loop.schedule(NOTE_RETRY_NANOS, () -> listed.remove(key))));
     }
   }
 
+  /**
+   * A partition may be opened long after its group began, as when it had no leader or no room. So
+   * the coordinator has the starts of all partitions before any is opened.
+   */
   private void noteAndOpen(Ask ask, Topic stream, long startIfUnset, Consumer<Errors> done) {
-    long start = startOf(ask, startIfUnset);
+    Consumer<List<Long>> openAll =
+        starts -> {
+          if (starts.stream().anyMatch(start -> start < 0)) {
+            done.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+          } else {
+            changeEach(
+                stream.partitionIds(),
+                (id, opened) -> queues.open(ask.group, id, starts.get(stream.numberOf(id)), opened),
+                done);
+          }
+        };
     note(
         ask,
         stream,
-        start,
-        noted ->
-            openAsNoted(
-                ask.group,
+        List.of(),
+        noted -> {
+          if (noted.stream().allMatch(start -> start >= 0)) {
+            openAll.accept(noted);
+          } else {
+            findStarts(
                 stream,
-                noted.results().getFirst().partitions().getFirst(),
-                start == Queues.LATEST,
-                done),
+                startOf(ask, startIfUnset),
+                found -> note(ask, stream, found, openAll, done),
+                done);
+          }
+        },
         done);
   }
 
+  /** See {@link Queues#findStart}. */
   private long startOf(Ask ask, long startIfUnset) {
     boolean isSet =
         QueueSettings.givenFor(cluster.metadata(), ask.group)
             .containsKey(QueueSetting.SHARE_AUTO_OFFSET_RESET.key());
-    return isSet ? QueueSettings.of(cluster.metadata(), ask.group).startMillis() : startIfUnset;
-  }
-
-  private void note(
-      Ask ask,
-      Topic stream,
-      long start,
-      Consumer<InitializeShareGroupStateResponseData> done,
-      Consumer<Errors> refused) {
-    long fromMillis =
-        start == Queues.EARLIEST ? start : Math.max(0, loop.wallMillis() - Math.max(0, start));
-    var noting =
-        new InitializeStateData()
-            .setTopicId(TopicIds.idOf(stream))
-            .setPartitions(
-                List.of(
-                    new InitializeShareGroupStateRequestData.PartitionData()
-                        .setStartOffset(fromMillis)));
-    var request =
-        new InitializeShareGroupStateRequestData().setGroupId(ask.group).setTopics(List.of(noting));
-    groups.prepare(() -> call(ask, request, 0, done, refused));
+    long start =
+        isSet ? QueueSettings.of(cluster.metadata(), ask.group).startMillis() : startIfUnset;
+    return start < 0 ? start : Math.max(0, loop.wallMillis() - start);
   }
 
   /**
-   * A partition may be opened long after its group began, as when it had no leader. So each goes by
-   * the start that was first noted, and its end counts as that only for a moment.
+   * Nobody can say later where a partition that does not answer has ended now. It begins at its
+   * first message, since any other guess could skip a job.
    */
-  private void openAsNoted(
-      String group,
-      Topic stream,
-      InitializeShareGroupStateResponseData.PartitionResult note,
-      boolean wantsLatest,
-      Consumer<Errors> done) {
-    String text = note.errorMessage();
-    int space = text.indexOf(' ');
-    long notedMillis = Long.parseLong(text.substring(0, space));
-    long ageNanos = Nanos.millis(Long.parseLong(text.substring(space + 1)));
-    long beganNanos = loop.nanos() - ageNanos;
-    long fromMillis =
-        wantsLatest && notedMillis >= 0 && ageNanos < BEGINNING_NANOS ? Queues.LATEST : notedMillis;
-    changeEach(
+  private void findStarts(
+      Topic stream, long fromMillis, Consumer<List<Long>> done, Consumer<Errors> refused) {
+    Fanout.<Long, OptionalLong>each(
         stream.partitionIds(),
-        (id, opened) ->
-            queues.open(
-                group,
-                id,
-                stream.numberOf(id) < note.partition() ? fromMillis : Queues.EARLIEST,
-                loop.nanos() - beganNanos,
-                opened),
-        done);
+        (id, found) -> queues.findStart(id, fromMillis, found),
+        all -> {
+          if (all.stream().allMatch(OptionalLong::isEmpty)) {
+            refused.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+          } else {
+            done.accept(all.stream().map(start -> start.orElse(0)).toList());
+          }
+        });
+  }
+
+  /**
+   * Offers the coordinator these starts, by partition number. {@code done} gets those that hold.
+   * One that is undecided is negative.
+   */
+  private void note(
+      Ask ask,
+      Topic stream,
+      List<Long> starts,
+      Consumer<List<Long>> done,
+      Consumer<Errors> refused) {
+    var noting = new InitializeStateData().setTopicId(TopicIds.idOf(stream));
+    for (int number = 0; number < starts.size(); number++) {
+      var start = new InitializeShareGroupStateRequestData.PartitionData().setPartition(number);
+      noting.partitions().add(start.setStartOffset(starts.get(number)));
+    }
+    var request =
+        new InitializeShareGroupStateRequestData().setGroupId(ask.group).setTopics(List.of(noting));
+    Consumer<InitializeShareGroupStateResponseData> noted =
+        response -> {
+          var all = response.results().getFirst().partitions();
+          if (all.size() < stream.partitions()) {
+            refused.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+          } else {
+            done.accept(all.stream().map(each -> Long.parseLong(each.errorMessage())).toList());
+          }
+        };
+    groups.prepare(() -> call(ask, request, 0, noted, refused));
   }
 
   /** The group's state and members. */
@@ -350,7 +369,12 @@ public final class QueueDirectory {
             done.accept(error);
           }
         };
-    Runnable deleteAll = () -> changeEach(ids, deleteOne, thenForget);
+    // If the deletion fails half way, a queue that it has deleted must not open at its old start.
+    var ending = new DeleteShareGroupStateRequestData().setGroupId(ask.group);
+    streams.forEach(
+        each -> ending.topics().add(new DeleteStateData().setTopicId(TopicIds.idOf(each))));
+    Runnable deleteAll =
+        () -> call(ask, ending, 0, _ -> changeEach(ids, deleteOne, thenForget), done);
     // A request that names no stream only asks whether the coordinator would object.
     var trial = new DeleteShareGroupOffsetsRequestData().setGroupId(ask.group);
     ifAnyGroup(() -> call(ask, trial, 0, _ -> ifIdle(ask, ids, deleteAll, done), done), done);

@@ -109,7 +109,7 @@ public final class WorkerPoll implements Queues.Poll {
     }
     if (hasJobs) {
       var ask = new QueueDirectory.Ask(wanted.group(), caller);
-      taken.jobs().forEach(each -> directory.keepListed(ask, each.partitionId(), startIfUnset));
+      taken.jobs().forEach(each -> directory.keepListed(ask, each.partitionId()));
       done.accept(new Result(taken.jobs(), Map.of()));
     } else if (unopened.isEmpty()) {
       if (loop.nanos() < deadlineNanos && !taken.refusals().isEmpty()) {

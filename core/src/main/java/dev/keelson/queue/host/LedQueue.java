@@ -255,12 +255,11 @@ final class LedQueue {
           rulesFor(window).releaseAll(holder, wereDelivered);
         }
       }
-      case QueueRequest.Open(long offset, boolean replaces, long ageNanos) -> {
+      case QueueRequest.Open(long offset, boolean replaces) -> {
         if (window == null && (shared.room.isFull() || !shared.hasRoomForAnother.getAsBoolean())) {
           return Reason.NO_ROOM;
         } else if (window == null || replaces) {
-          long wanted = Math.min(offset, leadership.queues().firstOffsetIfYoungerThan(ageNanos));
-          long start = Math.clamp(wanted, leadership.startOffset(), leadership.endOffset());
+          long start = Math.clamp(offset, leadership.startOffset(), leadership.endOffset());
           editor.edit(new WindowEdit.Start(start));
         }
       }

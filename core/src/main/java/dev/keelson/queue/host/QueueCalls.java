@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries requests to partitions' leaders. Any loop may call, and is answered later. */
@@ -77,19 +76,10 @@ final class QueueCalls {
   /** Repeats the order until a leader has answered. The log tells a retry from a new order. */
   void change(
       String group, long partitionId, QueueRequest.Order order, Consumer<QueueOutcome> done) {
-    change(group, partitionId, () -> order, done);
-  }
-
-  /** The same, for an order that each attempt makes anew, on the partition's shard. */
-  void change(
-      String group,
-      long partitionId,
-      Supplier<QueueRequest.Order> order,
-      Consumer<QueueOutcome> done) {
     long id = loops.current().random().nextLong();
     call(
         partitionId,
-        isRetry -> new QueueRequest.Change(group, id, isRetry, order.get()),
+        isRetry -> new QueueRequest.Change(group, id, isRetry, order),
         CHANGE_TIMEOUT_NANOS,
         CHANGE_PATIENCE_NANOS,
         reply ->

@@ -6,6 +6,7 @@ import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.window.Holder;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.queue.Acknowledgment;
@@ -16,15 +17,16 @@ import dev.keelson.queue.Queues;
 import dev.keelson.queue.Take;
 import dev.keelson.queue.Taken;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's {@link Queues}. It also serves the other nodes, for the partitions that it leads. */
 public final class QueueHost implements Queues {
   private static final long DESCRIBE_NANOS = Nanos.seconds(3);
+  private static final long FIND_START_NANOS = Nanos.seconds(10);
+  private static final long FIND_AGAIN_NANOS = Nanos.millis(50);
 
   private final Loops loops;
   private final Partitions partitions;
@@ -111,29 +113,54 @@ public final class QueueHost implements Queues {
   }
 
   @Override
-  public void open(
-      String group, long partitionId, long fromMillis, long ageNanos, Consumer<QueueOutcome> done) {
-    long beganNanos = loops.current().nanos() - ageNanos;
-    LongConsumer openAt =
-        offset ->
-            changeAnew(
-                group,
-                partitionId,
-                () -> new QueueRequest.Open(offset, false, loops.current().nanos() - beganNanos),
-                done);
-    if (fromMillis == LATEST || fromMillis == EARLIEST) {
-      openAt.accept(fromMillis == LATEST ? Long.MAX_VALUE : 0);
+  public void findStart(long partitionId, long fromMillis, Consumer<OptionalLong> done) {
+    Consumer<OptionalLong> reply = loops.replyHere(done);
+    if (fromMillis == EARLIEST) {
+      reply.accept(OptionalLong.of(0));
     } else {
-      partitions.findByTime(
-          partitionId,
-          fromMillis,
-          found -> found.ifPresentOrElse(openAt, () -> refuse(Reason.NO_LEADER, done)));
+      findStart(partitionId, fromMillis, FIND_START_NANOS, reply);
     }
+  }
+
+  private void findStart(
+      long partitionId, long fromMillis, long leftNanos, Consumer<OptionalLong> done) {
+    Loop loop = loops.current();
+    long sentNanos = loop.nanos();
+    Consumer<OptionalLong> orAgain =
+        found -> {
+          if (found.isPresent() || leftNanos <= 0) {
+            done.accept(found);
+          } else {
+            long stillLeftNanos = leftNanos - (loop.nanos() - sentNanos) - FIND_AGAIN_NANOS;
+            loop.schedule(
+                FIND_AGAIN_NANOS, () -> findStart(partitionId, fromMillis, stillLeftNanos, done));
+          }
+        };
+    if (fromMillis != LATEST) {
+      partitions.findByTime(partitionId, fromMillis, orAgain);
+      return;
+    }
+    // A read below every offset is refused with the partition's range.
+    partitions.read(
+        partitionId,
+        -1,
+        1,
+        0,
+        result ->
+            orAgain.accept(
+                result instanceof ReadResult.OutOfRange range
+                    ? OptionalLong.of(range.endOffset())
+                    : OptionalLong.empty()));
+  }
+
+  @Override
+  public void open(String group, long partitionId, long offset, Consumer<QueueOutcome> done) {
+    change(group, partitionId, new QueueRequest.Open(offset, false), done);
   }
 
   @Override
   public void moveStart(String group, long partitionId, long offset, Consumer<QueueOutcome> done) {
-    change(group, partitionId, new QueueRequest.Open(offset, true, -1), done);
+    change(group, partitionId, new QueueRequest.Open(offset, true), done);
   }
 
   @Override
@@ -143,14 +170,6 @@ public final class QueueHost implements Queues {
 
   private void change(
       String group, long partitionId, QueueRequest.Order order, Consumer<QueueOutcome> done) {
-    changeAnew(group, partitionId, () -> order, done);
-  }
-
-  private void changeAnew(
-      String group,
-      long partitionId,
-      Supplier<QueueRequest.Order> order,
-      Consumer<QueueOutcome> done) {
     if (group.length() > MAX_GROUP_CHARS) {
       refuse(Reason.NAME_TOO_LONG, done);
     } else {

@@ -38,9 +38,8 @@ sealed interface QueueRequest {
    * Gives the queue a start.
    *
    * @param replaces false if a queue that exists is to stay as it is
-   * @param ageNanos see {@link dev.keelson.queue.Queues#open}. It is negative for an exact offset.
    */
-  record Open(long offset, boolean replaces, long ageNanos) implements Order {}
+  record Open(long offset, boolean replaces) implements Order {}
 
   record Delete() implements Order {}
 
@@ -68,8 +67,7 @@ sealed interface QueueRequest {
                           .constant(each.kind()));
       case ReleaseAll(Holder holder, boolean wereDelivered) ->
           holder.write(out.number(1)).flag(wereDelivered);
-      case Open(long offset, boolean replaces, long ageNanos) ->
-          out.number(2).number(offset).flag(replaces).number(ageNanos);
+      case Open(long offset, boolean replaces) -> out.number(2).number(offset).flag(replaces);
       case Delete() -> out.number(3);
     };
   }
@@ -97,7 +95,7 @@ sealed interface QueueRequest {
                       new Acknowledgment(
                           in.number(), in.number(), in.constant(Acknowledgment.Kind.values()))));
       case 1 -> new ReleaseAll(Holder.read(in), in.flag());
-      case 2 -> new Open(in.number(), in.flag(), in.number());
+      case 2 -> new Open(in.number(), in.flag());
       case 3 -> new Delete();
       default -> throw new TooNewException("order for a queue " + kind);
     };

@@ -84,7 +84,12 @@ final class QueueRig {
 
   QueueOutcome open(String group, long partitionId, long fromMillis) {
     return nodes.change(
-        via, (queues, reply) -> queues.open(group, partitionId, fromMillis, 0, reply));
+        via,
+        (queues, reply) ->
+            queues.findStart(
+                partitionId,
+                fromMillis,
+                start -> queues.open(group, partitionId, start.orElseThrow(), reply)));
   }
 
   QueueOutcome moveStart(long offset) {

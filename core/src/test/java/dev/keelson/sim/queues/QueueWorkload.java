@@ -12,7 +12,6 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.window.Holder;
 import dev.keelson.queue.QueueCounts;
 import dev.keelson.queue.QueueOutcome;
-import dev.keelson.queue.Queues;
 import dev.keelson.sim.Dice;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -99,8 +98,7 @@ public final class QueueWorkload {
           new QueueChecker(name, LIMIT, isByToken ? LIMIT : 2 * LIMIT, isGentle && isByToken));
       QueueOutcome opened =
           nodes.change(
-              simulation.node(1),
-              (queues, reply) -> queues.open(group, partitionId, Queues.EARLIEST, 0, reply));
+              simulation.node(1), (queues, reply) -> queues.open(group, partitionId, 0, reply));
       if (!opened.equals(QueueOutcome.DONE)) {
         throw new AssertionError(name + " was not opened: " + opened);
       }
