@@ -103,7 +103,7 @@ public final class ChaosCluster implements AutoCloseable {
         .collect(Collectors.joining(","));
   }
 
-  Path directory() {
+  public Path directory() {
     return cluster.directory();
   }
 

@@ -73,6 +73,7 @@ final class ChaosNemesis {
   private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
   private final Set<LocalNode> paused = new HashSet<>();
   private final Set<Impaired> impaired = new HashSet<>();
+  private long wholeSinceNanos;
 
   ChaosNemesis(ChaosCluster cluster, ClientHistory history, long seed) {
     this.cluster = cluster;
@@ -98,6 +99,7 @@ final class ChaosNemesis {
   }
 
   void deal(Fault fault) {
+    history.calms.add(new ClientHistory.Calm(wholeSinceNanos, history.nanos()));
     inflict(fault, anyOf(cluster.members()));
     if (MINOR.contains(fault)) {
       // Now and then long enough for a group's session to end.
@@ -106,6 +108,7 @@ final class ChaosNemesis {
     }
     mend();
     cluster.awaitWhole();
+    wholeSinceNanos = history.nanos();
     awaitProgress();
   }
 

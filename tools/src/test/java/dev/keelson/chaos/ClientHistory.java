@@ -44,6 +44,9 @@ public final class ClientHistory {
   /** A time throughout which at most one disk worked. */
   record Freeze(long fromNanos, long untilNanos) {}
 
+  /** A time between two faults, throughout which the cluster was whole. */
+  public record Calm(long fromNanos, long untilNanos) {}
+
   final Queue<Publish> publishes = new ConcurrentLinkedQueue<>();
   final Queue<Read> reads = new ConcurrentLinkedQueue<>();
   final Queue<Query> endOffsets = new ConcurrentLinkedQueue<>();
@@ -61,6 +64,8 @@ public final class ClientHistory {
 
   /** The recoveries and restores so far. */
   public final List<Loss> losses = new CopyOnWriteArrayList<>();
+
+  public final Queue<Calm> calms = new ConcurrentLinkedQueue<>();
 
   private final long startNanos = System.nanoTime();
   private final AtomicLong messages = new AtomicLong();

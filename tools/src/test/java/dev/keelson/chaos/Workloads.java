@@ -1,10 +1,12 @@
 package dev.keelson.chaos;
 
+import dev.keelson.chaos.mqtt.MqttWorkload;
 import java.util.function.BiFunction;
 
 /** Every workload, by the name that {@code --workloads} takes. */
 enum Workloads {
   MESSAGES(MessagesWorkload::new),
+  MQTT(MqttWorkload::new),
   ;
 
   @SuppressWarnings("ImmutableEnumChecker") // A constructor has no state.
