@@ -16,8 +16,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * A device that retains its state while it is connected, with a retained will on the same topic. Now
- * and then it breaks down for good, and one with another id and topic takes its place.
+ * A device that retains its state while it is connected, with a retained will on the same topic.
+ * Now and then it breaks down for good, and one with another id and topic takes its place.
  */
 final class Beacon extends MqttClient {
   /** A connection's messages have the first of these ranks, and its will has the last. */
@@ -46,7 +46,8 @@ final class Beacon extends MqttClient {
   }
 
   private Message messageAt(int number) {
-    return new Message((Site.PRESENCE + "/" + name + "-" + generation).intern(), firstRank + number);
+    return new Message(
+        (Site.PRESENCE + "/" + name + "-" + generation).intern(), firstRank + number);
   }
 
   @Override

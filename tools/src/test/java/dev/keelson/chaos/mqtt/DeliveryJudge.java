@@ -94,7 +94,8 @@ final class DeliveryJudge extends Judge {
               : "deliveries to " + (subscription.isLasting() ? "lasting" : "brief") + " sessions",
           deliveries.size());
       deliveries.forEach(this::take);
-      boolean isToTheEnd = subscription.isLasting() && !record.orphans.contains(subscription.name());
+      boolean isToTheEnd =
+          subscription.isLasting() && !record.orphans.contains(subscription.name());
       long grantedNanos = subscription.grantedNanos();
       long lastNanos = deliveries.isEmpty() ? 0 : deliveries.getLast().atNanos();
       long untilNanos = isToTheEnd ? MqttRecord.NEVER : Math.max(grantedNanos, lastNanos);
@@ -138,7 +139,8 @@ final class DeliveryJudge extends Judge {
         return;
       }
       if (fate.firstAckNanos < askedNanos) {
-        verdict.breach(MqttPromise.NO_REPLAY, got(delivery, fate) + ", asked at " + time(askedNanos));
+        verdict.breach(
+            MqttPromise.NO_REPLAY, got(delivery, fate) + ", asked at " + time(askedNanos));
       }
       Stored stored = fate.copies.getFirst();
       Stored inPartition = lastByPartition.merge(stored.partition(), stored, DeliveryJudge::later);

@@ -86,13 +86,15 @@ final class Forger {
             .filter(old -> !ledger.mayBeUndone(Ledger.STATE_STREAM, 0, old.acceptedNanos())),
         old ->
             record.connections.add(
-                new Connection(old.client(), true, null, NEVER - 1, NEVER - 1, false, false, NEVER)));
+                new Connection(
+                    old.client(), true, null, NEVER - 1, NEVER - 1, false, false, NEVER)));
   }
 
   void skip(Subscriber.Kind kind) {
     first(
         deliveries(kind)
-            .filter(each -> ledger.of(each.message()).sentNanos > subscriptionOf(each).grantedNanos())
+            .filter(
+                each -> ledger.of(each.message()).sentNanos > subscriptionOf(each).grantedNanos())
             .filter(this::hasSuccessor),
         skipped ->
             record.deliveries.removeIf(

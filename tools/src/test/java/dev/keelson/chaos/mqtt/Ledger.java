@@ -85,7 +85,9 @@ final class Ledger {
       fate.settledNanos = ack.atNanos();
     }
     for (Connection connection : record.connections) {
-      connectionsByClient.computeIfAbsent(connection.client(), _ -> new ArrayList<>()).add(connection);
+      connectionsByClient
+          .computeIfAbsent(connection.client(), _ -> new ArrayList<>())
+          .add(connection);
       if (connection.will() != null) {
         of(connection.will().message()).settledNanos =
             connection.endedNanos() + connection.will().delayNanos() + LINGER_NANOS;

@@ -32,8 +32,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client on a bad radio link. It connects to any node, stays for a while, and leaves in one of the
- * ways that a device can, whatever is under way.
+ * A client on a bad radio link. It connects to any node, stays for a while, and leaves in one of
+ * the ways that a device can, whatever is under way.
  */
 abstract class MqttClient extends ChaosClient {
   private static final int SESSION_SECONDS = 86_400;
@@ -162,7 +162,8 @@ abstract class MqttClient extends ChaosClient {
             .cleanSession(!terms.resumes())
             .keepAlive(KEEP_ALIVE_SECONDS)
             .properties(
-                number(MqttProperties.SESSION_EXPIRY_INTERVAL, terms.resumes() ? SESSION_SECONDS : 0));
+                number(
+                    MqttProperties.SESSION_EXPIRY_INTERVAL, terms.resumes() ? SESSION_SECONDS : 0));
     Will will = terms.will();
     if (will != null) {
       trace(number, "leaves the will " + will.message());
@@ -315,6 +316,7 @@ abstract class MqttClient extends ChaosClient {
   }
 
   private void trace(int connection, String line) {
-    site.packets().println(history.nanos() / 1_000_000 + " " + name + "." + connection + " " + line);
+    site.packets()
+        .println(history.nanos() / 1_000_000 + " " + name + "." + connection + " " + line);
   }
 }

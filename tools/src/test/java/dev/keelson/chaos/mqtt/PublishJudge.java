@@ -84,7 +84,8 @@ final class PublishJudge extends Judge {
   private void judgeRefusal(Refusal refusal) {
     Fate named = refusal.named() == null ? null : ledger.find(refusal.named());
     String evidence =
-        "%s was told at %s: %s".formatted(refusal.client(), time(refusal.atNanos()), refusal.reason());
+        "%s was told at %s: %s"
+            .formatted(refusal.client(), time(refusal.atNanos()), refusal.reason());
     if (refusal.reason().contains("sequence-gap") && named != null) {
       verdict.count("gaps told", 1);
       if (named.firstAckNanos < refusal.atNanos()) {

@@ -48,7 +48,8 @@ abstract class Receiver extends MqttClient {
     } else if (packet.fixedHeader().messageType() == MqttMessageType.PUBREL) {
       heldIds.remove(packetIdOf(packet));
       reply(MqttMessageType.PUBCOMP, packetIdOf(packet));
-    } else if (((MqttSubAckMessage) packet).payload().reasonCodes().stream().allMatch(code -> code <= 2)) {
+    } else if (((MqttSubAckMessage) packet)
+        .payload().reasonCodes().stream().allMatch(code -> code <= 2)) {
       onGranted();
     } else {
       record.refusals.add(new Refusal(name, packet.toString(), null, history.nanos()));

@@ -67,7 +67,11 @@ final class RetainedJudge extends Judge {
   private void judgeAge(Look look) {
     Message seen = look.message();
     List<Fate> newer =
-        byTopicAndRank.getOrDefault(seen.topic(), new TreeMap<>()).tailMap(seen.rank(), false).values().stream()
+        byTopicAndRank
+            .getOrDefault(seen.topic(), new TreeMap<>())
+            .tailMap(seen.rank(), false)
+            .values()
+            .stream()
             .takeWhile(fate -> fate.sentNanos < look.askedNanos())
             .filter(
                 fate ->
@@ -80,7 +84,8 @@ final class RetainedJudge extends Judge {
           newer.stream().allMatch(ledger::mayBeForgotten),
           MqttPromise.RETAINED_IS_LATEST,
           "asked at %s, a subscriber got %s in place of %s"
-              .formatted(time(look.askedNanos()), seen.rank() < 0 ? "nothing" : seen, newer.getLast()));
+              .formatted(
+                  time(look.askedNanos()), seen.rank() < 0 ? "nothing" : seen, newer.getLast()));
     }
   }
 }

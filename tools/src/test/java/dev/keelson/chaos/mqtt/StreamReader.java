@@ -15,7 +15,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 
-/** Reads what the streams hold over Kafka's protocol, which shares no code with MQTT's deliveries. */
+/**
+ * Reads what the streams hold over Kafka's protocol, which shares no code with MQTT's deliveries.
+ */
 final class StreamReader extends ChaosClient {
   private final KafkaConsumer<byte[], byte[]> consumer =
       consumer(Map.of("auto.offset.reset", "earliest"));
@@ -33,7 +35,8 @@ final class StreamReader extends ChaosClient {
   List<Stored> readToTheEnd() {
     Map<TopicPartition, Long> ends = consumer.endOffsets(consumer.assignment());
     long deadlineNanos = history.nanos() + Duration.ofMinutes(2).toNanos();
-    while (ends.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+    while (ends.entrySet().stream()
+        .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
       if (history.nanos() > deadlineNanos) {
         throw new IllegalStateException("the streams cannot be read up to " + ends);
       }
@@ -46,7 +49,8 @@ final class StreamReader extends ChaosClient {
   protected void step() {
     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(100))) {
       String topic = record.topic() + "/" + new String(record.key(), UTF_8);
-      stored.add(new Stored(Message.of(topic, record.value()), record.partition(), record.offset()));
+      stored.add(
+          new Stored(Message.of(topic, record.value()), record.partition(), record.offset()));
     }
   }
 

@@ -60,7 +60,8 @@ final class WillJudge extends Judge {
             .orElse(MqttRecord.NEVER);
     // A node may take the connection for lost long before its client does.
     long earliestDueNanos = connection.openedNanos() + will.delayNanos();
-    String story = "%s, whose connection ended at %s,".formatted(fate, time(connection.endedNanos()));
+    String story =
+        "%s, whose connection ended at %s,".formatted(fate, time(connection.endedNanos()));
     if (isOwed(connection, later)) {
       verdict.count(later.isEmpty() ? "wills owed by clients that stayed away" : "wills owed", 1);
       if (!isPublished) {

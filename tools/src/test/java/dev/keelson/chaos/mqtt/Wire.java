@@ -31,7 +31,8 @@ final class Wire {
   private static final int POLL_MILLIS = 50;
 
   private final Socket socket = new Socket();
-  private final EmbeddedChannel codec = new EmbeddedChannel(new MqttDecoder(), MqttEncoder.INSTANCE);
+  private final EmbeddedChannel codec =
+      new EmbeddedChannel(new MqttDecoder(), MqttEncoder.INSTANCE);
   private final byte[] buffer = new byte[8_192];
   private final Consumer<String> trace;
 
