@@ -621,4 +621,5 @@ Models found all of these.
 - [VT1: kafkajs's sound commit is refused after its gateway has changed](vt1-kafkajs-commit-refused-after-pause.md)
 - [VW1: A raise during a checkpoint lets the earlier release take the folder for damaged](vw1-packed-segment-under-an-old-header.md)
 - [The latest message of a key that has moved was a guess](latest-across-partitions.md)
+- [KE1: An older message was given as the latest, once a later one had been removed elsewhere](ke1-removed-message-leaves-no-trace.md)
 - [A partition that grows gave one node two votes](sp7-vote-beside-a-lost-one.md)

@@ -21,4 +21,4 @@ A key that is in one is ambiguous too if growth has given it a newer home that c
 | refuse with 409 | Most keys move when a stream grows, and the likeliest is nearly always right. |
 | a common order, kept by publishes | It would cost every publish, for a rare question. |
 
-**What is left.** A removed message leaves no trace. If a producer chose a partition other than the key's newest home, and its message has been removed there, an older one elsewhere is given as certain.
+**What is left.** A removed message leaves no trace. If a producer chose a partition other than the key's newest home, and its message has been removed there, an older one elsewhere was given as certain. That is [KE1](ke1-removed-message-leaves-no-trace.md).

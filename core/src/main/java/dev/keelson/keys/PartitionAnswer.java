@@ -11,20 +11,22 @@ import java.util.List;
  * @param messages in the order of their offsets
  * @param wasRewound a recovery has taken the search back, so messages may come again
  * @param missedExpired messages expired before the search came to them
+ * @param isWhole the partition is known to have the last message of every key that it ever had
  */
 record PartitionAnswer(
     Ending ending,
     SearchProgress progress,
     List<KeyMessage> messages,
     boolean wasRewound,
-    boolean missedExpired) {
+    boolean missedExpired,
+    boolean isWhole) {
 
   static PartitionAnswer unavailable(SearchProgress progress) {
-    return new PartitionAnswer(Ending.UNAVAILABLE, progress, List.of(), false, false);
+    return new PartitionAnswer(Ending.UNAVAILABLE, progress, List.of(), false, false, false);
   }
 
   PartitionAnswer with(List<KeyMessage> others) {
-    return new PartitionAnswer(ending, progress, others, wasRewound, missedExpired);
+    return new PartitionAnswer(ending, progress, others, wasRewound, missedExpired, isWhole);
   }
 
   /** Keeps only what gives the first message its place in the order. */
@@ -41,6 +43,7 @@ record PartitionAnswer(
     return out.list(messages, each -> each.write(out))
         .flag(wasRewound)
         .flag(missedExpired)
+        .flag(isWhole)
         .end()
         .written();
   }
@@ -52,6 +55,7 @@ record PartitionAnswer(
             in.constant(Ending.values()),
             SearchProgress.read(in),
             in.list(() -> KeyMessage.read(in)),
+            in.flag(),
             in.flag(),
             in.flag()));
   }

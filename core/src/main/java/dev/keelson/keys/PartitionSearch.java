@@ -592,6 +592,13 @@ final class PartitionSearch {
     boolean tells = ending == Ending.COMPLETE || !question.wantsLatest();
     List<KeyMessage> messages = tells ? List.copyOf(found) : List.of();
     drop();
-    done.accept(new PartitionAnswer(ending, progress(), messages, wasRewound, missedExpired));
+    done.accept(
+        new PartitionAnswer(ending, progress(), messages, wasRewound, missedExpired, isWhole()));
+  }
+
+  /** Asked after the last read, so that it covers whatever was removed during the search. */
+  private boolean isWhole() {
+    LeaderHandle here = means.partitions.leadership(partitionId);
+    return here != null && here.epoch() == lastEpoch && here.reader().hasEveryKey();
   }
 }

@@ -1,6 +1,7 @@
 package dev.keelson.keys;
 
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.keys.KeyAnswer.Certainty;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.record.Home;
@@ -132,10 +133,20 @@ final class StreamSearch {
     List<KeyMessage> lasts =
         withMessages().stream().map(each -> each.messages().getFirst()).toList();
     if (lasts.isEmpty() || gravest().getValue().ending() != Ending.COMPLETE) {
-      return answer(List.of(), false, Ending.COMPLETE, progresses());
+      return answer(List.of(), Certainty.IF_KEY_STAYED, Ending.COMPLETE, progresses());
     }
-    boolean isAmbiguous = lasts.size() > 1 || homeMayHaveForgotten(lasts.getFirst());
-    return answer(lasts, isAmbiguous, Ending.COMPLETE, progresses());
+    return answer(lasts, certaintyOf(lasts), Ending.COMPLETE, progresses());
+  }
+
+  private Certainty certaintyOf(List<KeyMessage> lasts) {
+    if (lasts.size() > 1 || homeMayHaveForgotten(lasts.getFirst())) {
+      return Certainty.AMBIGUOUS;
+    }
+    boolean areOthersWhole =
+        answers.size() == topic.partitions()
+            && answers.values().stream()
+                .allMatch(each -> each.isWhole() || !each.messages().isEmpty());
+    return areOthersWhole ? Certainty.CERTAIN : Certainty.IF_KEY_STAYED;
   }
 
   /**
@@ -182,7 +193,11 @@ final class StreamSearch {
       KeyMessage unsent = rest.messages().getFirst();
       progresses.put(unsent.partition(), rest.progress().backTo(unsent.offset()));
     }
-    return answer(messages, false, rests.isEmpty() ? Ending.COMPLETE : Ending.MORE, progresses);
+    return answer(
+        messages,
+        Certainty.IF_KEY_STAYED,
+        rests.isEmpty() ? Ending.COMPLETE : Ending.MORE,
+        progresses);
   }
 
   private SortedMap<Integer, SearchProgress> progresses() {
@@ -199,7 +214,7 @@ final class StreamSearch {
 
   private KeyAnswer answer(
       List<KeyMessage> messages,
-      boolean isAmbiguous,
+      Certainty certainty,
       Ending ofMerge,
       SortedMap<Integer, SearchProgress> progresses) {
     Map.Entry<Integer, PartitionAnswer> troubled = gravest();
@@ -210,7 +225,7 @@ final class StreamSearch {
         lacksEnd ? Ending.UNAVAILABLE : ofMerge.or(troubled.getValue().ending()),
         troubled.getKey(),
         messages,
-        isAmbiguous,
+        certainty,
         lacksEnd ? null : new KeyCursor(topic, question, progresses),
         answers.values().stream().anyMatch(PartitionAnswer::wasRewound),
         answers.values().stream().anyMatch(PartitionAnswer::missedExpired));

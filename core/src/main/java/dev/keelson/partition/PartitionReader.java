@@ -40,6 +40,11 @@ public interface PartitionReader {
 
   long startOffset();
 
+  /** True only if no key can have lost its last message, to cleanup or in a recovery. */
+  default boolean hasEveryKey() {
+    return false;
+  }
+
   /** The offset after the last saved message. See {@link #confirm} before reporting it as final. */
   long endOffset();
 

@@ -118,6 +118,11 @@ final class GetCommand implements Callable<Integer> {
     }
     if (answer.has("ambiguous")) {
       explainAmbiguity(answer);
+    } else if (partition == null && !answer.path("certain").asBoolean(true)) {
+      api.err()
+          .println(
+              "keelson: this is the latest unless the key was also written to another partition,"
+                  + " which may have removed it since.");
     }
     return answer;
   }

@@ -123,6 +123,11 @@ final class ReplicaReader implements PartitionReader {
     commitIndex = readableIndex; // Last, so that any end that is read covers it.
   }
 
+  @Override
+  public boolean hasEveryKey() {
+    return startOffset == firstOffset && purgeBelow == 0 && cuts.isEmpty();
+  }
+
   /** Only for a follower. */
   void onAppend() {
     boolean expected = expectsMore();

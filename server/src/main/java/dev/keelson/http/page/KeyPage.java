@@ -45,6 +45,7 @@ public final class KeyPage {
       return;
     }
     write("\"message\":", answer.messages().getFirst());
+    out.write(",\"certain\":" + (answer.certainty() == KeyAnswer.Certainty.CERTAIN));
     if (answer.isAmbiguous()) {
       out.write(",\"ambiguous\":true,\"others\":");
       writeList(answer.messages().subList(1, answer.messages().size()));

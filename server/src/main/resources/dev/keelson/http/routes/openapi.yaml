@@ -109,15 +109,16 @@ paths:
         - &cursorHeader {name: Keelson-Cursor, in: header, description: "The same, for one that is too long for an address.", schema: {type: string}}
       responses:
         "200":
-          description: No older than any message that was acknowledged before the first call, unless it is `ambiguous`.
+          description: No older than any message that was acknowledged before the first call, if it is `certain`.
           content:
             application/json:
               schema:
                 type: object
-                required: [message, complete]
+                required: [message, certain, complete]
                 properties:
                   message: &foundMessage
                     allOf: [{$ref: "#/components/schemas/Message"}, {required: [partition], properties: {partition: {type: integer}}}]
+                  certain: {type: boolean, description: "If false and not `ambiguous`, it is the latest unless the key was also written to another partition, which was not searched or may have removed messages."}
                   ambiguous: {const: true, description: "The key is or may have been in several partitions, so `message` is only the likeliest. It can be a tombstone."}
                   others:
                     type: array

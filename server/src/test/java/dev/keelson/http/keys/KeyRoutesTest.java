@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.access.Credential;
 import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
@@ -146,6 +148,61 @@ class KeyRoutesTest {
         .containsExactlyInAnyOrder("old", "new");
     assertThat(client.get(LATEST + "p7&partition=1").body()).doesNotContain("ambiguous");
     assertThat(client.get(LATEST + "p8").body()).doesNotContain("ambiguous");
+  }
+
+  @Test
+  void anAnswerIsNotCertainOnceAnotherPartitionHasLostMessagesToRetention() {
+    grow(2);
+    save("p7&partition=0", "of an earlier stream");
+    save("p7&partition=1", "of an earlier stream");
+    cluster.submit(
+        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("scans")).id())));
+    cluster.forgetName("scans");
+    cluster.withTopics(List.of(new Command.NewTopic("scans", 2, 3, TopicSettings.DEFAULT)));
+    cluster.runFor(seconds(2));
+    int home = Home.of("p7".getBytes(UTF_8), 2).partition();
+    save("p7", "old");
+    assertThat(client.get(LATEST + "p7").text("/certain")).isEqualTo("true");
+    assertThat(client.get(LATEST + "p7&partition=" + home).text("/certain")).isEqualTo("false");
+    save("p7&partition=" + (1 - home), "new");
+    assertThat(client.get(LATEST + "p7").text("/certain")).isEqualTo("false");
+
+    long other = requireNonNull(cluster.metadata().topic("scans")).partitionId(1 - home);
+    cluster.trimBefore(
+        other, requireNonNull(cluster.leaderOf(other).leadership(other)).endOffset());
+    cluster.runFor(millis(100));
+
+    assertThat(latest("p7")).isEqualTo("old");
+    assertThat(client.get(LATEST + "p7").text("/certain")).isEqualTo("false");
+    save("p8&partition=" + (1 - home), "beside what was lost");
+    assertThat(client.get(LATEST + "p8").text("/certain")).isEqualTo("true");
+  }
+
+  @Test
+  void anAnswerIsNotCertainOnceAnotherPartitionMayHaveDroppedATombstone() {
+    var settings =
+        List.of(
+            SettingEdit.set(TopicSetting.CLEANUP_POLICY, "compact"),
+            SettingEdit.set(TopicSetting.DELETE_RETENTION_MS, 1_000L),
+            SettingEdit.set(TopicSetting.MIN_CLEANABLE_DIRTY_RATIO, 0.0),
+            SettingEdit.set(TopicSetting.SEGMENT_MS, 1_000L));
+    cluster.withTopics(
+        List.of(new Command.NewTopic("table", 2, 3, TopicSettings.DEFAULT.with(settings))));
+    String latest = "/v1/streams/table/latest?key=p7";
+    int other = 1 - Home.of("p7".getBytes(UTF_8), 2).partition();
+    saveInTable(1 - other, "p7", "old");
+    saveInTable(other, "p8", "stays");
+    assertThat(client.get(latest).text("/certain")).isEqualTo("true");
+
+    saveInTable(other, "p7", "");
+    for (int i = 0; client.get(latest).body().contains("ambiguous"); i++) {
+      assertThat(i).isLessThan(100);
+      saveInTable(other, "p8", "stays");
+      cluster.runFor(seconds(2));
+    }
+
+    assertThat(client.get(latest).text("/message/value")).endsWith("old");
+    assertThat(client.get(latest).text("/certain")).isEqualTo("false");
   }
 
   @Test
@@ -360,6 +417,14 @@ class KeyRoutesTest {
     var saved =
         http.connect(follower).call("POST " + STREAM + "/messages?key=" + keyAndMore, value);
     assertThat(saved.status()).as(saved.body()).isEqualTo(200);
+  }
+
+  /** An empty value makes a tombstone. */
+  private void saveInTable(int partition, String key, String value) {
+    var producer =
+        cluster.producer(requireNonNull(cluster.metadata().topic("table")).partitionId(partition));
+    producer.send(SimBatches.keyed(key) + value);
+    cluster.await("a message", () -> producer.unsaved() == 0);
   }
 
   private void store(ByteBuffer batch) {

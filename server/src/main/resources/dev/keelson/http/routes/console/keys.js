@@ -129,12 +129,13 @@ class KeySearch {
     redraw();
   }
 
-  #take({ message, messages = message ? [message] : [], complete, cursor, heldBack, ambiguous, others = [], rewound, expired }) {
+  #take({ message, messages = message ? [message] : [], complete, cursor, heldBack, certain, ambiguous, others = [], rewound, expired }) {
     this.found.push(...messages, ...others.filter(each => 'value' in each || 'valueBase64' in each));
     Object.assign(this, { isComplete: complete, isHeldBack: heldBack });
     this.#cursor = cursor;
     if (others.length) this.notices.add(`The latest is ambiguous: the key is in ${others.length + 1} partitions, which have no common order. The likeliest comes first.`);
     else if (ambiguous) this.notices.add('The latest is ambiguous: the key has moved to another partition, which may have removed a later message or a deletion.');
+    else if (certain === false) this.notices.add('This is the latest unless the key was also written to another partition, which was not searched or may have removed it since.');
     if (rewound) this.notices.add('The stream has been recovered, so some messages may repeat.');
     if (expired) this.notices.add('Some messages expired before the search came to them.');
   }
