@@ -622,4 +622,5 @@ Models found all of these.
 - [VW1: A raise during a checkpoint lets the earlier release take the folder for damaged](vw1-packed-segment-under-an-old-header.md)
 - [The latest message of a key that has moved was a guess](latest-across-partitions.md)
 - [KE1: An older message was given as the latest, once a later one had been removed elsewhere](ke1-removed-message-leaves-no-trace.md)
+- [PK2: A repaired block hid the entries that replaced its own](pk2-repaired-block-hides-new-entries.md)
 - [A partition that grows gave one node two votes](sp7-vote-beside-a-lost-one.md)

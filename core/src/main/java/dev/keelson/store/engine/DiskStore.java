@@ -114,8 +114,14 @@ public final class DiskStore implements Store {
     for (ShardLoop shard : loop.loops().shards()) {
       DiskWorkers own = workers.reportingTo(shard);
       StoreContents logs = contents.get(shard.index());
+      Scrubber.Announcer announcer =
+          (repair, done) -> {
+            wal.appenderOf(shard).write(repair);
+            loop.execute(() -> wal.whenDurable(() -> shard.execute(done)));
+          };
       var scrubber =
-          new Scrubber(shard, settings, own.maintenance, files, logs, space, wal.window());
+          new Scrubber(
+              shard, settings, own.maintenance, files, logs, space, wal.window(), announcer);
       var reader = new LogReader(shard, own, files, wal.memory(), scrubber);
       Consumer<Runnable> checkpointSoon =
           done -> loop.execute(() -> flusher.checkpointNow(() -> shard.execute(done)));

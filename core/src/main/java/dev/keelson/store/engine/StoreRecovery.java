@@ -82,6 +82,10 @@ final class StoreRecovery {
   private final Set<String> unsynced = new TreeSet<>();
 
   /** The serials of the old segments that this start has found fit to append to. */
+
+  /** The serials of the packed segments that have been repaired since the checkpoint. */
+  private final Set<Long> repaired = new HashSet<>();
+
   private final Set<Long> resumed = new HashSet<>();
 
   private FolderLevel folderLevel = FolderLevel.decode(null);
@@ -238,6 +242,9 @@ final class StoreRecovery {
       return;
     }
     Segment last = log.segments().getLast();
+    if (repaired.contains(last.serial())) {
+      log.sealForGood();
+    }
     long length = segmentFiles.lengthOf(last.fileName());
     if (length < last.fileBytes() || disk.isLinked(last.fileName())) {
       log.seal();
@@ -287,7 +294,10 @@ final class StoreRecovery {
     drawIncarnation();
   }
 
-  /** Looks only for signs of a later release. What is malformed is left for the replay to find. */
+  /**
+   * Looks for signs of a later release, and for repairs. What is malformed is left for the replay
+   * to find.
+   */
   private boolean inspectFrame(long framePosition, ByteBuffer records) throws IOException {
     while (records.hasRemaining()) {
       if (WalRecord.isNextOfUnknownKind(records)) {
@@ -306,6 +316,8 @@ final class StoreRecovery {
           && record instanceof WalRecord.Note(String key, ByteBuffer value)
           && key.equals(FolderLevel.NOTE)) {
         folderLevel = FolderLevel.decode(WalRecord.copy(value));
+      } else if (!inCheckpoint && record instanceof WalRecord.Repair(long serial)) {
+        repaired.add(serial);
       }
     }
     return true;
@@ -386,7 +398,7 @@ final class StoreRecovery {
         yield true;
       }
 
-      case WalRecord.Probe _ -> true;
+      case WalRecord.Probe _, WalRecord.Repair _ -> true;
     };
   }
 

@@ -380,6 +380,13 @@ public final class LogState {
     return !flushing;
   }
 
+  /** Only for a start. Unlike {@link #seal}, it is saved, if the last segment is packed. */
+  public void sealForGood() {
+    beforeChange();
+    Segment last = segments.removeLast();
+    segments.add(last.cutAt(last.end()));
+  }
+
   public boolean isSealed() {
     return sealed || (!segments.isEmpty() && segments.getLast().isCut());
   }

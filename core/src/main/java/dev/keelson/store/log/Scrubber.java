@@ -12,6 +12,7 @@ import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.Segment.Point;
 import dev.keelson.store.segment.SegmentFiles;
+import dev.keelson.store.wal.WalRecord;
 import dev.keelson.store.wal.WalWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,7 +53,13 @@ public final class Scrubber {
 
   private record LogSegment(DiskLog log, Segment segment) {}
 
+  /** Writes to the write-ahead log, and calls back on the shard once that is durable. */
+  public interface Announcer {
+    void announce(WalRecord.Repair repair, Runnable whenDurable);
+  }
+
   private final Loop loop;
+  private final Announcer announcer;
   private final DiskWorkers.Worker worker;
   private final SegmentFiles files;
   private final StoreContents contents;
@@ -78,7 +85,9 @@ public final class Scrubber {
       SegmentFiles files,
       StoreContents contents,
       FreeSpace space,
-      WalWindow window) {
+      WalWindow window,
+      Announcer announcer) {
+    this.announcer = announcer;
     this.window = window;
     this.loop = loop;
     this.worker = worker;
@@ -258,6 +267,23 @@ public final class Scrubber {
       return;
     }
     Segment segment = left.element().getKey();
+    Runnable write = () -> write(log, segment, left, done);
+    if (segment.isPacked()) {
+      announcer.announce(new WalRecord.Repair(segment.serial()), write);
+    } else {
+      write.run();
+    }
+  }
+
+  private void write(
+      DiskLog log,
+      Segment segment,
+      Queue<Map.Entry<Segment, List<Entry>>> left,
+      Consumer<Boolean> done) {
+    if (log.state().latest(segment) == null) {
+      writeInTurn(log, left, done);
+      return;
+    }
     List<Entry> copies = left.element().getValue();
     worker.call(
         () -> files.repair(segment, copies, this::claimRoomFor),

@@ -19,6 +19,9 @@ public sealed interface WalRecord {
   /** The key of the note that a {@link Commit} is written as. */
   String COMMIT_KEY = "commit";
 
+  /** The key of the note that a {@link Repair} is written as. */
+  String REPAIR_KEY = "repair";
+
   /** The ordinal is stored, so new types go at the end. */
   enum Type {
     APPEND,
@@ -57,6 +60,13 @@ public sealed interface WalRecord {
    */
   record Commit(long log, long index) implements Control {}
 
+  /**
+   * A packed segment is about to be repaired. Its new blocks may lie before the end that the last
+   * checkpoint has for its file, and yet hold later entries. So a start must not let it grow from
+   * that end.
+   */
+  record Repair(long serial) implements Control {}
+
   record Create(long log, long generation) implements Control {}
 
   /** Retained data lies from {@code startOffset} to the base, and has yet to be copied. */
@@ -87,6 +97,7 @@ public sealed interface WalRecord {
               beginNote(key, value.remaining()).put(value.duplicate());
           case Commit(long log, long index) ->
               beginNote(COMMIT_KEY, 16).putLong(log).putLong(index);
+          case Repair(long serial) -> beginNote(REPAIR_KEY, 8).putLong(serial);
           case Incarnation(int number) -> allocate(Type.INCARNATION, 4).putInt(number);
           case Probe _ -> allocate(Type.PROBE, 0);
         };
@@ -125,9 +136,11 @@ public sealed interface WalRecord {
         case DELETE -> new Delete(in.getLong());
         case NOTE -> {
           String key = new String(copy(take(in, in.getInt())), StandardCharsets.UTF_8);
-          yield key.equals(COMMIT_KEY)
-              ? new Commit(in.getLong(), in.getLong())
-              : new Note(key, in.slice());
+          yield switch (key) {
+            case COMMIT_KEY -> new Commit(in.getLong(), in.getLong());
+            case REPAIR_KEY -> new Repair(in.getLong());
+            default -> new Note(key, in.slice());
+          };
         }
         case INCARNATION -> new Incarnation(in.getInt());
         case PROBE -> new Probe();

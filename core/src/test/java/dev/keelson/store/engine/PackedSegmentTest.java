@@ -251,6 +251,35 @@ class PackedSegmentTest {
     assertThat(rig.readAll(restart())).isEqualTo(saved);
   }
 
+  /** A repair joins small blocks, here across the end that the last checkpoint knows. */
+  @Test
+  void repairedBlockHidesNoEntryThatReplacesItsOwnAfterACrash() throws IOException {
+    rig.startPacking();
+    StoredLog log = rig.newLog(1);
+    for (int index = 1; index <= 7; index++) {
+      log = index == 7 ? restart() : log;
+      rig.save(log, 1);
+      rig.runMillis(1_000);
+    }
+    try (Disk.File file = rig.disk.open(FILE)) {
+      file.write(ByteBuffer.allocate((int) file.size()), 0);
+    }
+    var isRepaired = new AtomicBoolean();
+    log.repair(entries(1, 7), isRepaired::set);
+    rig.runUntil(isRepaired::get);
+    rig.cutPowerAndStart();
+
+    log = rig.owned(rig.log(1));
+    var isCut = new AtomicBoolean();
+    log.setAsideAfter(6, 9, 0, cut -> cut.apply(() -> isCut.set(true)));
+    rig.runUntil(isCut::get);
+    log.setGeneration(9);
+    saved.addAll(entries(1, 6));
+    save(restart(), index -> otherEntry(index));
+
+    assertThat(rig.readAll(restart())).isEqualTo(saved);
+  }
+
   /** Such a file may have the only good copy of what is damaged on a recovery's survivor. */
   @Test
   void damageInASetAsideFileHidesNoLaterBlockFromARepair() throws IOException {
