@@ -155,7 +155,7 @@ public final class SecureCluster implements AutoCloseable {
         HttpRequest.newBuilder(URI.create("https://" + node.http() + words[1]))
             .method(
                 words[0],
-                words[0].equals("POST")
+                words[0].equals("POST") && !words[1].matches(".*/(take|queues)\\b.*")
                     ? BodyPublishers.ofString("parcel")
                     : BodyPublishers.noBody());
     if (access != null) {

@@ -33,6 +33,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListGroupsOptions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -186,6 +187,8 @@ public final class FolderFixture {
         LevelFiveContents.write(cluster, 0);
         LevelSixContents.write(cluster, 0);
         PackedContents.write(cluster);
+        QueueContents.prepare(cluster);
+        QueueContents.write(cluster, 0);
         packed.add(LevelFiveContents.TOKENS);
       }
 
@@ -204,6 +207,8 @@ public final class FolderFixture {
       } else if (isThisBuild) {
         LevelFiveContents.write(cluster, 1);
         LevelSixContents.write(cluster, 1);
+        QueueContents.write(cluster, 1);
+        PackedContents.writeAFrame(cluster);
       }
       Files.write(work.resolve(FACTS), factsOf(cluster));
       cluster.nodes().nodes().forEach(LocalNode::kill);
@@ -361,7 +366,8 @@ public final class FolderFixture {
           facts.add(describe(reader, new TopicPartition(stream.name(), partition)));
         }
       }
-      for (GroupListing group : admin.listGroups().all().get()) {
+      for (GroupListing group :
+          admin.listGroups(ListGroupsOptions.forConsumerGroups()).all().get()) {
         admin
             .listConsumerGroupOffsets(group.groupId())
             .partitionsToOffsetAndMetadata()

@@ -182,6 +182,9 @@ class FolderFixtureIT {
       if (LevelSixContents.areAmong(kept)) {
         LevelSixContents.checkOnce(cluster);
       }
+      if (QueueContents.areAmong(kept)) {
+        QueueContents.checkOnce(cluster);
+      }
       assertThat(cluster.nodes().logs()).doesNotContain("damage", "may have lost data");
     }
   }

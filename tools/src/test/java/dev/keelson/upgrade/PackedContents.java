@@ -20,7 +20,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
  * Gives a {@link FolderFixture} a packed segment with an index, and with blocks of each kind: many
- * entries in one, one entry in many, and bytes that do not shrink.
+ * entries in one, one entry in many, and bytes that do not shrink. Its write-ahead log gets a
+ * packed frame.
  */
 final class PackedContents {
   private static final int HEADER_BYTES = 24;
@@ -37,7 +38,15 @@ final class PackedContents {
     var noise = new StringBuilder();
     new Random(1).ints(20_000, ' ', '~').forEach(noise::appendCodePoint);
     values.add(noise.toString());
+    publish(cluster, values);
+  }
 
+  /** The log packs only large frames. */
+  static void writeAFrame(SecureCluster cluster) throws Exception {
+    publish(cluster, List.of("out for delivery ".repeat(6_000)));
+  }
+
+  private static void publish(SecureCluster cluster, List<String> values) throws Exception {
     Map<String, Object> settings = cluster.kafkaSettings(cluster.admin());
     settings.put("batch.size", 500);
     var sent = new ArrayList<Future<RecordMetadata>>();
