@@ -13,3 +13,6 @@ and names no leader when no majority is up.
 
 **Cost.** An `ignorable` field in a leader's announcement, and two more announcements for each partition when a node leaves and returns. An earlier release neither sends it nor passes it on.
 It is a report, and not confirmed: a new leader takes up to 2 s to find a replica that lags.
+
+**It came back with spares,** before their release, and the audit's script showed it. A spare and the replica that it had replaced counted as two votes, so with both other voters dead Metadata named a leader.
+Metadata now counts votes by the leader's last report. `UnconfirmedAnswersTest.replicaThatASpareHasReplacedMakesNoMajority`. While such a partition moves, every replica that is up still counts.

@@ -42,6 +42,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node says over Kafka's protocol when it cannot know that it is up to date. */
@@ -306,12 +307,7 @@ class UnconfirmedAnswersTest {
   @Test
   void spareIsAReplicaAndIsInSyncWhileItVotes() {
     node.lead("scans");
-    Topic topic = requireNonNull(node.cluster.metadata().topic("scans"));
-    Placement whole = requireNonNull(node.cluster.metadata().placement(topic.partitionId(0)));
-    var spare = new Spare(new ReplicaSlot(3, 9), 4, true);
-    node.cluster.apply(
-        new Change.Placed(
-            whole.movedTo(List.of(1, 2, 4), 8).settled().withSpares(List.of(spare), 9)));
+    addSpare();
     node.cluster.down.add(4);
 
     assertThat(scansPartition().replicaNodes()).containsExactly(1, 2, 4, 3);
@@ -322,6 +318,37 @@ class UnconfirmedAnswersTest {
 
     node.cluster.down.add(2);
     assertThat(scansPartition().leaderId()).isOne();
+  }
+
+  /** The slots are on nodes 1, 2 and 4, and one has lost its vote to the spare on node 3. */
+  @ParameterizedTest
+  @CsvSource({"1, 2, false", "2, 3, false", "4, 2, true", "4, 3, true"})
+  void replicaThatASpareHasReplacedMakesNoMajority(int replaced, int down, boolean hasLeader) {
+    node.lead("scans").end();
+    addSpare();
+    node.cluster.behind.add(replaced);
+    node.cluster.votingSpares.add(3);
+    node.cluster.down.addAll(List.of(down, 4));
+
+    assertThat(scansPartition().errorCode() == Errors.NONE.code()).isEqualTo(hasLeader);
+  }
+
+  @Test
+  void spareMayVoteBeforeItsLeaderHasSaidSo() {
+    node.lead("scans").end();
+    addSpare();
+    node.cluster.down.addAll(List.of(2, 4));
+
+    assertThat(scansPartition().leaderId()).isOne();
+  }
+
+  private void addSpare() {
+    Topic topic = requireNonNull(node.cluster.metadata().topic("scans"));
+    Placement whole = requireNonNull(node.cluster.metadata().placement(topic.partitionId(0)));
+    var spare = new Spare(new ReplicaSlot(3, 9), 4, true);
+    node.cluster.apply(
+        new Change.Placed(
+            whole.movedTo(List.of(1, 2, 4), 8).settled().withSpares(List.of(spare), 9)));
   }
 
   private MetadataResponsePartition scansPartition() {

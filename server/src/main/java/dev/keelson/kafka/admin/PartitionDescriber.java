@@ -56,7 +56,11 @@ final class PartitionDescriber {
                         .filter(node -> node == leader.node() || isInSync.test(node))
                         .toList())
                     .all);
-    if (!mayHaveLeader(placement, replicas)) {
+    boolean hasMajority =
+        placement.spares().isEmpty() || placement.isMoving()
+            ? isMajorityUp(placement, replicas)
+            : 2 * mostVotesUp(placement, replicas, roster, isInSync) > placement.slots().size();
+    if (!hasMajority && !routing.leads(partitionId)) {
       return withoutLeader(described);
     }
     // A live replica is the first to learn of the next leader, and forwards to it.
@@ -79,7 +83,7 @@ final class PartitionDescriber {
   }
 
   /** During a move, the voters may be those from before it or those from after it. */
-  private boolean mayHaveLeader(Placement placement, Replicas replicas) {
+  private boolean isMajorityUp(Placement placement, Replicas replicas) {
     List<Integer> joining = placement.joining();
     boolean hasMajority =
         placement.isMoving()
@@ -88,9 +92,25 @@ final class PartitionDescriber {
                     on(replicas.all.stream().filter(node -> !joining.contains(node)).toList()))
             : isMajorityUp(replicas);
     // At most one spare votes, in the place of a slot.
-    hasMajority |=
-        !placement.spares().isEmpty() && 2 * replicas.up.size() > placement.slots().size();
-    return hasMajority || routing.leads(placement.partitionId());
+    return hasMajority
+        || !placement.spares().isEmpty() && 2 * replicas.up.size() > placement.slots().size();
+  }
+
+  /**
+   * A spare and the replica that it replaced have one vote between them. The roster does not say who
+   * has the votes that no replica in sync has, nor at once that a spare has taken one.
+   */
+  private static long mostVotesUp(
+      Placement placement, Replicas replicas, Roster roster, IntPredicate isInSync) {
+    long otherVotes =
+        Math.max(
+            placement.slots().size() - replicas.all.stream().filter(isInSync::test).count(),
+            roster.votingSpares().isEmpty() ? 1 : 0);
+    long othersUp =
+        replicas.up.stream()
+            .filter(node -> !isInSync.test(node) && !roster.standby().contains(node))
+            .count();
+    return replicas.up.stream().filter(isInSync::test).count() + Math.min(otherVotes, othersUp);
   }
 
   private static boolean isMajorityUp(Replicas replicas) {
