@@ -97,8 +97,8 @@ final class PartitionDescriber {
   }
 
   /**
-   * A spare and the replica that it replaced have one vote between them. The roster does not say who
-   * has the votes that no replica in sync has, nor at once that a spare has taken one.
+   * A spare and the replica that it replaced have one vote between them. The roster does not say
+   * who has the votes that no replica in sync has, nor at once that a spare has taken one.
    */
   private static long mostVotesUp(
       Placement placement, Replicas replicas, Roster roster, IntPredicate isInSync) {
