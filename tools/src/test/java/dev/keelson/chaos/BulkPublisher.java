@@ -1,5 +1,6 @@
 package dev.keelson.chaos;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /**
  * Moves bulk through a stream that keeps little of it, so that memory fills, log files are used
  * again, and replicas fall behind the start of their leader's log. It is that stream's only
- * producer, so its nth message belongs at offset n, and no record is needed to check that.
+ * producer, so its nth message belongs at offset n, until a loss makes offsets jump. No record is needed to check that.
  */
 final class BulkPublisher extends ChaosClient {
   static final String TOPIC = "freight";
@@ -28,6 +29,8 @@ final class BulkPublisher extends ChaosClient {
   private final KafkaConsumer<byte[], byte[]> consumer;
   private long sent;
   private long position;
+  private final Shift acknowledged = new Shift();
+  private final Shift read = new Shift();
 
   BulkPublisher(ChaosCluster cluster, ClientHistory history) {
     super(TOPIC, cluster, history);
@@ -55,7 +58,7 @@ final class BulkPublisher extends ChaosClient {
             (receipt, failure) -> {
               if (failure != null) {
                 history.breach(Promise.NO_FATAL_ERROR, name + " got " + failure);
-              } else if (receipt.hasOffset() && receipt.offset() != number) {
+              } else if (receipt.hasOffset() && !acknowledged.fits(number, receipt.offset())) {
                 history.breach(Promise.SAVED_STAYS, name + " " + number + " is at " + receipt);
               }
               history.progressed("sending freight", sentNanos);
@@ -64,10 +67,12 @@ final class BulkPublisher extends ChaosClient {
 
   private void check(ConsumerRecord<byte[], byte[]> record) {
     long offset = record.offset();
-    boolean expired = offset > position && (sent - offset) * MESSAGE_BYTES > RETENTION_BYTES / 2;
-    if (offset != position && !expired) {
+    long number = ByteBuffer.wrap(record.value()).getLong();
+    boolean expired = offset > position && (sent - number) * MESSAGE_BYTES > RETENTION_BYTES / 2;
+    boolean jumps = offset - number != read.offsetOfZero;
+    if (offset != position && !expired && !jumps) {
       history.breach(Promise.ONE_PREFIX, "%s goes from %d to %d".formatted(name, position, offset));
-    } else if (!Arrays.equals(record.value(), bytesOf(offset))) {
+    } else if (!Arrays.equals(record.value(), bytesOf(number)) || !read.fits(number, offset)) {
       history.breach(Promise.ONE_PREFIX, name + " has another message at " + offset);
     }
     position = offset + 1;
@@ -77,6 +82,7 @@ final class BulkPublisher extends ChaosClient {
   private static byte[] bytesOf(long number) {
     byte[] bytes = new byte[MESSAGE_BYTES];
     new SplittableRandom(number).nextBytes(bytes);
+    ByteBuffer.wrap(bytes).putLong(number);
     return bytes;
   }
 
@@ -84,5 +90,23 @@ final class BulkPublisher extends ChaosClient {
   protected void finish() {
     producer.close(Duration.ofMinutes(1));
     consumer.close(CloseOptions.timeout(TIMEOUT));
+  }
+
+  /** How far offsets are ahead of the messages' numbers. Each loss may change that once. */
+  private final class Shift {
+    long offsetOfZero;
+    private long changedNanos;
+
+    boolean fits(long number, long offset) {
+      if (offset - number == offsetOfZero) {
+        return true;
+      }
+      boolean jumps =
+          offset - number > offsetOfZero + Checker.JUMP
+              && history.excusesByLossSince(changedNanos, "the offsets of " + TOPIC + " jumped");
+      offsetOfZero = offset - number;
+      changedNanos = history.nanos();
+      return jumps;
+    }
   }
 }

@@ -41,6 +41,12 @@ final class Chaos implements Callable<Integer> {
       description = "Begin with these, however long they take: ${COMPLETION-CANDIDATES}.")
   List<ChaosNemesis.Fault> faults = List.of();
 
+  @Option(
+      names = "--draw",
+      split = ",",
+      description = "Then draw from these (default: all but the recoveries and the restore).")
+  List<ChaosNemesis.Fault> drawn = ChaosNemesis.LOSSLESS;
+
   @Option(names = "--nodes", description = "Three or more (default: ${DEFAULT-VALUE}).")
   int nodes = 5;
 
@@ -49,6 +55,11 @@ final class Chaos implements Callable<Integer> {
       split = ",",
       description = "Run only these: ${COMPLETION-CANDIDATES}.")
   List<Workloads> chosen = List.of(Workloads.values());
+
+  @Option(
+      names = "--light",
+      description = "Send a quarter as much, as a run does that has fewer cores than nodes.")
+  boolean isLight;
 
   @Option(names = "--no-bucket", description = "Give the nodes no archive.")
   boolean lacksBucket;
@@ -80,13 +91,14 @@ final class Chaos implements Callable<Integer> {
     System.out.printf(
         "Seed %d, %d nodes, for %s minutes, in %s%n", seed, nodes, minutes, directory);
     var whole = new Verdict();
-    try (var cluster = new ChaosCluster(history, plan(directory))) {
+    try (var cluster = new ChaosCluster(history, plan(directory), isLight || Runtime.getRuntime().availableProcessors() < nodes)) {
       chosen.forEach(name -> workloads.put(name, name.on(cluster, history)));
       torment(cluster);
       cluster.examineLogs();
       whole.count("MiB in a node at most", cluster.peakMib());
     }
     history.breaches.forEach(one -> whole.breach(one.promise(), one.evidence()));
+    history.excuses.forEach(whole::excuse);
     var examples = new ArrayList<>(report("CLUSTER", whole));
     workloads.forEach((name, workload) -> examples.addAll(report(name.name(), workload.check())));
     if (plants && examples.isEmpty()) {
@@ -114,7 +126,8 @@ final class Chaos implements Callable<Integer> {
   private void torment(ChaosCluster cluster) throws InterruptedException {
     cluster.startAll();
     workloads.values().forEach(Workload::start);
-    var nemesis = new ChaosNemesis(cluster, history, seed);
+    var disasters = new Disasters(cluster, history, loss -> workloads.values().forEach(one -> one.lost(loss)));
+    var nemesis = new ChaosNemesis(cluster, history, disasters, drawn, seed);
     try {
       cluster.awaitWhole();
       nemesis.awaitProgress();

@@ -12,11 +12,6 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Somebody who uses the cluster, a step at a time on a thread of their own, until told to stop. */
 public abstract class ChaosClient {
-  static final List<TopicPartition> PARTITIONS =
-      IntStream.range(0, ChaosCluster.STREAMS)
-          .mapToObj(n -> new TopicPartition(ChaosCluster.TOPIC, n))
-          .toList();
-
   /** Shorter than a stock client's, so that a paused node does not hold up a run for long. */
   public static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -50,14 +45,6 @@ public abstract class ChaosClient {
     thread.join();
   }
 
-  final void expectProgressOnEveryStream(String activity) {
-    PARTITIONS.forEach(partition -> progressed(activity, partition.partition(), 0));
-  }
-
-  final void progressed(String activity, int stream, long beganNanos) {
-    history.progressed(activity + " on " + stream, beganNanos);
-  }
-
   protected final Map<String, Object> kafkaSettings(Map<String, Object> own) {
     var settings = new HashMap<>(own);
     settings.put("bootstrap.servers", cluster.bootstrapServers());
@@ -73,8 +60,8 @@ public abstract class ChaosClient {
     return new KafkaConsumer<>(kafkaSettings(own), bytes, bytes);
   }
 
-  protected static void rest(int millis) {
-    LockSupport.parkNanos(Duration.ofMillis(millis).toNanos() * (ChaosCluster.IS_CRAMPED ? 4 : 1));
+  protected final void rest(int millis) {
+    LockSupport.parkNanos(Duration.ofMillis(millis).toNanos() * (cluster.isLight ? 4 : 1));
   }
 
   private void run() {

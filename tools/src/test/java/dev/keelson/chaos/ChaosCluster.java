@@ -25,14 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes under test, as their operator sees them. */
 public final class ChaosCluster implements AutoCloseable {
-  static final String TOPIC = "scans";
-  static final int STREAMS = 10;
   static final int SEEDS = 3;
-
-  /**
-   * With under five cores, clients send less, and nodes run without the JVM's optimizing compiler.
-   */
-  static final boolean IS_CRAMPED = Runtime.getRuntime().availableProcessors() < 5;
 
   private static final int MEMORY_MIB = 256;
 
@@ -56,6 +49,9 @@ public final class ChaosCluster implements AutoCloseable {
 
   final PeerProxy switchboard = new PeerProxy();
 
+  /** Whether clients send less, and nodes run without the JVM's optimizing compiler. */
+  final boolean isLight;
+
   private final ClientHistory history;
   private final LocalCluster cluster;
   private final List<LocalNode> members = new CopyOnWriteArrayList<>();
@@ -67,14 +63,15 @@ public final class ChaosCluster implements AutoCloseable {
   private int probes;
 
   /** {@code plan} has the number of nodes, their folder and ports, and their bucket if any. */
-  ChaosCluster(ClientHistory history, LocalCluster.Builder plan) {
+  ChaosCluster(ClientHistory history, LocalCluster.Builder plan, boolean isLight) {
+    this.isLight = isLight;
     this.history = history;
     cluster =
         plan.withMqtt()
             .flags("--faults", "--memory", MEMORY_MIB + "m")
             .environment(
                 "KEELSON_JAVA_OPTS",
-                ManyThreads.JAVA_OPTIONS + (IS_CRAMPED ? " -XX:TieredStopAtLevel=1" : ""))
+                ManyThreads.JAVA_OPTIONS + (isLight ? " -XX:TieredStopAtLevel=1" : ""))
             .peersVia(switchboard::extension)
             .build();
     members.addAll(cluster.nodes());
@@ -89,6 +86,15 @@ public final class ChaosCluster implements AutoCloseable {
   /** Each has addresses for Kafka, HTTP and MQTT. Some may be down, and drains replace nodes. */
   public List<LocalNode> members() {
     return List.copyOf(members);
+  }
+
+  LocalNode member(int id) {
+    return cluster.node(id);
+  }
+
+  /** Those of the workloads, in order. */
+  List<String> streams() {
+    return streams.stream().sorted().toList();
   }
 
   public LocalNode anyMember() {
@@ -176,6 +182,13 @@ public final class ChaosCluster implements AutoCloseable {
         });
   }
 
+  /** A restore can bring back those that were deleted in its last minute. */
+  void deleteProbes() {
+    for (int probe = Math.max(0, probes - 2); probe <= probes; probe++) {
+      order("DELETE", "/v1/streams/probe-" + probe + "?erase=true", "");
+    }
+  }
+
   /** Waits until every node calls the cluster healthy, and the controller takes changes. */
   void awaitWhole() {
     order("PUT", "/v1/streams/probe-" + (probes + 1), "");
@@ -252,12 +265,21 @@ public final class ChaosCluster implements AutoCloseable {
   /** One request, which waits for up to ten seconds. */
   public Reply call(LocalNode node, String method, String path, String body) {
     var request = HttpRequest.newBuilder(node.httpUri(path));
-    if (method.equals("DELETE") || path.endsWith("/dead")) {
+    if (method.equals("DELETE") || path.endsWith("/dead") || path.endsWith("/resume-cleanup")) {
       request.header("If-Match", "*");
     }
     return send(
         request
             .method(method, BodyPublishers.ofString(body))
+            .timeout(Duration.ofSeconds(10))
+            .build());
+  }
+
+  void deleteIfUnchanged(String path, String etag) {
+    send(
+        HttpRequest.newBuilder(anyMember().httpUri(path))
+            .header("If-Match", etag)
+            .DELETE()
             .timeout(Duration.ofSeconds(10))
             .build());
   }

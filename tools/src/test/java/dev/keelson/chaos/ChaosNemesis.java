@@ -16,12 +16,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Inflicts faults in an order that the seed decides. After each it mends everything, and waits
  * until the cluster is healthy and every client makes progress again. So no two nodes lose their
- * data at once, though any other fault may strike while one catches up.
+ * data at once unless a recovery or a restore follows, though any other fault may strike while one catches up.
  */
 final class ChaosNemesis {
   enum Fault {
@@ -53,8 +57,26 @@ final class ChaosNemesis {
     FLAP,
     RESTARTS,
     ZERO_SECTOR,
-    PUT_BACK
+    PUT_BACK,
+    POWER_CUT,
+    POWER_CUT_ALL,
+    PAIR,
+    SECOND_BESIDE_SPARES,
+    /** Two disks of a partition are lost. */
+    RECOVERY,
+    /** Two nodes of a partition are given up, and then return with their disks. */
+    RECOVERY_AND_RETURN,
+    RESTORE
   }
+
+  /** Damage and pairs have many forms, and so more cards. */
+  static final List<Fault> LOSSLESS =
+      Stream.of(
+              List.of(Fault.values()).subList(0, Fault.RECOVERY.ordinal()),
+              Collections.nCopies(3, Fault.DAMAGE),
+              Collections.nCopies(3, Fault.PAIR))
+          .flatMap(List::stream)
+          .toList();
 
   /** These leave a healthy, connected majority. */
   private static final List<Fault> MINOR =
@@ -68,6 +90,8 @@ final class ChaosNemesis {
 
   private final ChaosCluster cluster;
   private final ClientHistory history;
+  private final Disasters disasters;
+  private final List<Fault> cards;
   private final Random random;
   private final Deque<Fault> deck = new ArrayDeque<>();
   private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
@@ -75,7 +99,9 @@ final class ChaosNemesis {
   private final Set<Impaired> impaired = new HashSet<>();
   private long wholeSinceNanos;
 
-  ChaosNemesis(ChaosCluster cluster, ClientHistory history, long seed) {
+  ChaosNemesis(ChaosCluster cluster, ClientHistory history, Disasters disasters, List<Fault> cards, long seed) {
+    this.disasters = disasters;
+    this.cards = cards;
     this.cluster = cluster;
     this.history = history;
     this.random = new Random(seed);
@@ -86,22 +112,23 @@ final class ChaosNemesis {
   }
 
   /**
-   * Draws the next fault from a shuffled deck, so that every kind comes up soon. Damage has many
-   * forms, and so more cards.
+   * Draws the next fault from a shuffled deck, so that every kind comes up soon.
    */
   void dealOne() {
     if (deck.isEmpty()) {
-      var cards = new ArrayList<>(List.of(Fault.values()));
-      cards.addAll(Collections.nCopies(3, Fault.DAMAGE));
       deck.addAll(shuffled(cards));
     }
     deal(deck.remove());
   }
 
   void deal(Fault fault) {
+    boolean needsFreeNodes = fault == Fault.DRAIN || fault == Fault.SECOND_BESIDE_SPARES;
+    if (needsFreeNodes && cluster.members().size() < 5) {
+      return;
+    }
     history.calms.add(new ClientHistory.Calm(wholeSinceNanos, history.nanos()));
     inflict(fault, anyOf(cluster.members()));
-    if (MINOR.contains(fault)) {
+    if (MINOR.contains(fault) || fault == Fault.POWER_CUT) {
       // Now and then long enough for a group's session to end.
       sleepUpTo(random.nextInt(5) == 0 ? 10_000 : 2_000);
       awaitProgress();
@@ -114,6 +141,10 @@ final class ChaosNemesis {
 
   /** Waits until every client has begun and finished something, on each of its streams. */
   void awaitProgress() {
+    awaitProgress(_ -> true);
+  }
+
+  private void awaitProgress(Predicate<String> isAwaited) {
     long sinceNanos = history.nanos();
     var last = new ArrayList<String>();
     cluster.await(
@@ -122,6 +153,7 @@ final class ChaosNemesis {
               history.progressNanos.entrySet().stream()
                   .filter(activity -> activity.getValue() < sinceNanos)
                   .map(Map.Entry::getKey)
+                  .filter(isAwaited)
                   .sorted()
                   .toList();
           if (stuck.isEmpty()) {
@@ -176,7 +208,7 @@ final class ChaosNemesis {
       case FREEZE_MAJORITY -> freeze(others);
       case MANY_SLOW_DISKS -> {
         others
-            .subList(0, random.nextInt(2, others.size()))
+            .subList(0, random.nextInt(2, Math.max(3, others.size())))
             .forEach(any -> inflict(Fault.SLOW_DISK, any));
         sleepUpTo(6_000);
       }
@@ -193,7 +225,96 @@ final class ChaosNemesis {
       case RESTARTS -> repeat(5, () -> cluster.kill(node));
       case ZERO_SECTOR -> forget(node, () -> zeroSector(node));
       case PUT_BACK -> putBack(node, others.getFirst());
+      case POWER_CUT -> cutPower(node);
+      case POWER_CUT_ALL -> cluster.members().forEach(this::cutPower);
+      case PAIR -> pair(node, others.getFirst());
+      case SECOND_BESIDE_SPARES -> secondBesideSpares(node, others.getFirst());
+      case RECOVERY -> loseMajority(false);
+      case RECOVERY_AND_RETURN -> loseMajority(true);
+      case RESTORE -> say("restored: " + disasters.restore());
     }
+  }
+
+  private void cutPower(LocalNode node) {
+    cluster.kill(node);
+    node.cutPower();
+  }
+
+  /** Nothing saved may be lost, but the partitions that have both nodes may wait. */
+  private void pair(LocalNode first, LocalNode second) {
+    if (random.nextInt(5) == 0) {
+      say("WIPE, with node " + first.id());
+      cluster.kill(first);
+      first.wipe();
+    } else {
+      inflict(anyOfOneNode(), first);
+    }
+    sleepUpTo(random.nextBoolean() ? 1 : 4_000);
+    inflict(anyOfOneNode(), second);
+    sleepUpTo(12_000);
+  }
+
+  private Fault anyOfOneNode() {
+    return random.nextInt(5) == 0 ? Fault.POWER_CUT : anyOf(MINOR);
+  }
+
+  /** Once spares vote for the first node, publishes must go on though a second fails. */
+  private void secondBesideSpares(LocalNode first, LocalNode second) {
+    List<Fault> grave = List.of(Fault.FROZEN_DISK, Fault.KILL, Fault.POWER_CUT, Fault.PAUSE);
+    inflict(anyOf(grave), first);
+    cluster.await(
+        () -> {
+          JsonNode partitions = describe(second, MessagesWorkload.TOPIC);
+          for (JsonNode replica : partitions.findParents("role")) {
+            String role = replica.path("role").asText();
+            if (replica.path("node").asInt() == first.id() && !role.equals("replaced")) {
+              return "no spare has the vote of node " + first.id() + " in " + partitions;
+            }
+          }
+          return null;
+        });
+    inflict(anyOf(grave), second);
+    awaitProgress(activity -> activity.matches("(idempotent|live-reader) on .*"));
+  }
+
+  /** The survivor is cut off just before, so that it lacks some saved messages. */
+  private void loseMajority(boolean disksReturn) {
+    long fromNanos = history.nanos();
+    JsonNode partitions = describe(cluster.anyMember(), anyOf(cluster.streams()));
+    List<LocalNode> replicas =
+        shuffled(
+            anyOf(partitions.valueStream().toList()).path("replicas").valueStream()
+                .filter(replica -> !replica.path("spare").asBoolean())
+                .map(replica -> cluster.member(replica.path("node").asInt()))
+                .toList());
+    LocalNode survivor = replicas.getFirst();
+    List<LocalNode> lost = replicas.subList(1, 3);
+    // Every replica gets what was saved before, so that the loss has a beginning.
+    cluster.awaitWhole();
+    awaitProgress();
+    history.lossBegins();
+    inflict(Fault.ISOLATE, survivor);
+    sleepUpTo(1_500);
+    lost.forEach(node -> inflict(Fault.POWER_CUT, node));
+    cluster.switchboard.hangUp();
+    cluster.switchboard.heal();
+    if (!disksReturn) {
+      lost.forEach(LocalNode::wipe);
+      cluster.startAll();
+    }
+    say("recovered: " + disasters.recover(survivor, fromNanos, disksReturn));
+  }
+
+  /** The partitions of a stream, or none if there is no such stream. */
+  private JsonNode describe(LocalNode node, String stream) {
+    var reply = new AtomicReference<ChaosCluster.Reply>();
+    cluster.await(
+        () -> {
+          var answer = cluster.call(node, "GET", "/v1/streams/" + stream, "");
+          reply.set(answer);
+          return answer.status() == 200 || answer.status() == 404 ? null : "it is told " + answer;
+        });
+    return requireNonNull(reply.get()).body().path("partitions");
   }
 
   /** Each lasts about as long as an election, so that a leader may wake up just replaced. */
@@ -230,7 +351,7 @@ final class ChaosNemesis {
     FolderDamage.delete(backup);
     List<LocalNode> witnesses = shuffled(cluster.members());
     witnesses.removeAll(List.of(node, laggard));
-    separate(witnesses.subList(0, 2), cluster.members());
+    separate(witnesses.subList(0, Math.min(2, witnesses.size())), cluster.members());
     cluster.startAll();
     sleepUpTo(10_000);
   }
@@ -267,7 +388,7 @@ final class ChaosNemesis {
 
   /** Several minor faults in quick succession, which together may leave no majority. */
   private void storm() {
-    for (LocalNode node : shuffled(cluster.members()).subList(0, random.nextInt(2, 5))) {
+    for (LocalNode node : shuffled(cluster.members()).subList(0, random.nextInt(2, Math.min(5, cluster.members().size() + 1)))) {
       inflict(anyOf(MINOR), node);
       sleepUpTo(1_000);
       if (random.nextInt(3) == 0) {

@@ -1,72 +1,96 @@
 package dev.keelson.chaos;
 
-import dev.keelson.chaos.ClientHistory.Answer;
-import dev.keelson.chaos.ClientHistory.Commit;
-import dev.keelson.chaos.ClientHistory.Publish;
-import dev.keelson.chaos.ClientHistory.Query;
-import dev.keelson.chaos.ClientHistory.Read;
-import dev.keelson.chaos.Promise.Breach;
-import java.util.ArrayList;
+import dev.keelson.chaos.StreamRecord.Answer;
+import dev.keelson.chaos.StreamRecord.Commit;
+import dev.keelson.chaos.StreamRecord.Publish;
+import dev.keelson.chaos.StreamRecord.Query;
+import dev.keelson.chaos.StreamRecord.Read;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
-/** Checks one stream's part of the clients' history against what the stream holds in the end. */
+/** Checks one partition's part of a stream's record against what the partition holds in the end. */
 final class Checker {
-  private final ClientHistory history;
-  private final int stream;
-  private final List<Long> log;
-  private final List<Breach> breaches = new ArrayList<>();
-  private final Map<Long, Publish> published = new HashMap<>();
-  private final Map<Long, Integer> offsets = new HashMap<>();
-  private final Ratchet knownEnd = new Ratchet();
+  static final String GROUPS = "__consumer_offsets";
 
-  private Checker(ClientHistory history, int stream, List<Long> log) {
+  /** A recovery or a restore makes offsets jump by at least twice this. */
+  static final long JUMP = 500_000_000;
+
+  private final ClientHistory history;
+  private final StreamRecord stream;
+  private final TopicPartition partition;
+  private final NavigableMap<Long, Long> log;
+  private final long endOffset;
+  private final Verdict verdict;
+  private final Map<Long, Publish> published = new HashMap<>();
+  private final Map<Long, Long> offsets = new HashMap<>();
+  private final Map<String, Long> lastStored = new HashMap<>();
+
+  /** Where a new message must come after. */
+  private final Ratchet saved = new Ratchet();
+
+  /** What an end offset must cover. An open transaction holds it below what is saved. */
+  private final Knowledge visible;
+
+  private Checker(
+      ClientHistory history, StreamRecord stream, TopicPartition partition, Verdict verdict) {
     this.history = history;
     this.stream = stream;
-    this.log = log;
+    this.partition = partition;
+    this.verdict = verdict;
+    log = stream.logs.get(partition.partition()).messages();
+    endOffset = stream.logs.get(partition.partition()).endOffset();
+    visible = new Knowledge(loss -> stream.hasTransactions && loss.touches(stream.topic));
   }
 
-  /** {@code logs} has each stream's messages, from offset 0. */
-  static List<Breach> check(ClientHistory history, List<List<Long>> logs) {
-    var breaches = new ArrayList<Breach>();
-    for (int stream = 0; stream < logs.size(); stream++) {
-      breaches.addAll(new Checker(history, stream, logs.get(stream)).check());
+  static Verdict check(ClientHistory history, StreamRecord stream) {
+    var verdict = new Verdict();
+    for (TopicPartition partition : stream.partitions.subList(0, stream.logs.size())) {
+      new Checker(history, stream, partition, verdict).check();
     }
-    return breaches;
+    return verdict;
   }
 
-  private List<Breach> check() {
-    List<Publish> publishes = own(history.publishes, Publish::stream);
+  private void check() {
+    List<Publish> publishes = own(stream.publishes, Publish::partition);
     publishes.forEach(publish -> published.put(publish.message(), publish));
     checkLog();
     publishes.forEach(this::checkAnswer);
-    own(history.reads, Read::stream).forEach(this::checkRead);
-    List<Query> ends = own(history.endOffsets, Query::stream);
-    ends.forEach(end -> knownEnd.raise(end.answeredNanos(), end.offset()));
-    // This comes last, because only now does the ratchet have every offset that any client was
-    // told.
+    own(stream.reads, Read::partition).forEach(this::checkRead);
+    List<Query> ends = own(stream.endOffsets, Query::partition);
+    ends.forEach(end -> shown(end.askedNanos(), end.answeredNanos(), end.offset()));
+    // This comes last, because only now is every offset known that any client was told.
     publishes.forEach(this::checkRealTimeOrder);
     ends.forEach(this::checkEnd);
     checkCommits();
-    return breaches;
   }
 
   private void checkLog() {
-    var latest = new HashMap<String, Long>();
-    for (int offset = 0; offset < log.size(); offset++) {
-      long message = log.get(offset);
+    long next = 0;
+    for (Map.Entry<Long, Long> entry : log.entrySet()) {
+      long offset = entry.getKey();
+      long message = entry.getValue();
+      boolean isJump = offset - next >= JUMP && isDoubtful(next, 0);
+      if (offset != next && !isJump && !stream.hasTransactions) {
+        breach(Promise.ONE_PREFIX, "offsets go from %d to %d".formatted(next, offset));
+      }
+      next = offset + 1;
       Publish publish = published.get(message);
-      Integer first = offsets.putIfAbsent(message, offset);
+      Long first = offsets.putIfAbsent(message, offset);
       if (publish == null) {
         breach(Promise.NOTHING_INVENTED, "offset %d holds %d".formatted(offset, message));
       } else if (first != null) {
         breach(Promise.STORED_ONCE, "%s is at %d and %d".formatted(publish, first, offset));
       } else if (!publish.orderedBy().isEmpty()) {
-        Long before = latest.put(publish.orderedBy(), message);
+        Long before = lastStored.put(publish.orderedBy(), message);
         if (before != null && before > message) {
           breach(Promise.PRODUCER_ORDER, publish + " comes after " + before);
         }
@@ -75,7 +99,7 @@ final class Checker {
   }
 
   private void checkAnswer(Publish publish) {
-    Integer offset = offsets.get(publish.message());
+    Long offset = offsets.get(publish.message());
     if (publish.answer() == Answer.REFUSED && offset != null) {
       breach(Promise.REFUSED_IS_NOT_STORED, publish + " is at " + offset);
     }
@@ -83,26 +107,79 @@ final class Checker {
       return;
     }
     checkNotFrozen(publish, publish.answeredNanos());
-    if (offset == null) {
-      breach(Promise.SAVED_STAYS, publish + " is lost");
-    } else if (publish.offset() != ClientHistory.NO_OFFSET && publish.offset() != offset) {
-      breach(Promise.SAVED_STAYS, publish + " has moved to " + offset);
+    if (offset == null || (hasOffset(publish) && publish.offset() != offset)) {
+      checkLost(publish, offset);
+    } else if (stream.hasTransactions) {
+      saved.raise(publish.answeredNanos(), offset + 1);
     } else {
-      knownEnd.raise(publish.answeredNanos(), offset + 1L);
+      shown(publish.sentNanos(), publish.answeredNanos(), offset + 1);
     }
   }
 
-  private void checkRead(Read read) {
-    if (read.offset() != read.position()) {
-      breach(Promise.ONE_PREFIX, read + " is not the next");
-    } else if (read.offset() >= log.size() || log.get((int) read.offset()) != read.message()) {
-      breach(Promise.ONE_PREFIX, read + " is not what the stream holds there");
+  /** {@code offset} is where the message is instead, as it can be if it was sent again. */
+  private void checkLost(Publish publish, @Nullable Long offset) {
+    Loss loss = history.losses.stream().filter(one -> took(one, publish)).findAny().orElse(null);
+    if (loss == null) {
+      breach(
+          Promise.SAVED_STAYS, publish + (offset == null ? " is lost" : " has moved to " + offset));
+      return;
     }
-    knownEnd.raise(read.atNanos(), read.offset() + 1);
+    verdict.excuse("saved, and given up by a " + loss.kind());
+    Set<Long> returned = history.returned.get(loss);
+    if (returned != null && !stream.hasTransactions && !returned.contains(publish.message())) {
+      breach(Promise.GIVEN_UP_COMES_BACK, publish + " is in no returned stream");
+    }
+    if (offset == null
+        && stream.unbrokenProducers.contains(publish.orderedBy())
+        && lastStored.getOrDefault(publish.orderedBy(), 0L) > publish.message()) {
+      breach(Promise.LOSS_IS_TOLD, publish + " is lost, and its device went on untold");
+    }
+  }
+
+  private boolean took(Loss loss, Publish publish) {
+    boolean isRecent = loss.covers(publish.sentNanos(), publish.answeredNanos());
+    boolean isGivenUp =
+        hasOffset(publish)
+            ? isDoubtful(loss, publish.offset()) && publish.sentNanos() <= loss.untilNanos()
+            : isRecent && loss.safeBelow().containsKey(partition);
+    return switch (loss.kind()) {
+      case RECOVERY -> isGivenUp;
+      // It aborts the transactions that were open at its cut.
+      case RESTORE -> isRecent && (isGivenUp || stream.hasTransactions);
+    };
+  }
+
+  private void checkRead(Read read) {
+    Long due = log.ceilingKey(read.position());
+    Long held = log.get(read.offset());
     Publish publish = published.get(read.message());
+    if (read.offset() < read.position()) {
+      if (isDoubtful(read.offset(), 0) && isDoubtful(read.position(), 0)) {
+        verdict.excuse("a reader went back after a loss");
+      } else {
+        breach(Promise.ONE_PREFIX, read + " goes back");
+      }
+    } else if (due != null && due < read.offset()) {
+      breach(Promise.ONE_PREFIX, read + " is not the next");
+    }
+    if (held == null || held != read.message()) {
+      if (publish != null && wasTakenAfter(read, publish)) {
+        verdict.excuse("read, and then given up");
+      } else {
+        breach(Promise.ONE_PREFIX, read + " is not what the stream holds there");
+      }
+    }
+    shown(read.atNanos(), read.atNanos(), read.offset() + 1);
     if (publish != null) {
       checkNotFrozen(publish, read.atNanos());
     }
+  }
+
+  private boolean wasTakenAfter(Read read, Publish publish) {
+    return isDoubtful(read.offset(), read.atNanos())
+        || (stream.hasTransactions
+            && history.losses.stream()
+                .anyMatch(loss -> read.atNanos() <= loss.untilNanos() && took(loss, publish)));
   }
 
   private void checkNotFrozen(Publish publish, long shownNanos) {
@@ -114,21 +191,20 @@ final class Checker {
   }
 
   private void checkRealTimeOrder(Publish publish) {
-    Integer offset = offsets.get(publish.message());
-    long end = knownEnd.before(publish.sentNanos());
+    Long offset = offsets.get(publish.message());
+    long end = saved.before(publish.sentNanos());
     if (offset != null && offset < end) {
       breach(Promise.REAL_TIME_ORDER, "%s is at %d, before %d".formatted(publish, offset, end));
     }
   }
 
   private void checkEnd(Query end) {
-    long known = knownEnd.before(end.askedNanos());
-    if (end.offset() < known) {
-      breach(Promise.END_OFFSET_IS_TRUE, end + " went back from " + known);
-    } else if (end.offset() > log.size()) {
-      breach(Promise.END_OFFSET_IS_TRUE, end + " is past the final end, " + log.size());
-    } else if (end.offset() > 0) {
-      Publish last = published.get(log.get((int) end.offset() - 1));
+    if (visible.contradicts(end)) {
+      breach(Promise.END_OFFSET_IS_TRUE, end + " went back from " + visible.before(end));
+    } else if (end.offset() > endOffset) {
+      breach(Promise.END_OFFSET_IS_TRUE, end + " is past the final end, " + endOffset);
+    } else {
+      Publish last = published.get(log.get(end.offset() - 1));
       if (last != null) {
         checkNotFrozen(last, end.answeredNanos());
       }
@@ -136,32 +212,96 @@ final class Checker {
   }
 
   private void checkCommits() {
-    var known = new Ratchet();
-    var firstSentNanos = new HashMap<>(Map.of(0L, Long.MIN_VALUE));
-    for (Commit commit : own(history.commits, Commit::stream)) {
+    var known = new Knowledge(loss -> loss.touches(GROUPS) || loss.touches(stream.topic));
+    var firstSentNanos = new TreeMap<>(Map.of(0L, Long.MIN_VALUE));
+    for (Commit commit : own(stream.commits, Commit::partition)) {
       firstSentNanos.merge(commit.offset(), commit.sentNanos(), Math::min);
       if (commit.confirmed()) {
-        known.raise(commit.answeredNanos(), commit.offset());
+        known.raise(commit.sentNanos(), commit.answeredNanos(), commit.offset());
       }
     }
-    List<Query> queries = own(history.committedOffsets, Query::stream);
-    queries.forEach(query -> known.raise(query.answeredNanos(), query.offset()));
+    List<Query> queries = own(stream.committedOffsets, Query::partition);
+    queries.forEach(one -> known.raise(one.askedNanos(), one.answeredNanos(), one.offset()));
     for (Query query : queries) {
-      if (query.offset() < known.before(query.askedNanos())) {
-        breach(Promise.COMMIT_STAYS, query + " went back from " + known.before(query.askedNanos()));
-      } else if (firstSentNanos.getOrDefault(query.offset(), Long.MAX_VALUE)
-          > query.answeredNanos()) {
+      if (known.contradicts(query)) {
+        breach(Promise.COMMIT_STAYS, query + " went back from " + known.before(query));
+      } else if (firstSentNanos.getOrDefault(query.offset(), Long.MAX_VALUE) > query.answeredNanos()
+          && !resumesAfterJump(query, firstSentNanos.headMap(query.offset(), false))) {
         breach(Promise.COMMIT_STAYS, query + " had not been committed");
       }
     }
   }
 
+  /** A member whose committed offset was given up gets the first new message. */
+  private boolean resumesAfterJump(Query query, NavigableMap<Long, Long> earlierCommits) {
+    Long last = log.lowerKey(query.offset());
+    return log.containsKey(query.offset())
+        && earlierCommits.tailMap(last == null ? 0 : last + 1).entrySet().stream()
+            .anyMatch(
+                commit ->
+                    isDoubtful(commit.getKey(), 0) && commit.getValue() <= query.answeredNanos());
+  }
+
+  private void shown(long askedNanos, long answeredNanos, long end) {
+    saved.raise(answeredNanos, end);
+    visible.raise(askedNanos, answeredNanos, end);
+  }
+
+  /** Whether a loss that was not over at this time may have given up this offset. */
+  private boolean isDoubtful(long offset, long atNanos) {
+    return history.losses.stream()
+        .anyMatch(loss -> atNanos <= loss.untilNanos() && isDoubtful(loss, offset));
+  }
+
+  private boolean isDoubtful(Loss loss, long offset) {
+    Long safeBelow = loss.safeBelow().get(partition);
+    return safeBelow != null && offset >= safeBelow && offset < safeBelow + JUMP;
+  }
+
+  private static boolean hasOffset(Publish publish) {
+    return publish.offset() != StreamRecord.NO_OFFSET;
+  }
+
   private <T> List<T> own(Collection<T> events, ToIntFunction<T> partitionOf) {
-    return events.stream().filter(event -> partitionOf.applyAsInt(event) == stream).toList();
+    return events.stream()
+        .filter(event -> partitionOf.applyAsInt(event) == partition.partition())
+        .toList();
   }
 
   private void breach(Promise promise, String evidence) {
-    breaches.add(new Breach(promise, "in stream " + stream + ", " + evidence));
+    verdict.breach(promise, "in " + partition + ", " + evidence);
+  }
+
+  /** An offset that only rises, unless one of certain losses takes it back. */
+  private final class Knowledge {
+    private final List<Loss> losses;
+    private final Ratchet told = new Ratchet();
+    private final Ratchet kept = new Ratchet();
+
+    Knowledge(Predicate<Loss> canTakeBack) {
+      losses = history.losses.stream().filter(canTakeBack).toList();
+    }
+
+    void raise(long askedNanos, long answeredNanos, long offset) {
+      told.raise(answeredNanos, offset);
+      if (losses.stream().noneMatch(loss -> loss.covers(askedNanos, answeredNanos))) {
+        kept.raise(answeredNanos, offset);
+      }
+    }
+
+    long before(Query query) {
+      return told.before(query.askedNanos());
+    }
+
+    boolean contradicts(Query query) {
+      if (query.offset() >= before(query)) {
+        return false;
+      } else if (query.offset() < kept.before(query.askedNanos())) {
+        return true;
+      }
+      verdict.excuse("an offset went back with a loss");
+      return false;
+    }
   }
 
   /** The highest value that anyone had been told by each moment. */

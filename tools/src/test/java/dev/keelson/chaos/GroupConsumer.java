@@ -16,15 +16,15 @@ import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** Kafka's Java consumer in a group, committing after each poll. */
-final class GroupConsumer extends ChaosClient implements ConsumerRebalanceListener {
+final class GroupConsumer extends StreamClient implements ConsumerRebalanceListener {
   static final String GROUP = "dispatch";
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<Integer, Long> positions = new HashMap<>();
   private long joinedNanos;
 
-  GroupConsumer(String name, ChaosCluster cluster, ClientHistory history) {
-    super(name, cluster, history);
+  GroupConsumer(String name, ChaosCluster cluster, ClientHistory history, StreamRecord stream) {
+    super(name, cluster, history, stream);
     consumer =
         consumer(
             Map.of(
@@ -35,28 +35,28 @@ final class GroupConsumer extends ChaosClient implements ConsumerRebalanceListen
                 "max.poll.interval.ms", 15_000,
                 "session.timeout.ms", 6_000,
                 "heartbeat.interval.ms", 1_000));
-    consumer.subscribe(List.of(ChaosCluster.TOPIC), this);
-    expectProgressOnEveryStream(GROUP);
+    consumer.subscribe(List.of(stream.topic), this);
+    expectProgressOnEveryPartition(GROUP);
   }
 
   @Override
   protected void step() {
     var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(100))) {
-      int stream = record.partition();
+      int partition = record.partition();
       long offset = record.offset();
       long nowNanos = history.nanos();
-      Long position = positions.put(stream, offset + 1);
+      Long position = positions.put(partition, offset + 1);
       if (position == null) {
         // Where a member resumes is the answer to a question about the committed offset.
-        history.committedOffsets.add(
-            new ClientHistory.Query(stream, joinedNanos, nowNanos, offset));
+        stream.committedOffsets.add(
+            new StreamRecord.Query(partition, joinedNanos, nowNanos, offset));
       }
       long message = ChaosMessage.idOf(record.value());
-      history.reads.add(
-          new ClientHistory.Read(
-              name, stream, position == null ? offset : position, offset, message, nowNanos));
-      offsets.put(PARTITIONS.get(stream), new OffsetAndMetadata(offset + 1));
+      stream.reads.add(
+          new StreamRecord.Read(
+              name, partition, position == null ? offset : position, offset, message, nowNanos));
+      offsets.put(stream.partitions.get(partition), new OffsetAndMetadata(offset + 1));
     }
     if (!offsets.isEmpty()) {
       commit(offsets);
@@ -68,13 +68,13 @@ final class GroupConsumer extends ChaosClient implements ConsumerRebalanceListen
     long sentNanos = history.nanos();
     boolean confirmed = tryToCommit(offsets);
     offsets.forEach(
-        (partition, next) -> {
-          int stream = partition.partition();
-          history.commits.add(
-              new ClientHistory.Commit(
-                  stream, sentNanos, history.nanos(), confirmed, next.offset()));
+        (each, next) -> {
+          int partition = each.partition();
+          stream.commits.add(
+              new StreamRecord.Commit(
+                  partition, sentNanos, history.nanos(), confirmed, next.offset()));
           if (confirmed) {
-            progressed(GROUP, stream, sentNanos);
+            progressed(GROUP, partition, sentNanos);
           }
         });
   }

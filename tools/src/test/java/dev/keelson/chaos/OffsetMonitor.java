@@ -14,7 +14,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** Keeps asking where streams end, or what the group has committed, as a lag monitor does. */
-final class OffsetMonitor extends ChaosClient {
+final class OffsetMonitor extends StreamClient {
   enum Question {
     END_OFFSET,
     COMMITTED_OFFSET
@@ -28,8 +28,8 @@ final class OffsetMonitor extends ChaosClient {
    */
   private long unansweredSinceNanos = Long.MAX_VALUE;
 
-  OffsetMonitor(String name, Question question, ChaosCluster cluster, ClientHistory history) {
-    super(name, cluster, history);
+  OffsetMonitor(String name, Question question, ChaosCluster cluster, ClientHistory history, StreamRecord stream) {
+    super(name, cluster, history, stream);
     this.question = question;
     consumer =
         consumer(
@@ -59,60 +59,25 @@ final class OffsetMonitor extends ChaosClient {
   }
 
   private void askEnd(long askedNanos) {
-    TopicPartition one = PARTITIONS.get(ThreadLocalRandom.current().nextInt(ChaosCluster.STREAMS));
+    TopicPartition one = anyPartition();
     for (long end : consumer.endOffsets(List.of(one), TIMEOUT.multipliedBy(2)).values()) {
-      history.endOffsets.add(
-          new ClientHistory.Query(one.partition(), askedNanos, history.nanos(), end));
+      stream.endOffsets.add(
+          new StreamRecord.Query(one.partition(), askedNanos, history.nanos(), end));
     }
   }
 
   private void askCommitted(long askedNanos) {
     unansweredSinceNanos = Math.min(unansweredSinceNanos, askedNanos);
-    var answers = consumer.committed(Set.copyOf(PARTITIONS), TIMEOUT.multipliedBy(2));
-    for (TopicPartition partition : PARTITIONS) {
+    var answers = consumer.committed(Set.copyOf(stream.partitions), TIMEOUT.multipliedBy(2));
+    for (TopicPartition partition : stream.partitions) {
       OffsetAndMetadata answer = answers.get(partition);
       long offset = answer == null ? 0 : answer.offset();
-      history.committedOffsets.add(
-          new ClientHistory.Query(
+      stream.committedOffsets.add(
+          new StreamRecord.Query(
               partition.partition(), unansweredSinceNanos, history.nanos(), offset));
     }
     unansweredSinceNanos = Long.MAX_VALUE;
     rest(20);
-  }
-
-  /** Every stream's messages, from the start. For when everybody else has stopped. */
-  List<List<Long>> readEverything() {
-    var logs = new ArrayList<List<Long>>();
-    consumer.assign(PARTITIONS);
-    for (TopicPartition partition : PARTITIONS) {
-      consumer.seek(partition, 0);
-      logs.add(new ArrayList<>());
-    }
-    Map<TopicPartition, Long> ends = consumer.endOffsets(PARTITIONS);
-    cluster.await(
-        () -> {
-          while (readMore(logs)) {
-            // Until the consumer falls silent.
-          }
-          List<TopicPartition> unread =
-              PARTITIONS.stream()
-                  .filter(p -> logs.get(p.partition()).size() < ends.getOrDefault(p, 0L))
-                  .toList();
-          return unread.isEmpty() ? null : unread + " cannot be read to the end";
-        });
-    return logs;
-  }
-
-  private boolean readMore(List<List<Long>> logs) {
-    var records = consumer.poll(Duration.ofSeconds(1));
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      List<Long> log = logs.get(record.partition());
-      if (record.offset() != log.size()) {
-        history.breach(Promise.ONE_PREFIX, record + " comes in place of offset " + log.size());
-      }
-      log.add(ChaosMessage.idOf(record.value()));
-    }
-    return !records.isEmpty();
   }
 
   @Override

@@ -10,7 +10,7 @@ public enum Promise {
   STORED_ONCE,
   /** A device hears "duplicate" when it repeats a saved message, and only if it could be one. */
   DUPLICATE_IS_TRUE,
-  /** A message that was definitely refused is not stored. */
+  /** A message that was definitely refused is not stored, and an aborted one is not read. */
   REFUSED_IS_NOT_STORED,
   /** An idempotent producer's messages are stored in the order in which it sent them. */
   PRODUCER_ORDER,
@@ -22,6 +22,18 @@ public enum Promise {
   END_OFFSET_IS_TRUE,
   /** A group's offset is one that it committed, and never older than one that was confirmed. */
   COMMIT_STAYS,
+  /** A transaction takes effect whole or not at all. */
+  TRANSACTION_IS_WHOLE,
+  /** A reader of committed messages gets none whose commit has yet to be asked for. */
+  OPEN_IS_NOT_READ,
+  /** A producer commits nothing once its successor has started. */
+  FENCED_COMMITS_NOTHING,
+  /** A group that commits its offsets with its copies has copied just what is below them, once. */
+  COPIED_ONCE,
+  /** What a recovery gave up is in a returned stream, once a disk comes back with it. */
+  GIVEN_UP_COMES_BACK,
+  /** A device whose last messages were given up is told of a gap in its numbers. */
+  LOSS_IS_TOLD,
   /** A stream that was created exists, one that was deleted does not, and no change is undone. */
   METADATA_STAYS,
   /** While no majority of disks works, no new message is acknowledged or read. */

@@ -12,10 +12,11 @@ import java.util.concurrent.ThreadLocalRandom;
  * carried out after later ones.
  */
 final class SettingsOperator extends ChaosClient {
-  private static final String PATH = "/v1/streams/" + ChaosCluster.TOPIC;
+  private static final String PATH = "/v1/streams/" + MessagesWorkload.TOPIC;
 
   private long askedMillis = Duration.ofDays(30).toMillis();
   private long confirmedMillis;
+  private long confirmedNanos;
 
   SettingsOperator(ChaosCluster cluster, ClientHistory history) {
     super("operator", cluster, history);
@@ -29,13 +30,14 @@ final class SettingsOperator extends ChaosClient {
     Reply changed = send("PATCH", "{\"retentionMillis\":" + askedMillis + "}");
     if (changed.status() == 204) {
       confirmedMillis = askedMillis;
+      confirmedNanos = beganNanos;
       history.progressed(name, beganNanos);
     }
     rest(200);
     Reply read = send("GET", "");
     boolean isCertain = read.status() == 200 && !read.body().path("mayBeStale").asBoolean();
     long millis = read.body().findPath("retentionMillis").asLong();
-    if (read.status() == 404 || (isCertain && millis < confirmedMillis)) {
+    if (read.status() == 404 || (isCertain && millis < confirmedMillis && !history.excusesByLossSince(confirmedNanos, "a setting went back with a loss"))) {
       history.breach(
           Promise.METADATA_STAYS, "a retention of " + confirmedMillis + " was followed by " + read);
     }

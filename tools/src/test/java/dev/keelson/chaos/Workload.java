@@ -1,6 +1,9 @@
 package dev.keelson.chaos;
 
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -31,4 +34,20 @@ public interface Workload {
 
   /** By name, checks of the record with one wrong planted in it. Each must find a breach. */
   Map<String, Supplier<Verdict>> plants();
+
+  /** Makes {@link #plants} that each put one of these wrongs into a fresh copy of a record. */
+  static <R> Map<String, Supplier<Verdict>> plants(
+      Map<String, Consumer<R>> wrongs, Supplier<R> copies, Function<R, Verdict> check) {
+    var plants = new TreeMap<String, Supplier<Verdict>>();
+    wrongs.forEach(
+        (name, wrong) ->
+            plants.put(
+                name,
+                () -> {
+                  R copy = copies.get();
+                  wrong.accept(copy);
+                  return check.apply(copy);
+                }));
+    return plants;
+  }
 }

@@ -7,6 +7,7 @@ import java.util.function.BiFunction;
 enum Workloads {
   MESSAGES(MessagesWorkload::new),
   MQTT(MqttWorkload::new),
+  TRANSACTIONS(TransactionsWorkload::new),
   ;
 
   @SuppressWarnings("ImmutableEnumChecker") // A constructor has no state.

@@ -1,8 +1,7 @@
 /**
  * The chaos test: real node processes, stock clients and random faults. Each client runs on a
- * thread of its own, and records what it sent and was told in the {@code ClientHistory}, which the
- * {@code Checker} then checks against each {@code Promise}. The test knows a node only as a client
- * or an operator does. Each of its streams has one partition.
+ * thread of its own, and records what it sent and was told. Its {@code Workload} then checks that
+ * record against each promise. The test knows a node only as a client or an operator does.
  */
 @NullMarked
 package dev.keelson.chaos;

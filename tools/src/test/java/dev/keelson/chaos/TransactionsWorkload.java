@@ -1,0 +1,83 @@
+package dev.keelson.chaos;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.IsolationLevel;
+
+/** Transactions that write a ledger, its readers, and a group that copies it exactly once. */
+final class TransactionsWorkload implements Workload {
+  private final ChaosCluster cluster;
+  private final ClientHistory history;
+  private final TransactionRecord record = new TransactionRecord();
+  private final List<ChaosClient> clients = new ArrayList<>();
+  private final DoubtOperator operator;
+
+  TransactionsWorkload(ChaosCluster cluster, ClientHistory history) {
+    this.cluster = cluster;
+    this.history = history;
+    operator = new DoubtOperator(cluster, history, record);
+  }
+
+  @Override
+  public void start() {
+    String settings = "{\"partitions\":" + TransactionRecord.PARTITIONS + "}";
+    cluster.createStream(record.ledger.topic, settings);
+    cluster.createStream(record.mirror.topic, settings);
+    clients.addAll(
+        List.of(
+            new LedgerWriter("writer-1", cluster, history, record),
+            new LedgerWriter("writer-2", cluster, history, record),
+            new LedgerCopier("copier-1", cluster, history, record),
+            new LedgerCopier("copier-2", cluster, history, record),
+            AssignedConsumer.live("ledger-reader", cluster, history, record.ledger),
+            AssignedConsumer.wandering("ledger-wanderer", cluster, history, record.ledger),
+            new HttpReader("ledger-http-reader", cluster, history, record.ledger)));
+    clients.forEach(ChaosClient::start);
+    operator.start();
+  }
+
+  @Override
+  public void stop() {
+    clients.forEach(ChaosClient::stop);
+  }
+
+  @Override
+  public void drain() throws InterruptedException {
+    for (ChaosClient client : clients) {
+      client.join();
+    }
+    var ledger = new LastReader(cluster, history, record.ledger.partitions);
+    record.ledger.logs.addAll(ledger.read(IsolationLevel.READ_COMMITTED));
+    ledger
+        .read(IsolationLevel.READ_UNCOMMITTED)
+        .forEach(log -> record.stored.addAll(log.messages().values()));
+    record.mirror.logs.addAll(
+        new LastReader(cluster, history, record.mirror.partitions)
+            .read(IsolationLevel.READ_COMMITTED));
+    operator.stop();
+    try (var admin = Admin.create(Map.of("bootstrap.servers", cluster.bootstrapServers()))) {
+      admin
+          .listConsumerGroupOffsets(LedgerCopier.GROUP)
+          .partitionsToOffsetAndMetadata()
+          .get()
+          .forEach((one, next) -> record.copiedBelow.put(one.partition(), next.offset()));
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public Verdict check() {
+    return TransactionChecker.check(history, record);
+  }
+
+  @Override
+  public Map<String, Supplier<Verdict>> plants() {
+    return Workload.plants(
+        TransactionWrongs.ALL, record::copy, copy -> TransactionChecker.check(history, copy));
+  }
+}
