@@ -4,12 +4,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.common.TopicPartition;
 
 /** Kafka's Java consumer, assigned every partition. It treats an offset out of range as fatal. */
@@ -22,29 +22,43 @@ final class AssignedConsumer extends StreamClient {
   /** Some offsets in each partition. One that is drawn blindly would mostly fall into a jump. */
   private final List<List<Long>> visited;
 
-
   private AssignedConsumer(
-      String name, ChaosCluster cluster, ClientHistory history, StreamRecord stream, boolean wanders, int fetchBytes) {
+      String name,
+      ChaosCluster cluster,
+      ClientHistory history,
+      StreamRecord stream,
+      boolean wanders,
+      int fetchBytes) {
     super(name, cluster, history, stream);
     this.wanders = wanders;
     positions = new long[stream.partitions.size()];
     farthest = new long[positions.length];
-    visited = stream.partitions.stream().<List<Long>>map(_ -> new ArrayList<>(List.of(0L))).toList();
+    visited =
+        stream.partitions.stream().<List<Long>>map(_ -> new ArrayList<>(List.of(0L))).toList();
     String isolation = stream.hasTransactions ? "read_committed" : "read_uncommitted";
     consumer =
-        consumer(Map.of("isolation.level", isolation, "auto.offset.reset", "none", "max.partition.fetch.bytes", fetchBytes));
+        consumer(
+            Map.of(
+                "isolation.level",
+                isolation,
+                "auto.offset.reset",
+                "none",
+                "max.partition.fetch.bytes",
+                fetchBytes));
     consumer.assign(stream.partitions);
     stream.partitions.forEach(partition -> consumer.seek(partition, 0));
     expectProgressOnEveryPartition(name);
   }
 
   /** Reads everything once, as it comes. */
-  static AssignedConsumer live(String name, ChaosCluster cluster, ClientHistory history, StreamRecord stream) {
+  static AssignedConsumer live(
+      String name, ChaosCluster cluster, ClientHistory history, StreamRecord stream) {
     return new AssignedConsumer(name, cluster, history, stream, false, 1 << 20);
   }
 
   /** Jumps about in what is old, which comes from disks and not from memory. */
-  static AssignedConsumer wandering(String name, ChaosCluster cluster, ClientHistory history, StreamRecord stream) {
+  static AssignedConsumer wandering(
+      String name, ChaosCluster cluster, ClientHistory history, StreamRecord stream) {
     return new AssignedConsumer(name, cluster, history, stream, true, 16 << 10);
   }
 

@@ -17,7 +17,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /**
  * Moves bulk through a stream that keeps little of it, so that memory fills, log files are used
  * again, and replicas fall behind the start of their leader's log. It is that stream's only
- * producer, so its nth message belongs at offset n, until a loss makes offsets jump. No record is needed to check that.
+ * producer, so its nth message belongs at offset n, until a loss makes offsets jump. No record is
+ * needed to check that.
  */
 final class BulkPublisher extends ChaosClient {
   static final String TOPIC = "freight";

@@ -91,7 +91,11 @@ final class Chaos implements Callable<Integer> {
     System.out.printf(
         "Seed %d, %d nodes, for %s minutes, in %s%n", seed, nodes, minutes, directory);
     var whole = new Verdict();
-    try (var cluster = new ChaosCluster(history, plan(directory), isLight || Runtime.getRuntime().availableProcessors() < nodes)) {
+    try (var cluster =
+        new ChaosCluster(
+            history,
+            plan(directory),
+            isLight || Runtime.getRuntime().availableProcessors() < nodes)) {
       chosen.forEach(name -> workloads.put(name, name.on(cluster, history)));
       torment(cluster);
       cluster.examineLogs();
@@ -126,7 +130,8 @@ final class Chaos implements Callable<Integer> {
   private void torment(ChaosCluster cluster) throws InterruptedException {
     cluster.startAll();
     workloads.values().forEach(Workload::start);
-    var disasters = new Disasters(cluster, history, loss -> workloads.values().forEach(one -> one.lost(loss)));
+    var disasters =
+        new Disasters(cluster, history, loss -> workloads.values().forEach(one -> one.lost(loss)));
     var nemesis = new ChaosNemesis(cluster, history, disasters, drawn, seed);
     try {
       cluster.awaitWhole();

@@ -3,6 +3,7 @@ package dev.keelson.chaos;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.local.LocalNode;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,15 +18,15 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Inflicts faults in an order that the seed decides. After each it mends everything, and waits
  * until the cluster is healthy and every client makes progress again. So no two nodes lose their
- * data at once unless a recovery or a restore follows, though any other fault may strike while one catches up.
+ * data at once unless a recovery or a restore follows, though any other fault may strike while one
+ * catches up.
  */
 final class ChaosNemesis {
   enum Fault {
@@ -99,7 +100,12 @@ final class ChaosNemesis {
   private final Set<Impaired> impaired = new HashSet<>();
   private long wholeSinceNanos;
 
-  ChaosNemesis(ChaosCluster cluster, ClientHistory history, Disasters disasters, List<Fault> cards, long seed) {
+  ChaosNemesis(
+      ChaosCluster cluster,
+      ClientHistory history,
+      Disasters disasters,
+      List<Fault> cards,
+      long seed) {
     this.disasters = disasters;
     this.cards = cards;
     this.cluster = cluster;
@@ -111,9 +117,7 @@ final class ChaosNemesis {
     return counts;
   }
 
-  /**
-   * Draws the next fault from a shuffled deck, so that every kind comes up soon.
-   */
+  /** Draws the next fault from a shuffled deck, so that every kind comes up soon. */
   void dealOne() {
     if (deck.isEmpty()) {
       deck.addAll(shuffled(cards));
@@ -283,7 +287,9 @@ final class ChaosNemesis {
     JsonNode partitions = describe(cluster.anyMember(), anyOf(cluster.streams()));
     List<LocalNode> replicas =
         shuffled(
-            anyOf(partitions.valueStream().toList()).path("replicas").valueStream()
+            anyOf(partitions.valueStream().toList())
+                .path("replicas")
+                .valueStream()
                 .filter(replica -> !replica.path("spare").asBoolean())
                 .map(replica -> cluster.member(replica.path("node").asInt()))
                 .toList());
@@ -388,7 +394,9 @@ final class ChaosNemesis {
 
   /** Several minor faults in quick succession, which together may leave no majority. */
   private void storm() {
-    for (LocalNode node : shuffled(cluster.members()).subList(0, random.nextInt(2, Math.min(5, cluster.members().size() + 1)))) {
+    for (LocalNode node :
+        shuffled(cluster.members())
+            .subList(0, random.nextInt(2, Math.min(5, cluster.members().size() + 1)))) {
       inflict(anyOf(MINOR), node);
       sleepUpTo(1_000);
       if (random.nextInt(3) == 0) {

@@ -2,13 +2,13 @@ package dev.keelson.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.chaos.ClientHistory.Freeze;
 import dev.keelson.chaos.StreamRecord.Answer;
 import dev.keelson.chaos.StreamRecord.Commit;
-import dev.keelson.chaos.ClientHistory.Freeze;
+import dev.keelson.chaos.StreamRecord.Log;
 import dev.keelson.chaos.StreamRecord.Publish;
 import dev.keelson.chaos.StreamRecord.Query;
 import dev.keelson.chaos.StreamRecord.Read;
-import dev.keelson.chaos.StreamRecord.Log;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -222,7 +222,8 @@ class CheckerTest {
     stream.logs.add(new Log(log, log.isEmpty() ? 0 : log.lastKey() + 1));
     return Checker.check(history, stream).breaches().entrySet().stream()
         .flatMap(
-            all -> Collections.nCopies(all.getValue().size(), Promise.valueOf(all.getKey())).stream())
+            all ->
+                Collections.nCopies(all.getValue().size(), Promise.valueOf(all.getKey())).stream())
         .toList();
   }
 }

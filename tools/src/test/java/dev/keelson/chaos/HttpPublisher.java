@@ -75,7 +75,8 @@ final class HttpPublisher extends StreamClient {
       if (again.status() == 200
           && !(again.body().path("duplicate").asBoolean()
               && again.body().path("offset").equals(reply.body().path("offset")))
- && !history.excusesByLossSince(sentNanos, "a device repeated a message that was given up")) {
+          && !history.excusesByLossSince(
+              sentNanos, "a device repeated a message that was given up")) {
         history.breach(Promise.DUPLICATE_IS_TRUE, name + " is told " + reply + ", then " + again);
       }
     }
@@ -107,7 +108,8 @@ final class HttpPublisher extends StreamClient {
     int status = reply.status();
     boolean isGap =
         status == 409
-            && history.excusesByLossSince(savedNanos, "a device was told " + reply.body().path("type").asText());
+            && history.excusesByLossSince(
+                savedNanos, "a device was told " + reply.body().path("type").asText());
     if (status != 0 && status != 200 && status != 503 && status != 504 && !isGap) {
       history.breach(Promise.NO_FATAL_ERROR, name + " at " + sequence + " is told " + reply);
     }

@@ -46,7 +46,8 @@ final class HttpReader extends StreamClient {
       // A message starts with zeros, so it is never given as text.
       long id = ChaosMessage.idOf(Base64.getDecoder().decode(message.path("valueBase64").asText()));
       stream.reads.add(
-          new StreamRecord.Read(name, partition, positions[partition], offset, id, history.nanos()));
+          new StreamRecord.Read(
+              name, partition, positions[partition], offset, id, history.nanos()));
       positions[partition] = offset + 1;
       history.progressed(name, askedNanos);
     }

@@ -3,7 +3,6 @@ package dev.keelson.chaos;
 import dev.keelson.chaos.StreamRecord.Answer;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.KafkaStorageException;
@@ -22,7 +21,11 @@ final class KafkaPublisher extends StreamClient {
   private final KafkaProducer<byte[], byte[]> producer;
 
   private KafkaPublisher(
-      String name, ChaosCluster cluster, ClientHistory history, StreamRecord stream, Map<String, Object> settings) {
+      String name,
+      ChaosCluster cluster,
+      ClientHistory history,
+      StreamRecord stream,
+      Map<String, Object> settings) {
     super(name, cluster, history, stream);
     idempotent = !settings.containsKey("enable.idempotence");
     var bytes = new ByteArraySerializer();
@@ -32,20 +35,27 @@ final class KafkaPublisher extends StreamClient {
 
   /** Retries until it is told that a message is saved. */
   static KafkaPublisher idempotent(
-      String name, String compression, ChaosCluster cluster, ClientHistory history, StreamRecord stream) {
+      String name,
+      String compression,
+      ChaosCluster cluster,
+      ClientHistory history,
+      StreamRecord stream) {
     return new KafkaPublisher(
         name,
         cluster,
-        history, stream,
+        history,
+        stream,
         Map.of("linger.ms", 0, "delivery.timeout.ms", 3_600_000, "compression.type", compression));
   }
 
   /** Sends each message once, with {@code acks=1}, which must be as safe as {@code acks=all}. */
-  static KafkaPublisher plain(String name, ChaosCluster cluster, ClientHistory history, StreamRecord stream) {
+  static KafkaPublisher plain(
+      String name, ChaosCluster cluster, ClientHistory history, StreamRecord stream) {
     return new KafkaPublisher(
         name,
         cluster,
-        history, stream,
+        history,
+        stream,
         Map.of("linger.ms", 0, "enable.idempotence", false, "retries", 0, "acks", "1"));
   }
 

@@ -10,7 +10,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A member of a group that copies the ledger to its mirror, with its offsets in the transaction. */
+/**
+ * A member of a group that copies the ledger to its mirror, with its offsets in the transaction.
+ */
 final class LedgerCopier extends ChaosClient {
   static final String GROUP = "copiers";
 
@@ -75,13 +77,20 @@ final class LedgerCopier extends ChaosClient {
     KafkaConsumer<byte[], byte[]> consumer =
         consumer(
             Map.of(
-                "group.id", GROUP,
-                "isolation.level", "read_committed",
-                "enable.auto.commit", false,
-                "auto.offset.reset", "earliest",
-                "max.poll.interval.ms", 15_000,
-                "session.timeout.ms", 6_000,
-                "heartbeat.interval.ms", 1_000));
+                "group.id",
+                GROUP,
+                "isolation.level",
+                "read_committed",
+                "enable.auto.commit",
+                false,
+                "auto.offset.reset",
+                "earliest",
+                "max.poll.interval.ms",
+                15_000,
+                "session.timeout.ms",
+                6_000,
+                "heartbeat.interval.ms",
+                1_000));
     consumer.subscribe(List.of(record.ledger.topic));
     return new Clients(producer, consumer);
   }

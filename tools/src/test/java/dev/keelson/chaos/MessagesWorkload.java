@@ -4,8 +4,8 @@ import dev.keelson.chaos.OffsetMonitor.Question;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.IsolationLevel;
 import java.util.function.Supplier;
+import org.apache.kafka.common.IsolationLevel;
 
 /** Publishes, reads and a group's offsets, over Kafka's protocol and HTTP. */
 final class MessagesWorkload implements Workload {
@@ -42,7 +42,8 @@ final class MessagesWorkload implements Workload {
             new GroupConsumer("member-2", cluster, history, stream),
             new OffsetMonitor("end-inspector-1", Question.END_OFFSET, cluster, history, stream),
             new OffsetMonitor("end-inspector-2", Question.END_OFFSET, cluster, history, stream),
-            new OffsetMonitor("commit-inspector", Question.COMMITTED_OFFSET, cluster, history, stream)));
+            new OffsetMonitor(
+                "commit-inspector", Question.COMMITTED_OFFSET, cluster, history, stream)));
     for (int partition = 0; partition < PARTITIONS; partition++) {
       clients.add(new HttpPublisher(partition, cluster, history, stream));
     }

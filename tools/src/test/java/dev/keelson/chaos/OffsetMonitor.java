@@ -1,13 +1,9 @@
 package dev.keelson.chaos;
 
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -28,7 +24,12 @@ final class OffsetMonitor extends StreamClient {
    */
   private long unansweredSinceNanos = Long.MAX_VALUE;
 
-  OffsetMonitor(String name, Question question, ChaosCluster cluster, ClientHistory history, StreamRecord stream) {
+  OffsetMonitor(
+      String name,
+      Question question,
+      ChaosCluster cluster,
+      ClientHistory history,
+      StreamRecord stream) {
     super(name, cluster, history, stream);
     this.question = question;
     consumer =

@@ -37,7 +37,10 @@ final class SettingsOperator extends ChaosClient {
     Reply read = send("GET", "");
     boolean isCertain = read.status() == 200 && !read.body().path("mayBeStale").asBoolean();
     long millis = read.body().findPath("retentionMillis").asLong();
-    if (read.status() == 404 || (isCertain && millis < confirmedMillis && !history.excusesByLossSince(confirmedNanos, "a setting went back with a loss"))) {
+    if (read.status() == 404
+        || (isCertain
+            && millis < confirmedMillis
+            && !history.excusesByLossSince(confirmedNanos, "a setting went back with a loss"))) {
       history.breach(
           Promise.METADATA_STAYS, "a retention of " + confirmedMillis + " was followed by " + read);
     }

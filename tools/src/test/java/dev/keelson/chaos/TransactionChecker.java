@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Checks a {@link TransactionRecord}. To the {@link Checker}, a committed message is a saved one and
- * an aborted message a refused one, so that finds the ledger's losses and its readers' wrongs.
+ * Checks a {@link TransactionRecord}. To the {@link Checker}, a committed message is a saved one
+ * and an aborted message a refused one, so that finds the ledger's losses and its readers' wrongs.
  */
 final class TransactionChecker {
   private final ClientHistory history;
@@ -97,7 +97,8 @@ final class TransactionChecker {
     verdict.count("reads", record.ledger.reads.size());
     record.ledger.reads.stream()
         .filter(read -> read.atNanos() < askedNanos.getOrDefault(read.message(), 0L))
-        .forEach(read -> verdict.breach(Promise.OPEN_IS_NOT_READ, read + " came before its commit"));
+        .forEach(
+            read -> verdict.breach(Promise.OPEN_IS_NOT_READ, read + " came before its commit"));
   }
 
   private void checkMirror() {

@@ -52,7 +52,8 @@ final class TransactionRecord {
   final Map<Integer, Long> copiedBelow = new HashMap<>();
 
   TransactionRecord() {
-    this(new StreamRecord("ledger", PARTITIONS, true), new StreamRecord("mirror", PARTITIONS, true));
+    this(
+        new StreamRecord("ledger", PARTITIONS, true), new StreamRecord("mirror", PARTITIONS, true));
   }
 
   private TransactionRecord(StreamRecord ledger, StreamRecord mirror) {

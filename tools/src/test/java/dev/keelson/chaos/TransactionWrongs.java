@@ -58,7 +58,8 @@ final class TransactionWrongs {
     Part part = firstPart(record);
     long atNanos = first(record).commitAskedNanos() - 1;
     record.ledger.reads.add(
-        new Read("planted", part.partition(), part.offset(), part.offset(), part.message(), atNanos));
+        new Read(
+            "planted", part.partition(), part.offset(), part.offset(), part.message(), atNanos));
   }
 
   private static NavigableMap<Long, Long> mirror(TransactionRecord record) {
