@@ -1,6 +1,8 @@
 package dev.keelson.chaos;
 
 import dev.keelson.chaos.mqtt.MqttWorkload;
+import dev.keelson.chaos.keys.KeyWorkload;
+import dev.keelson.chaos.queue.QueueWorkload;
 import java.util.function.BiFunction;
 
 /** Every workload, by the name that {@code --workloads} takes. */
@@ -8,6 +10,8 @@ enum Workloads {
   MESSAGES(MessagesWorkload::new),
   MQTT(MqttWorkload::new),
   TRANSACTIONS(TransactionsWorkload::new),
+  QUEUES(QueueWorkload::new),
+  KEYS(KeyWorkload::new),
   ;
 
   @SuppressWarnings("ImmutableEnumChecker") // A constructor has no state.
