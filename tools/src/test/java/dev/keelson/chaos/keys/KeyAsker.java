@@ -11,6 +11,7 @@ import dev.keelson.chaos.ClientHistory;
 import dev.keelson.chaos.HttpCaller;
 import dev.keelson.chaos.PartitionAdder;
 import dev.keelson.chaos.Promise;
+import dev.keelson.chaos.keys.KeyRecord.Certainty;
 import dev.keelson.chaos.keys.KeyRecord.Found;
 import dev.keelson.chaos.keys.KeyRecord.History;
 import dev.keelson.chaos.keys.KeyRecord.Latest;
@@ -49,7 +50,7 @@ record KeyAsker(
                 key,
                 List.copyOf(found),
                 isAbsent(reply),
-                body.path("ambiguous").asBoolean(),
+                certaintyOf(body),
                 adder.mostPartitions(),
                 askedNanos,
                 history.nanos()));
@@ -130,6 +131,13 @@ record KeyAsker(
       history.breach(Promise.NO_FATAL_ERROR, address + " gives " + reply);
     }
     return reply;
+  }
+
+  private static Certainty certaintyOf(JsonNode answer) {
+    if (answer.path("certain").asBoolean()) {
+      return Certainty.CERTAIN;
+    }
+    return answer.path("ambiguous").asBoolean() ? Certainty.AMBIGUOUS : Certainty.UNCERTAIN;
   }
 
   private static boolean isAbsent(Reply reply) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.keelson.chaos.Verdict;
+import dev.keelson.chaos.keys.KeyRecord.Certainty;
 import dev.keelson.chaos.keys.KeyRecord.Found;
 import dev.keelson.chaos.keys.KeyRecord.History;
 import dev.keelson.chaos.keys.KeyRecord.Latest;
@@ -95,7 +96,7 @@ final class KeyCheck {
 
   private void checkForm(Latest read) {
     List<Found> found = read.found();
-    verdict.count(read.isAbsent() ? found.isEmpty() ? "latest, none" : "latest, deleted" : "latest", 1);
+    verdict.count("latest " + (read.isAbsent() ? "ABSENT" : read.certainty()), 1);
     if (read.isAbsent() != found.stream().allMatch(Found::isTombstone)) {
       breach(KeyPromise.TOMBSTONE_COUNTS, "only tombstones make a key absent", read);
     }
@@ -106,10 +107,8 @@ final class KeyCheck {
                     .distinct()
                     .count()
                 > 1;
-    if (read.isAmbiguous() ? !mayBeInTwo : found.size() > 1) {
-      breach(KeyPromise.AMBIGUITY_IS_TRUE, "ambiguous is " + read.isAmbiguous(), read);
-    } else if (read.isAmbiguous()) {
-      verdict.excuse("an answer says that it is ambiguous, so only each partition's last is checked");
+    if (read.certainty() == Certainty.AMBIGUOUS ? !mayBeInTwo : found.size() > 1) {
+      breach(KeyPromise.AMBIGUITY_IS_TRUE, "it is called " + read.certainty(), read);
     }
   }
 
@@ -118,6 +117,7 @@ final class KeyCheck {
   }
 
   private void checkFresh(Latest read) {
+    boolean isExcused = false;
     for (Saved earlier : saved.values()) {
       if (earlier.knownNanos() >= read.askedNanos()) {
         continue;
@@ -131,19 +131,22 @@ final class KeyCheck {
                   && (earlier.write().isTombstone() || mayBeReplaced(earlier, read, true));
       if (!isAccountedFor) {
         breachUnlessLost(earlier, KeyPromise.LATEST_IS_FRESH, "it misses " + earlier, read);
-      } else if (last == null && isCertainAndOlder(read, earlier)) {
-        if (earlier.write().isStray() || !earlier.isIn(homeAmong(read.mostPartitions()))) {
-          verdict.excuse("a later message was removed from an unusual partition (KE1)");
-        } else {
+      } else if (givesOlderThan(earlier, read)) {
+        if (read.certainty() == Certainty.CERTAIN) {
           breachUnlessLost(earlier, KeyPromise.LATEST_IS_FRESH, "it precedes " + earlier, read);
+        } else {
+          isExcused = true;
         }
       }
     }
+    if (isExcused) {
+      verdict.excuse("another partition had a later message, and the answer was " + read.certainty());
+    }
   }
 
-  private boolean isCertainAndOlder(Latest read, Saved other) {
+  private boolean givesOlderThan(Saved other, Latest read) {
     Saved given =
-        read.isAbsent() || read.isAmbiguous() || read.found().isEmpty()
+        read.isAbsent() || read.found().isEmpty()
             ? null
             : saved.get(read.found().getFirst().timestamp());
     return given != null && given.knownNanos() < other.write().sentNanos();

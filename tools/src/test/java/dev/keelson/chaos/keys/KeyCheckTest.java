@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.chaos.Loss;
 import dev.keelson.chaos.Verdict;
+import dev.keelson.chaos.keys.KeyRecord.Certainty;
 import dev.keelson.chaos.keys.KeyRecord.Found;
 import dev.keelson.chaos.keys.KeyRecord.History;
 import dev.keelson.chaos.keys.KeyRecord.Latest;
@@ -41,7 +42,7 @@ class KeyCheckTest {
   }
 
   private static Latest latest(Found found, long atNanos) {
-    return new Latest(KEY, List.of(found), found.isTombstone(), false, 2, atNanos, atNanos + 10);
+    return new Latest(KEY, List.of(found), found.isTombstone(), Certainty.CERTAIN, 2, atNanos, atNanos + 10);
   }
 
   @Test
@@ -72,6 +73,19 @@ class KeyCheckTest {
     plain.reads.add(latest(new Found(300, new Place(0, 30), true, true), 600));
 
     assertThat(KeyCheck.of(List.of(plain)).breaches()).containsKey("LATEST_IS_FRESH");
+  }
+
+  @Test
+  void onlyAnUncertainAnswerMayMissATombstoneThatAnotherPartitionHasDropped() {
+    compacted.writes.add(new Write(KEY, 600, true, true, 600, 610, new Place(1, 0)));
+    List<Found> older = List.of(new Found(400, new Place(0, 40), false, true));
+
+    compacted.reads.add(new Latest(KEY, older, false, Certainty.UNCERTAIN, 2, 700, 710));
+    assertThat(KeyCheck.of(List.of(compacted)).breaches()).isEmpty();
+    assertThat(KeyCheck.of(List.of(compacted)).excuses()).isNotEmpty();
+
+    compacted.reads.add(new Latest(KEY, older, false, Certainty.CERTAIN, 2, 700, 710));
+    assertThat(KeyCheck.of(List.of(compacted)).breaches()).containsKey("LATEST_IS_FRESH");
   }
 
   @Test

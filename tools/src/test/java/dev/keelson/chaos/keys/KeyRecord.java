@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * timestamp, which no other has, since that is all that a tombstone shows.
  */
 final class KeyRecord {
+  enum Certainty {
+    CERTAIN,
+    UNCERTAIN,
+    AMBIGUOUS
+  }
+
   record Place(int partition, long offset) {}
 
   /**
@@ -48,7 +54,7 @@ final class KeyRecord {
       String key,
       List<Found> found,
       boolean isAbsent,
-      boolean isAmbiguous,
+      Certainty certainty,
       int mostPartitions,
       long askedNanos,
       long answeredNanos)

@@ -3,6 +3,7 @@ package dev.keelson.chaos.keys;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.keelson.chaos.keys.KeyRecord.Certainty;
 import dev.keelson.chaos.keys.KeyRecord.Found;
 import dev.keelson.chaos.keys.KeyRecord.History;
 import dev.keelson.chaos.keys.KeyRecord.Latest;
@@ -111,7 +112,7 @@ enum KeyWrong {
         after.key(),
         List.of(found),
         found.length == 0,
-        isAmbiguous,
+        isAmbiguous ? Certainty.AMBIGUOUS : Certainty.CERTAIN,
         KeyWorkload.FIRST_PARTITIONS,
         atNanos,
         atNanos);

@@ -14,6 +14,7 @@ import dev.keelson.chaos.Promise;
 import dev.keelson.chaos.queue.QueueRecord.Ack;
 import dev.keelson.chaos.queue.QueueRecord.Delivery;
 import dev.keelson.chaos.queue.QueueRecord.Door;
+import dev.keelson.chaos.queue.QueueRecord.Failure;
 import dev.keelson.chaos.queue.QueueRecord.Outcome;
 import dev.keelson.chaos.queue.QueueRecord.Place;
 import dev.keelson.chaos.queue.QueueRecord.Verb;
@@ -144,7 +145,11 @@ final class HttpWorker extends ChaosClient {
     for (int attempt = 1; !left.isEmpty(); attempt++) {
       String body =
           left.stream().map(Held::token).collect(joining("\",\"", "{\"tokens\":[\"", "\"]}"));
+      long attemptNanos = history.nanos();
       Reply reply = post(path, body, Set.of(204, 409));
+      if (TO_REPEAT.contains(reply.status())) {
+        record.failures.add(new Failure(reply.status(), attemptNanos, history.nanos()));
+      }
       var again = new ArrayList<Held>();
       for (Held job : left) {
         Outcome outcome = Outcome.UNKNOWN;

@@ -9,6 +9,8 @@ import dev.keelson.chaos.queue.QueueRecord.Ack;
 import dev.keelson.chaos.queue.QueueRecord.Counts;
 import dev.keelson.chaos.queue.QueueRecord.Delivery;
 import dev.keelson.chaos.queue.QueueRecord.Door;
+import dev.keelson.chaos.queue.QueueRecord.Failure;
+import dev.keelson.chaos.queue.QueueRecord.Visit;
 import dev.keelson.chaos.queue.QueueRecord.JobStory;
 import dev.keelson.chaos.queue.QueueRecord.Letter;
 import dev.keelson.chaos.queue.QueueRecord.Outcome;
@@ -26,6 +28,9 @@ import java.util.stream.Stream;
 final class QueueCheck {
   /** A node counts in whole milliseconds, and reads its clock once a cycle. */
   private static final long LOCK_NANOS = QueueWorkload.LOCK.minus(Duration.ofMillis(50)).toNanos();
+
+  /** A partition whose leader is away for so long as a group begins is read from its start. */
+  private static final long OPENING_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final QueueRecord record;
   private final Verdict verdict = new Verdict();
@@ -64,6 +69,13 @@ final class QueueCheck {
         story.letters().forEach(letter -> checkLetter(story, letter));
       }
       record.counts.forEach(counts -> checkCounts(counts, stories));
+      record.visits.forEach(this::checkVisit);
+      stories.forEach(this::checkNoDeliveryIsWasted);
+    }
+    for (Failure failure : record.failures) {
+      if (isDuringSlowDisk(failure.sentNanos(), failure.answeredNanos())) {
+        verdict.breach(QueuePromise.SLOW_DISK_COSTS_NOTHING, failure.toString());
+      }
     }
     count();
     return verdict;
@@ -244,6 +256,55 @@ final class QueueCheck {
           QueuePromise.COUNTS_ARE_TRUE,
           counts + ", and " + dead + " jobs have letters");
     }
+  }
+
+  private void checkVisit(Visit visit) {
+    verdict.count("groups that began at latest", visit.given().isEmpty() ? 0 : 1);
+    boolean mayBeUndone =
+        record.losses.stream().anyMatch(loss -> loss.covers(visit.beganNanos(), visit.endedNanos()));
+    for (Saved job : record.saved) {
+      boolean isWrong = false;
+      if (job.answeredNanos() < visit.beganNanos()) {
+        isWrong = visit.given().contains(job.job());
+      } else if (job.sentNanos() > visit.openNanos() && job.sentNanos() < visit.endedNanos()) {
+        Place place = places.get(job.job());
+        isWrong =
+            place != null
+                && place.offset() < visit.finishedBelow().getOrDefault(place.partition(), 0L)
+                && !visit.given().contains(job.job());
+      }
+      if (isWrong
+          && job.answeredNanos() < visit.beganNanos()
+          && visit.openNanos() - visit.beganNanos() >= OPENING_NANOS) {
+        verdict.excuse("a new group got an old job, after its opening had waited for 10 s");
+      } else if (isWrong) {
+        breachUnless(
+            mayBeUndone,
+            QueuePromise.LATEST_BEGINS_AT_THE_END,
+            job + " at " + places.get(job.job()) + " and " + visit);
+      }
+    }
+  }
+
+  /** With only HTTP's workers, and no reply lost, workers see each delivery that is counted. */
+  private void checkNoDeliveryIsWasted(JobStory story) {
+    Saved job = saved.get(story.job());
+    if (job == null || !story.group().equals(QueueWorkload.ONLY_HTTP)) {
+      return;
+    }
+    List<Delivery> during =
+        story.deliveries().stream()
+            .filter(one -> isDuringSlowDisk(job.sentNanos(), one.gotNanos()))
+            .toList();
+    verdict.count("deliveries beside a slow disk", during.size());
+    if (during.stream().anyMatch(one -> one.count() > during.size())) {
+      verdict.breach(QueuePromise.SLOW_DISK_COSTS_NOTHING, "a delivery is used up: " + story);
+    }
+  }
+
+  private boolean isDuringSlowDisk(long fromNanos, long untilNanos) {
+    return record.slowDisks.stream()
+        .anyMatch(span -> span.fromNanos() <= fromNanos && untilNanos <= span.untilNanos());
   }
 
   private static boolean mayHave(JobStory story, Verb verb) {

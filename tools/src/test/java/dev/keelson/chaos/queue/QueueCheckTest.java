@@ -24,9 +24,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class QueueCheckTest {
-  private static final String GROUP = "couriers";
+  private static final String GROUP = QueueWorkload.ONLY_HTTP;
 
-  private final QueueRecord record = new QueueRecord(new ArrayList<>());
+  private final QueueRecord record = new QueueRecord(new ArrayList<>(), new ArrayList<>());
 
   @BeforeEach
   void recordASoundRun() {

@@ -20,6 +20,10 @@ enum QueuePromise {
   HELD_TOKEN_WORKS,
   /** A wrong, late or used token is refused. */
   BAD_TOKEN_IS_REFUSED,
+  /** A group that begins at {@code latest} gets all later jobs, and no earlier one. */
+  LATEST_BEGINS_AT_THE_END,
+  /** A slow or frozen disk fails no HTTP worker's acknowledgment, and uses up no delivery. */
+  SLOW_DISK_COSTS_NOTHING,
   /** A queue's description counts its dead jobs, and no others once all have ended. */
   COUNTS_ARE_TRUE
 }

@@ -1,10 +1,13 @@
 package dev.keelson.chaos.queue;
 
+import dev.keelson.chaos.SlowDisk;
 import dev.keelson.chaos.Loss;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -81,6 +84,25 @@ final class QueueRecord {
   /** A group's description in the end. */
   record Counts(String group, long unfinished, long dead, long expired) {}
 
+  /**
+   * The short life of a group that began at {@code latest}.
+   *
+   * @param finishedBelow each partition's start in the group's last description
+   * @param openNanos when its first take was answered
+   */
+  record Visit(
+      String group,
+      Set<String> given,
+      Map<Integer, Long> finishedBelow,
+      long beganNanos,
+      long openNanos,
+      long endedNanos) {}
+
+  /** One call with tokens that got 503, 504 or no answer. */
+  record Failure(int status, long sentNanos, long answeredNanos) {}
+
+  final Collection<Visit> visits = new ConcurrentLinkedQueue<>();
+  final Collection<Failure> failures = new ConcurrentLinkedQueue<>();
   final Collection<Saved> saved = new ConcurrentLinkedQueue<>();
   final Collection<Delivery> deliveries = new ConcurrentLinkedQueue<>();
   final Collection<Ack> acks = new ConcurrentLinkedQueue<>();
@@ -91,13 +113,17 @@ final class QueueRecord {
   final List<Counts> counts = new ArrayList<>();
 
   final List<Loss> losses;
+  final Collection<SlowDisk> slowDisks;
 
-  QueueRecord(List<Loss> losses) {
+  QueueRecord(List<Loss> losses, Collection<SlowDisk> slowDisks) {
+    this.slowDisks = slowDisks;
     this.losses = losses;
   }
 
   QueueRecord copy() {
-    var copy = new QueueRecord(losses);
+    var copy = new QueueRecord(losses, new ArrayList<>(slowDisks));
+    copy.visits.addAll(visits);
+    copy.failures.addAll(failures);
     copy.saved.addAll(saved);
     copy.deliveries.addAll(deliveries);
     copy.acks.addAll(acks);

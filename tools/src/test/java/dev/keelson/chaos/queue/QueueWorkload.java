@@ -31,7 +31,7 @@ public final class QueueWorkload implements Workload {
   static final int DELIVERY_LIMIT = 4;
 
   private static final String MIXED = "couriers";
-  private static final String ONLY_HTTP = "billing";
+  static final String ONLY_HTTP = "billing";
   private static final List<String> GROUPS = List.of(MIXED, ONLY_HTTP);
 
   private final ChaosCluster cluster;
@@ -43,7 +43,7 @@ public final class QueueWorkload implements Workload {
   public QueueWorkload(ChaosCluster cluster, ClientHistory history) {
     this.cluster = cluster;
     this.history = history;
-    record = new QueueRecord(history.losses);
+    record = new QueueRecord(history.losses, List.of());
   }
 
   static String otherThan(String group) {
@@ -80,6 +80,8 @@ public final class QueueWorkload implements Workload {
       workers.add(new JavaWorker(MIXED + "-java-" + n, MIXED, n > 1, cluster, history, record));
     }
     publishers.add(new JobPublisher(cluster, history, record));
+    publishers.add(new TransactionalPublisher(cluster, history, record));
+    publishers.add(new Newcomer(cluster, history, record));
     publishers.add(new PartitionAdder(JOBS, 3, cluster, history));
     publishers.forEach(ChaosClient::start);
     workers.forEach(ChaosClient::start);
@@ -97,13 +99,6 @@ public final class QueueWorkload implements Workload {
       for (ChaosClient publisher : publishers) {
         publisher.join();
       }
-      read(
-          JOBS,
-          (partition, job) ->
-              record.stored.add(
-                  new Stored(
-                      job.path("value").asText(),
-                      new Place(partition, job.path("offset").asLong()))));
       for (String group : GROUPS) {
         cluster.await(
             () -> {
@@ -117,6 +112,12 @@ public final class QueueWorkload implements Workload {
         worker.join();
       }
     }
+    read(
+        JOBS,
+        (partition, job) ->
+            record.stored.add(
+                new Stored(
+                    job.path("value").asText(), new Place(partition, job.path("offset").asLong()))));
     read(DEAD_LETTERS, (_, letter) -> record.letters.add(letterOf(letter)));
     record.counts.addAll(GROUPS.stream().map(this::countsOf).toList());
   }

@@ -11,6 +11,12 @@ import dev.keelson.chaos.queue.QueueRecord.Letter;
 import dev.keelson.chaos.queue.QueueRecord.Outcome;
 import dev.keelson.chaos.queue.QueueRecord.Place;
 import dev.keelson.chaos.queue.QueueRecord.Verb;
+import dev.keelson.chaos.queue.QueueRecord.Visit;
+import dev.keelson.chaos.queue.QueueRecord.Saved;
+import dev.keelson.chaos.queue.QueueRecord.Failure;
+import dev.keelson.chaos.SlowDisk;
+import java.util.Map;
+import java.util.Set;
 
 /** Wrongs to plant in a sound record. Each rewrites the story of a job that was simply accepted. */
 enum QueueWrong {
@@ -35,6 +41,10 @@ enum QueueWrong {
   WRONG_TOKEN_WORKS(QueuePromise.BAD_TOKEN_IS_REFUSED),
   LATE_TOKEN_WORKS(QueuePromise.BAD_TOKEN_IS_REFUSED),
   USED_TOKEN_WORKS(QueuePromise.BAD_TOKEN_IS_REFUSED),
+  NEW_GROUP_SKIPS_A_JOB(QueuePromise.LATEST_BEGINS_AT_THE_END),
+  NEW_GROUP_GETS_AN_OLD_JOB(QueuePromise.LATEST_BEGINS_AT_THE_END),
+  SLOW_DISK_FAILS_A_CALL(QueuePromise.SLOW_DISK_COSTS_NOTHING),
+  SLOW_DISK_USES_UP_A_DELIVERY(QueuePromise.SLOW_DISK_COSTS_NOTHING),
   JOB_IS_COUNTED_AS_EXPIRED(QueuePromise.COUNTS_ARE_TRUE);
 
   private static final long LOCK = QueueWorkload.LOCK.toNanos();
@@ -63,7 +73,7 @@ enum QueueWrong {
     long fromNanos = only.delivery().askedNanos() - LOCK;
     return only.isDone()
         && only.verb() == Verb.ACCEPT
-        && only.delivery().door() == Door.HTTP
+        && story.group().equals(QueueWorkload.ONLY_HTTP)
         && only.delivery().count() == 1
         && record.losses.stream().noneMatch(loss -> loss.covers(fromNanos, fromNanos + 5 * LOCK))
         && record.saved.stream().anyMatch(saved -> saved.job().equals(story.job()));
@@ -108,6 +118,15 @@ enum QueueWrong {
         job.unaccepted().ack(first, Verb.RELEASE, 1, Outcome.DONE);
         job.ack(first, Verb.ACCEPT, 2, Outcome.DONE);
       }
+      case NEW_GROUP_SKIPS_A_JOB -> job.visit(Set.of(), job.saved().sentNanos() - 1);
+      case NEW_GROUP_GETS_AN_OLD_JOB ->
+          job.visit(Set.of(first.job()), job.saved().answeredNanos() + 1);
+      case SLOW_DISK_FAILS_A_CALL ->
+          job.besideASlowDisk().record.failures.add(new Failure(504, first.gotNanos(), first.gotNanos()));
+      case SLOW_DISK_USES_UP_A_DELIVERY -> {
+        job.besideASlowDisk().unaccepted().record.deliveries.remove(first);
+        job.ack(job.give(Door.HTTP, 2, LOCK, LOCK), Verb.ACCEPT, LOCK + 1, Outcome.DONE);
+      }
       case JOB_IS_COUNTED_AS_EXPIRED ->
           record.counts.replaceAll(was -> new Counts(was.group(), 0, was.dead(), 1));
     }
@@ -118,6 +137,22 @@ enum QueueWrong {
     Forgery unaccepted() {
       record.acks.remove(acceptance);
       return this;
+    }
+
+    Saved saved() {
+      String job = acceptance.delivery().job();
+      return record.saved.stream().filter(one -> one.job().equals(job)).findAny().orElseThrow();
+    }
+
+    Forgery besideASlowDisk() {
+      record.slowDisks.add(new SlowDisk(saved().sentNanos(), acceptance.answeredNanos() + 2 * LOCK));
+      return this;
+    }
+
+    void visit(Set<String> given, long openNanos) {
+      Place place = acceptance.delivery().place();
+      var finishedBelow = Map.of(place.partition(), place.offset() + 1);
+      record.visits.add(new Visit("new", given, finishedBelow, openNanos, openNanos, openNanos + 2));
     }
 
     Delivery give(Door door, int count, long askedNanos, long gotNanos) {
