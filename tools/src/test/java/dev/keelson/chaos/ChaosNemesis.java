@@ -130,7 +130,8 @@ final class ChaosNemesis {
     if (needsFreeNodes && cluster.members().size() < 5) {
       return;
     }
-    history.calms.add(new ClientHistory.Calm(wholeSinceNanos, history.nanos()));
+    long beganNanos = history.nanos();
+    history.calms.add(new ClientHistory.Calm(wholeSinceNanos, beganNanos));
     inflict(fault, anyOf(cluster.members()));
     if (MINOR.contains(fault) || fault == Fault.POWER_CUT) {
       // Now and then long enough for a group's session to end.
@@ -140,6 +141,9 @@ final class ChaosNemesis {
     mend();
     cluster.awaitWhole();
     wholeSinceNanos = history.nanos();
+    if (Set.of(Fault.SLOW_DISK, Fault.SPIKY_DISK, Fault.FROZEN_DISK).contains(fault)) {
+      history.slowDisks.add(new SlowDisk(beganNanos, wholeSinceNanos));
+    }
     awaitProgress();
   }
 

@@ -18,6 +18,7 @@ public final class ClientHistory {
   public record Calm(long fromNanos, long untilNanos) {}
 
   public final Queue<Calm> calms = new ConcurrentLinkedQueue<>();
+  public final Queue<SlowDisk> slowDisks = new ConcurrentLinkedQueue<>();
 
   /** The recoveries and restores so far. */
   public final List<Loss> losses = new CopyOnWriteArrayList<>();

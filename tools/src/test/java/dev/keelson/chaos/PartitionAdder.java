@@ -14,7 +14,8 @@ public final class PartitionAdder extends ChaosClient {
   private int added;
   private volatile int asked;
 
-  public PartitionAdder(String stream, int firstCount, ChaosCluster cluster, ClientHistory history) {
+  public PartitionAdder(
+      String stream, int firstCount, ChaosCluster cluster, ClientHistory history) {
     super(stream + "-adder", cluster, history);
     this.stream = stream;
     this.firstCount = firstCount;

@@ -1,7 +1,7 @@
 package dev.keelson.chaos;
 
-import dev.keelson.chaos.mqtt.MqttWorkload;
 import dev.keelson.chaos.keys.KeyWorkload;
+import dev.keelson.chaos.mqtt.MqttWorkload;
 import dev.keelson.chaos.queue.QueueWorkload;
 import java.util.function.BiFunction;
 

@@ -4,8 +4,6 @@ import static dev.keelson.chaos.keys.Parcels.oneIn;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.keelson.chaos.ChaosClient;
-import dev.keelson.chaos.ChaosCluster;
 import dev.keelson.chaos.ChaosCluster.Reply;
 import dev.keelson.chaos.ClientHistory;
 import dev.keelson.chaos.HttpCaller;
@@ -25,8 +23,7 @@ import java.util.List;
  * Asks about keys, and records the answers. Each call goes to another node, with the cursor that
  * the last one gave. Any thread may use it.
  */
-record KeyAsker(
-    KeyRecord record, PartitionAdder adder, HttpCaller http, ClientHistory history) {
+record KeyAsker(KeyRecord record, PartitionAdder adder, HttpCaller http, ClientHistory history) {
   private static final int MOST_CALLS = 12;
 
   /** Returns whether an answer came. */

@@ -107,7 +107,15 @@ final class KeyCheck {
                     .distinct()
                     .count()
                 > 1;
-    if (read.certainty() == Certainty.AMBIGUOUS ? !mayBeInTwo : found.size() > 1) {
+    // A key that may stray is always sought in all partitions.
+    boolean isAllSeen = !record.isCompacted && record.losses.isEmpty() && Parcels.mayStray(key);
+    boolean isTrue =
+        switch (read.certainty()) {
+          case CERTAIN -> found.size() <= 1;
+          case UNCERTAIN -> found.size() <= 1 && (read.isAbsent() || !isAllSeen);
+          case AMBIGUOUS -> mayBeInTwo;
+        };
+    if (!isTrue) {
       breach(KeyPromise.AMBIGUITY_IS_TRUE, "it is called " + read.certainty(), read);
     }
   }
@@ -140,7 +148,8 @@ final class KeyCheck {
       }
     }
     if (isExcused) {
-      verdict.excuse("another partition had a later message, and the answer was " + read.certainty());
+      verdict.excuse(
+          "another partition had a later message, and the answer was " + read.certainty());
     }
   }
 

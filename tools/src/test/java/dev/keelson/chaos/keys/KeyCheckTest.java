@@ -32,7 +32,8 @@ class KeyCheckTest {
       var place = new Place(0, 10L * n);
       long sentNanos = 100L * n;
       record.writes.add(
-          new Write(KEY, sentNanos, n == 3, false, sentNanos, sentNanos + 10, n == 4 ? null : place));
+          new Write(
+              KEY, sentNanos, n == 3, false, sentNanos, sentNanos + 10, n == 4 ? null : place));
       all.add(new Found(sentNanos, place, n == 3, true));
       record.reads.add(latest(all.getLast(), sentNanos + 20));
     }
@@ -42,7 +43,8 @@ class KeyCheckTest {
   }
 
   private static Latest latest(Found found, long atNanos) {
-    return new Latest(KEY, List.of(found), found.isTombstone(), Certainty.CERTAIN, 2, atNanos, atNanos + 10);
+    return new Latest(
+        KEY, List.of(found), found.isTombstone(), Certainty.CERTAIN, 2, atNanos, atNanos + 10);
   }
 
   @Test

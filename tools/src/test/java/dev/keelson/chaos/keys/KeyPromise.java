@@ -8,7 +8,7 @@ enum KeyPromise {
   LATEST_IS_FRESH,
   /** A key whose latest message is a tombstone is reported as deleted. */
   TOMBSTONE_COUNTS,
-  /** An answer is ambiguous if it names several partitions, and only if the key may be in two. */
+  /** An answer that names several partitions is ambiguous, and none has doubts for no reason. */
   AMBIGUITY_IS_TRUE,
   /** A history has each message once, in its partition's order, and only those asked for. */
   HISTORY_IS_EXACT,

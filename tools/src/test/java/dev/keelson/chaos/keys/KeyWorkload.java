@@ -51,7 +51,8 @@ public final class KeyWorkload implements Workload {
 
   private void open(KeyRecord record, String settings) {
     cluster.createStream(
-        record.stream, "{\"partitions\":%d,\"settings\":{%s}}".formatted(FIRST_PARTITIONS, settings));
+        record.stream,
+        "{\"partitions\":%d,\"settings\":{%s}}".formatted(FIRST_PARTITIONS, settings));
     var parcels = new Parcels();
     var adder = new PartitionAdder(record.stream, FIRST_PARTITIONS, cluster, history);
     var asker = new KeyAsker(record, adder, new HttpCaller(cluster), history);
@@ -81,7 +82,8 @@ public final class KeyWorkload implements Workload {
         String key = Parcels.key(number);
         cluster.await(
             () ->
-                part.asker().askLatest(key) && part.asker().askHistory(key, 0, Long.MAX_VALUE, 1_000)
+                part.asker().askLatest(key)
+                        && part.asker().askHistory(key, 0, Long.MAX_VALUE, 1_000)
                     ? null
                     : "there is no answer about " + key);
       }
@@ -101,7 +103,8 @@ public final class KeyWorkload implements Workload {
   public Map<String, Supplier<Verdict>> plants() {
     var checks = new TreeMap<String, Supplier<Verdict>>();
     for (KeyWrong wrong : KeyWrong.values()) {
-      checks.put(wrong.name(), () -> KeyCheck.of(records().stream().map(wrong::plantedIn).toList()));
+      checks.put(
+          wrong.name(), () -> KeyCheck.of(records().stream().map(wrong::plantedIn).toList()));
     }
     return checks;
   }

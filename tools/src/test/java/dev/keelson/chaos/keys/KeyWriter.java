@@ -8,7 +8,6 @@ import dev.keelson.chaos.ChaosClient;
 import dev.keelson.chaos.ChaosCluster;
 import dev.keelson.chaos.ChaosCluster.Reply;
 import dev.keelson.chaos.ClientHistory;
-import dev.keelson.chaos.HttpCaller;
 import dev.keelson.chaos.keys.KeyRecord.Place;
 import dev.keelson.chaos.keys.KeyRecord.Write;
 import java.util.Map;
@@ -43,13 +42,20 @@ final class KeyWriter extends ChaosClient {
     var settings =
         kafkaSettings(
             Map.of(
-                "linger.ms", 0,
-                "enable.idempotence", false,
-                "retries", 0,
-                "compression.type", "lz4",
-                "metadata.max.age.ms", 20_000,
-                "max.block.ms", TIMEOUT.toMillis(),
-                "delivery.timeout.ms", (int) TIMEOUT.toMillis()));
+                "linger.ms",
+                0,
+                "enable.idempotence",
+                false,
+                "retries",
+                0,
+                "compression.type",
+                "lz4",
+                "metadata.max.age.ms",
+                20_000,
+                "max.block.ms",
+                TIMEOUT.toMillis(),
+                "delivery.timeout.ms",
+                (int) TIMEOUT.toMillis()));
     producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
     history.progressed(name, 0);
   }

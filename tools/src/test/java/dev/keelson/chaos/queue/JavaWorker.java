@@ -70,10 +70,14 @@ final class JavaWorker extends ChaosClient {
     var settings =
         kafkaSettings(
             Map.of(
-                "group.id", group,
-                "max.poll.records", 10,
-                "share.acknowledgement.mode", isExplicit ? "explicit" : "implicit",
-                "share.acquire.mode", oneIn(2) ? "record_limit" : "batch_optimized"));
+                "group.id",
+                group,
+                "max.poll.records",
+                10,
+                "share.acknowledgement.mode",
+                isExplicit ? "explicit" : "implicit",
+                "share.acquire.mode",
+                oneIn(2) ? "record_limit" : "batch_optimized"));
     var opened =
         new KafkaShareConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
     opened.setAcknowledgementCommitCallback(this::answered);

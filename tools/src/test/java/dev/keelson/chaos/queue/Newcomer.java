@@ -52,7 +52,8 @@ final class Newcomer extends ChaosClient {
   private void visit(String group, long beganNanos) {
     long openNanos = Long.MAX_VALUE;
     Set<String> given = new HashSet<>();
-    String take = "/v1/streams/%s/take?wait=0&limit=100&group=%s".formatted(QueueWorkload.JOBS, group);
+    String take =
+        "/v1/streams/%s/take?wait=0&limit=100&group=%s".formatted(QueueWorkload.JOBS, group);
     for (int call = 0; call < TAKES; call++) {
       Reply reply = http.send("POST", take, "");
       openNanos = reply.status() == 200 ? Math.min(openNanos, history.nanos()) : openNanos;

@@ -10,7 +10,6 @@ import dev.keelson.chaos.queue.QueueRecord.Counts;
 import dev.keelson.chaos.queue.QueueRecord.Delivery;
 import dev.keelson.chaos.queue.QueueRecord.Door;
 import dev.keelson.chaos.queue.QueueRecord.Failure;
-import dev.keelson.chaos.queue.QueueRecord.Visit;
 import dev.keelson.chaos.queue.QueueRecord.JobStory;
 import dev.keelson.chaos.queue.QueueRecord.Letter;
 import dev.keelson.chaos.queue.QueueRecord.Outcome;
@@ -18,6 +17,7 @@ import dev.keelson.chaos.queue.QueueRecord.Place;
 import dev.keelson.chaos.queue.QueueRecord.Saved;
 import dev.keelson.chaos.queue.QueueRecord.Stored;
 import dev.keelson.chaos.queue.QueueRecord.Verb;
+import dev.keelson.chaos.queue.QueueRecord.Visit;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -197,7 +197,9 @@ final class QueueCheck {
   private void checkLock(JobStory story, Delivery held) {
     long untilNanos = heldUntilNanos(story, held);
     for (Ack release : story.acks()) {
-      if (release.delivery().equals(held) && release.mayBeDone() && release.verb() == Verb.RELEASE) {
+      if (release.delivery().equals(held)
+          && release.mayBeDone()
+          && release.verb() == Verb.RELEASE) {
         untilNanos = Math.min(untilNanos, release.sentNanos());
       }
     }
@@ -228,7 +230,8 @@ final class QueueCheck {
     if (ack.outcome() == Outcome.DONE) {
       boolean isLate =
           story.deliveries().stream()
-              .anyMatch(other -> other.count() > held.count() && other.gotNanos() < ack.sentNanos());
+              .anyMatch(
+                  other -> other.count() > held.count() && other.gotNanos() < ack.sentNanos());
       if (ack.isForged() || isLate || uses.stream().anyMatch(Ack::isDone)) {
         breachUnless(
             !ack.isForged() && isShaken(story, JOBS),
@@ -261,7 +264,8 @@ final class QueueCheck {
   private void checkVisit(Visit visit) {
     verdict.count("groups that began at latest", visit.given().isEmpty() ? 0 : 1);
     boolean mayBeUndone =
-        record.losses.stream().anyMatch(loss -> loss.covers(visit.beganNanos(), visit.endedNanos()));
+        record.losses.stream()
+            .anyMatch(loss -> loss.covers(visit.beganNanos(), visit.endedNanos()));
     for (Saved job : record.saved) {
       boolean isWrong = false;
       if (job.answeredNanos() < visit.beganNanos()) {
@@ -323,7 +327,8 @@ final class QueueCheck {
             && job != null
             && record.mayHaveLost(stream, job.sentNanos(), job.answeredNanos()))
         || story.deliveries().stream()
-            .anyMatch(one -> record.mayHaveLost(stream, one.askedNanos(), one.gotNanos() + LOCK_NANOS))
+            .anyMatch(
+                one -> record.mayHaveLost(stream, one.askedNanos(), one.gotNanos() + LOCK_NANOS))
         || story.acks().stream()
             .filter(Ack::mayBeDone)
             .anyMatch(one -> record.mayHaveLost(stream, one.sentNanos(), one.answeredNanos()));

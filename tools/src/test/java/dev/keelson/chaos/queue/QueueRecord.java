@@ -1,15 +1,15 @@
 package dev.keelson.chaos.queue;
 
-import dev.keelson.chaos.SlowDisk;
 import dev.keelson.chaos.Loss;
+import dev.keelson.chaos.SlowDisk;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
 
 /**
  * All that publishers and workers sent and were told. A job is known by its value, which is sent
@@ -135,7 +135,8 @@ final class QueueRecord {
 
   /** Whether a recovery or a restore may have undone what was done in a stream at these times. */
   boolean mayHaveLost(String stream, long sentNanos, long answeredNanos) {
-    return losses.stream().anyMatch(loss -> loss.touches(stream) && loss.covers(sentNanos, answeredNanos));
+    return losses.stream()
+        .anyMatch(loss -> loss.touches(stream) && loss.covers(sentNanos, answeredNanos));
   }
 
   /** Each job's story in each group. */

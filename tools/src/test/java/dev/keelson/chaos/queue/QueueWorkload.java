@@ -43,7 +43,7 @@ public final class QueueWorkload implements Workload {
   public QueueWorkload(ChaosCluster cluster, ClientHistory history) {
     this.cluster = cluster;
     this.history = history;
-    record = new QueueRecord(history.losses, List.of());
+    record = new QueueRecord(history.losses, history.slowDisks);
   }
 
   static String otherThan(String group) {
@@ -117,7 +117,8 @@ public final class QueueWorkload implements Workload {
         (partition, job) ->
             record.stored.add(
                 new Stored(
-                    job.path("value").asText(), new Place(partition, job.path("offset").asLong()))));
+                    job.path("value").asText(),
+                    new Place(partition, job.path("offset").asLong()))));
     read(DEAD_LETTERS, (_, letter) -> record.letters.add(letterOf(letter)));
     record.counts.addAll(GROUPS.stream().map(this::countsOf).toList());
   }

@@ -2,19 +2,19 @@ package dev.keelson.chaos.queue;
 
 import static dev.keelson.chaos.queue.QueueWorkload.DELIVERY_LIMIT;
 
+import dev.keelson.chaos.SlowDisk;
 import dev.keelson.chaos.queue.QueueRecord.Ack;
 import dev.keelson.chaos.queue.QueueRecord.Counts;
 import dev.keelson.chaos.queue.QueueRecord.Delivery;
 import dev.keelson.chaos.queue.QueueRecord.Door;
+import dev.keelson.chaos.queue.QueueRecord.Failure;
 import dev.keelson.chaos.queue.QueueRecord.JobStory;
 import dev.keelson.chaos.queue.QueueRecord.Letter;
 import dev.keelson.chaos.queue.QueueRecord.Outcome;
 import dev.keelson.chaos.queue.QueueRecord.Place;
+import dev.keelson.chaos.queue.QueueRecord.Saved;
 import dev.keelson.chaos.queue.QueueRecord.Verb;
 import dev.keelson.chaos.queue.QueueRecord.Visit;
-import dev.keelson.chaos.queue.QueueRecord.Saved;
-import dev.keelson.chaos.queue.QueueRecord.Failure;
-import dev.keelson.chaos.SlowDisk;
 import java.util.Map;
 import java.util.Set;
 
@@ -122,7 +122,10 @@ enum QueueWrong {
       case NEW_GROUP_GETS_AN_OLD_JOB ->
           job.visit(Set.of(first.job()), job.saved().answeredNanos() + 1);
       case SLOW_DISK_FAILS_A_CALL ->
-          job.besideASlowDisk().record.failures.add(new Failure(504, first.gotNanos(), first.gotNanos()));
+          job.besideASlowDisk()
+              .record
+              .failures
+              .add(new Failure(504, first.gotNanos(), first.gotNanos()));
       case SLOW_DISK_USES_UP_A_DELIVERY -> {
         job.besideASlowDisk().unaccepted().record.deliveries.remove(first);
         job.ack(job.give(Door.HTTP, 2, LOCK, LOCK), Verb.ACCEPT, LOCK + 1, Outcome.DONE);
@@ -145,14 +148,16 @@ enum QueueWrong {
     }
 
     Forgery besideASlowDisk() {
-      record.slowDisks.add(new SlowDisk(saved().sentNanos(), acceptance.answeredNanos() + 2 * LOCK));
+      record.slowDisks.add(
+          new SlowDisk(saved().sentNanos(), acceptance.answeredNanos() + 2 * LOCK));
       return this;
     }
 
     void visit(Set<String> given, long openNanos) {
       Place place = acceptance.delivery().place();
       var finishedBelow = Map.of(place.partition(), place.offset() + 1);
-      record.visits.add(new Visit("new", given, finishedBelow, openNanos, openNanos, openNanos + 2));
+      record.visits.add(
+          new Visit("new", given, finishedBelow, openNanos, openNanos, openNanos + 2));
     }
 
     Delivery give(Door door, int count, long askedNanos, long gotNanos) {
