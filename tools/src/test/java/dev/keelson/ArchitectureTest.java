@@ -10,6 +10,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import dev.keelson.peer.Address;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -169,6 +170,17 @@ class ArchitectureTest {
 
   /** For each top-level class, the others that it or its nested classes use. */
   private static final Map<JavaClass, Set<JavaClass>> USES = usesByTopLevelClass();
+
+  /** Kafka's clients put their own brackets around an IPv6 host. */
+  @Test
+  void kafkasAnswersNameOnlyBareHosts() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.keelson.kafka..")
+        .should()
+        .callMethod(Address.class, "host")
+        .check(CODE);
+  }
 
   @Test
   void importsPointDown() {

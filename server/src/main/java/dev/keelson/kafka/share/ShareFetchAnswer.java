@@ -73,7 +73,7 @@ final class ShareFetchAnswer {
             .add(
                 new NodeEndpoint()
                     .setNodeId(node.id())
-                    .setHost(node.kafka().host())
+                    .setHost(node.kafka().bareHost())
                     .setPort(node.kafka().port())
                     .setRack(Routing.rackOf(node)));
       }
