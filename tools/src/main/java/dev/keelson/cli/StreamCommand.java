@@ -2,6 +2,7 @@ package dev.keelson.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import java.nio.ByteBuffer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -112,15 +113,26 @@ final class StreamCommand {
       return edits;
     }
 
+    /** Throws {@link IllegalArgumentException} for a name or a type that this release lacks. */
+    List<SettingEdit> edits(List<String> resets) {
+      var edits =
+          new ArrayList<>(SettingEdit.ofLimits(retentionMillis, retentionBytes, messageLimit()));
+      edits.addAll(editsOf(settings));
+      resets.forEach(name -> edits.add(SettingEdit.reset(TopicSetting.named(name))));
+      return edits;
+    }
+
+    private @Nullable Integer messageLimit() {
+      return maxMessageBytes == null ? null : (int) Math.min(maxMessageBytes, Integer.MAX_VALUE);
+    }
+
     ObjectNode asJson() {
       ObjectNode json =
           JsonNodeFactory.instance
               .objectNode()
               .put("retentionMillis", retentionMillis)
               .put("retentionBytes", retentionBytes)
-              .put(
-                  "maxMessageBytes",
-                  maxMessageBytes == null ? null : Math.min(maxMessageBytes, Integer.MAX_VALUE));
+              .put("maxMessageBytes", messageLimit());
       settings.forEach((name, value) -> json.withObjectProperty("settings").put(name, value));
       return json;
     }
@@ -266,7 +278,12 @@ final class StreamCommand {
     ApiClient client = api.client();
     if (dryRun || name.contains("*")) {
       var many = new StreamPattern(api, client, name);
-      many.set(changes, now -> !edits.isEmpty() && mayKeepLess(now, edits), dryRun, confirmation);
+      many.set(
+          changes,
+          now -> requireAcceptable(now, limits, resets == null ? List.of() : resets),
+          now -> !edits.isEmpty() && mayKeepLess(now, edits),
+          dryRun,
+          confirmation);
       return;
     }
     JsonNode now = present(client, name);
@@ -293,6 +310,36 @@ final class StreamCommand {
     }
   }
 
+  /** Makes a node's checks, except whether the cluster has an archive. */
+  private static void requireAcceptable(JsonNode now, Limits limits, List<String> resets)
+      throws IOException {
+    StreamView stream = ApiClient.as(StreamView.class, now);
+    int replicas =
+        stream.partitions().stream()
+            .mapToInt(each -> (int) each.replicas().stream().filter(r -> !r.spare()).count())
+            .min()
+            .orElseThrow();
+    String objection;
+    try {
+      objection =
+          TopicSettings.DEFAULT
+              .with(editsOf(stream.settings()))
+              .with(limits.edits(resets))
+              .objection(replicas, _ -> ByteBuffer.allocate(0));
+    } catch (IllegalArgumentException e) {
+      throw new CommandFailure(String.valueOf(e.getMessage()), e);
+    }
+    if (objection != null) {
+      throw new CommandFailure(stream.name() + " cannot be changed so. " + objection);
+    }
+  }
+
+  private static List<SettingEdit> editsOf(Map<String, String> settings) {
+    return settings.entrySet().stream()
+        .map(setting -> SettingEdit.set(TopicSetting.named(setting.getKey()), setting.getValue()))
+        .toList();
+  }
+
   private static boolean mayKeepLess(JsonNode now, List<SettingEdit> edits) throws IOException {
     if (now.isMissingNode()) {
       return true;
@@ -308,10 +355,9 @@ final class StreamCommand {
 
   private static List<SettingEdit> cleanupEditsOf(Map<String, String> settings) {
     try {
-      return settings.entrySet().stream()
-          .filter(setting -> CLEANUP.contains(setting.getKey()))
-          .map(setting -> SettingEdit.set(TopicSetting.named(setting.getKey()), setting.getValue()))
-          .toList();
+      var cleanup = new LinkedHashMap<>(settings);
+      cleanup.keySet().retainAll(CLEANUP);
+      return editsOf(cleanup);
     } catch (IllegalArgumentException e) {
       throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }

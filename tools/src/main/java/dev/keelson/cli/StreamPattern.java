@@ -24,6 +24,11 @@ record StreamPattern(ApiOptions api, ApiClient client, String pattern) {
     boolean keepsLess(JsonNode stream) throws IOException;
   }
 
+  /** Throws if a node would refuse the change for the stream of this description. */
+  interface Check {
+    void require(JsonNode stream) throws IOException;
+  }
+
   private List<JsonNode> streams() throws IOException {
     String[] pieces = pattern.split("\\*", -1);
     var names = Pattern.compile(Arrays.stream(pieces).map(Pattern::quote).collect(joining(".*")));
@@ -35,7 +40,7 @@ record StreamPattern(ApiOptions api, ApiClient client, String pattern) {
   }
 
   /** Shows the streams, asks, and changes them one after another. */
-  void set(ObjectNode changes, Risk risk, boolean dryRun, Confirmation confirmation)
+  void set(ObjectNode changes, Check check, Risk risk, boolean dryRun, Confirmation confirmation)
       throws IOException {
     List<JsonNode> streams = streams();
     if (streams.isEmpty()) {
@@ -46,6 +51,7 @@ record StreamPattern(ApiOptions api, ApiClient client, String pattern) {
     var risky = new ArrayList<String>();
     for (JsonNode stream : streams) {
       String name = stream.path("name").asText();
+      check.require(stream);
       if (risk.keepsLess(stream)) {
         risky.add(name);
       }

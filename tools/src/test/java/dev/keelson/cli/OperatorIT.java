@@ -82,6 +82,27 @@ class OperatorIT {
   }
 
   @Test
+  void aDryRunRefusesWhatTheChangeWouldBeRefusedFor() {
+    keelson("stream create tried --set max.compaction.lag.ms=5").output();
+
+    Map.of(
+            "--set retention.mss=1", "no topic setting named retention.mss",
+            "--reset retention.mss", "no topic setting named retention.mss",
+            "--set segment.ms=soon", "segment.ms",
+            "--max-message-size 9M", "8 MiB",
+            "--set min.insync.replicas=3", "cannot be more than 2",
+            "--set min.compaction.lag.ms=6", "more than max.compaction.lag.ms")
+        .forEach(
+            (change, reason) -> {
+              Ran ran = keelson("stream set tried --dry-run " + change);
+              assertThat(ran.err()).as(change).contains(reason);
+              assertThat(ran.exitCode()).isEqualTo(1);
+            });
+    assertThat(keelson("stream set tried --dry-run --set min.insync.replicas=2").output())
+        .contains("This would change 1 stream");
+  }
+
+  @Test
   void streamsAreMadeFilledReadAndDeleted() {
     assertThat(keelson("stream create scans --retention 2.5h --max-message-size 16K").output())
         .isEqualTo("Created scans, with 1 partition and 3 replicas.\n");
