@@ -1,13 +1,16 @@
 package dev.keelson.cluster;
 
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +86,13 @@ public sealed interface Command {
         return Math.max(replicas, defaultReplicas);
       }
       return replicas == DEFAULT_REPLICAS ? defaultReplicas : replicas;
+    }
+
+    /** Names the setting for which the controller has answered {@link Verdict#INVALID_SETTINGS}. */
+    public String whyInvalid(int defaultReplicas, Metadata metadata) {
+      return Objects.requireNonNullElse(
+          StreamDefaults.conflictWith(settings, replicasGiven(defaultReplicas), metadata),
+          Verdict.INVALID_SETTINGS.explanation());
     }
 
     /** One partition, and every default. */
@@ -212,6 +222,9 @@ public sealed interface Command {
   /** Sets some of a share group's settings, and removes others. The group need not exist. */
   record AlterQueueSettings(String group, Map<String, String> settings, List<String> removed)
       implements Command {}
+
+  /** Changes the settings that new streams get. Makes all the edits, or none. */
+  record AlterStreamDefaults(List<SettingEdit> edits) implements Command {}
 
   /** Adds to the audit log what a node has seen. Submitted only by {@link AuditLog}. */
   record Report(List<AuditRecord> records) implements Command {}

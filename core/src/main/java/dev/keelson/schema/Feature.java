@@ -20,6 +20,7 @@ public enum Feature {
   WIDE_COORDINATORS(
       7, "with five nodes, the controller, groups, transactions and MQTT get five replicas"),
   PACKED_HISTORY(7, "segments and the bucket's objects are compressed"),
+  STREAM_DEFAULTS(7, "an operator chooses the settings that new streams get"),
   ;
 
   /** The level of the oldest data folders. */

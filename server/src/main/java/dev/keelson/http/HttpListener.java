@@ -30,6 +30,7 @@ import dev.keelson.http.queues.QueueRoutes;
 import dev.keelson.http.restore.RestoreRoutes;
 import dev.keelson.http.routes.AuditRoutes;
 import dev.keelson.http.routes.CommandSubmitter;
+import dev.keelson.http.routes.DefaultsRoutes;
 import dev.keelson.http.routes.DeletedStreamRoutes;
 import dev.keelson.http.routes.FaultRoutes;
 import dev.keelson.http.routes.FeatureRoutes;
@@ -181,6 +182,7 @@ public final class HttpListener {
     routes.addAll(new FeatureRoutes(cluster).routes());
     routes.addAll(new UserRoutes(cluster, node.accounts()).routes());
     routes.addAll(new FleetRoutes(cluster, node.accounts()).routes());
+    routes.addAll(new DefaultsRoutes(cluster).routes());
     routes.addAll(new QuotaRoutes(cluster).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());
     routes.addAll(new TransactionRoutes(node.transactions()).routes());

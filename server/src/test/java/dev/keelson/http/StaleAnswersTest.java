@@ -161,7 +161,7 @@ class StaleAnswersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/v1/streams", "/v1/nodes", "/v1/quotas"})
+  @ValueSource(strings = {"/v1/streams", "/v1/nodes", "/v1/quotas", "/v1/defaults"})
   void nodeWithAnEmptyDiskListsNothingBeforeItHasCaughtUp(String path) {
     other.crash();
     other.wipe();

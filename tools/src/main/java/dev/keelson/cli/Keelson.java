@@ -36,6 +36,7 @@ import picocli.CommandLine.Command;
       TopCommand.class,
       ClientCommand.class,
       StreamCommand.class,
+      DefaultsCommand.class,
       PublishCommand.class,
       TailCommand.class,
       GetCommand.class,

@@ -2,7 +2,6 @@ package dev.keelson.cli;
 
 import static java.util.stream.Collectors.joining;
 
-import java.nio.ByteBuffer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -31,6 +30,7 @@ import dev.keelson.status.streams.StreamView.Partition;
 import dev.keelson.status.streams.StreamView.Replica;
 import dev.keelson.status.streams.StreamView.Role;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -310,7 +310,7 @@ final class StreamCommand {
     }
   }
 
-  /** Makes a node's checks, except whether the cluster has an archive. */
+  /** Makes a node's checks of the values. It takes for granted that the cluster has an archive. */
   private static void requireAcceptable(JsonNode now, Limits limits, List<String> resets)
       throws IOException {
     StreamView stream = ApiClient.as(StreamView.class, now);

@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
@@ -11,7 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -100,6 +107,37 @@ class OperatorIT {
             });
     assertThat(keelson("stream set tried --dry-run --set min.insync.replicas=2").output())
         .contains("This would change 1 stream");
+  }
+
+  @Test
+  void newStreamsGetTheDefaultsWhicheverProtocolMakesThem() throws Exception {
+    keelson("defaults set --retention 90d --set min.insync.replicas=2").output();
+    assertThat(keelson("defaults show").output()).containsPattern("retention.ms +90d");
+    assertThat(keelson("defaults set --set retention.mss=1").err()).contains("retention.mss");
+
+    keelson("stream create by-command").output();
+    try (var admin = Admin.create(Map.of("bootstrap.servers", cluster.bootstrapServers()))) {
+      var made = admin.createTopics(List.of(new NewTopic("by-kafka", 1, (short) 3)));
+      assertThat(made.config("by-kafka").get().get("retention.ms").value()).isEqualTo("7776000000");
+      var lone = admin.createTopics(List.of(new NewTopic("lone", 1, (short) 1)));
+      assertThatThrownBy(lone.all()::get)
+          .hasMessageContainingAll("min.insync.replicas", "keelson defaults show");
+      // As MirrorMaker does, for each setting that the source leaves at its default.
+      var reset = new AlterConfigOp(new ConfigEntry("retention.ms", null), OpType.DELETE);
+      var topic = new ConfigResource(ConfigResource.Type.TOPIC, "by-kafka");
+      admin.incrementalAlterConfigs(Map.of(topic, List.of(reset))).all().get();
+      var node = new ConfigResource(ConfigResource.Type.BROKER, "1");
+      var shown = admin.describeConfigs(List.of(node)).values().get(node).get();
+      assertThat(shown.get("log.retention.ms").value()).isEqualTo("7776000000");
+    }
+
+    keelson("defaults remove retention.ms").output();
+    assertThat(keelson("defaults show --json").output())
+        .isEqualTo("{\"settings\":{\"min.insync.replicas\":\"2\"}}\n");
+    keelson("defaults remove").output();
+    assertThat(keelson("defaults show").output()).contains("No defaults");
+    assertThat(keelson("stream describe by-command").output()).contains(" 90d\n");
+    assertThat(keelson("stream describe by-kafka").output()).contains(" 90d\n");
   }
 
   @Test

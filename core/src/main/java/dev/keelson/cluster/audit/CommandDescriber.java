@@ -43,7 +43,10 @@ record CommandDescriber(MetadataDelta delta) {
             : command;
     String target;
     String details;
-    if (subject instanceof RecoveryOrder order) {
+    if (command instanceof Command.AlterStreamDefaults) {
+      target = "(new streams)";
+      details = componentsFrom(0, command);
+    } else if (subject instanceof RecoveryOrder order) {
       target = partitionName(order.partitionId());
       details = "replicas=" + text(order.nodes());
     } else if (subject instanceof Command.Reassignment(long partitionId, List<Integer> nodes)) {

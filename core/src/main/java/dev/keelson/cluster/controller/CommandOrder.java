@@ -14,6 +14,7 @@ import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.QueueSettings;
+import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.Topic;
 import java.util.HashSet;
 import java.util.List;
@@ -189,6 +190,7 @@ record CommandOrder(MetadataDelta delta) {
               ReturnedStreams.filledBy(put.key(), delta).map(Topic::name).stream());
       case Command.AlterQueueSettings alter ->
           Stream.of(valueAt(QueueSettings.STORED.key(alter.group())));
+      case Command.AlterStreamDefaults _ -> Stream.of(valueAt(StreamDefaults.STORED.prefix()));
       case Command.DeleteValue(String key) -> Stream.of(valueAt(key));
       case Command.AlterQuotas(var user, var limits, var removed) ->
           Stream.concat(

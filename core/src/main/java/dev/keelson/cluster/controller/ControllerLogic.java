@@ -26,6 +26,8 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.metadata.Room;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.ValueFamily;
@@ -240,7 +242,7 @@ final class ControllerLogic {
             added.stream().mapToLong(NewTopic::partitions).sum(),
             added.stream().mapToInt(each -> each.replicasGiven(defaultReplicas())).max().orElse(0),
             added.stream()
-                .mapToLong(each -> Metadata.sizeBytesOfTopic(each.name(), each.settings()))
+                .mapToLong(each -> Metadata.sizeBytesOfTopic(each.name(), settingsOf(each)))
                 .sum());
       }
       case Command.AddPartitions add when !add.validateOnly() -> {
@@ -329,6 +331,7 @@ final class ControllerLogic {
       }
       case Command.AlterQuotas alter -> List.of(alterQuotas(alter));
       case Command.AlterQueueSettings alter -> List.of(alterQueueSettings(alter));
+      case Command.AlterStreamDefaults(var edits) -> List.of(alterStreamDefaults(edits));
       case Command.DeleteValue(String key) ->
           List.of(
               delta.hasValue(key)
@@ -337,7 +340,12 @@ final class ControllerLogic {
     };
   }
 
+  private TopicSettings settingsOf(NewTopic topic) {
+    return StreamDefaults.beneath(topic.settings(), delta);
+  }
+
   Verdict create(NewTopic topic, boolean validateOnly) {
+    TopicSettings settings = settingsOf(topic);
     int replicas =
         CoordinatorReplicas.forNew(topic, delta.committed(), isUp)
             .orElse(topic.replicasGiven(defaultReplicas()));
@@ -354,21 +362,20 @@ final class ControllerLogic {
       return Verdict.INVALID_SETTINGS;
     } else if (topic.onFirstUse() && (deletedTopics.contains(topic.name()) || mayLackTopics())) {
       return Verdict.NOT_FOUND;
-    } else if (replicas > 0 && topic.settings().objection(replicas, delta) != null) {
+    } else if (replicas > 0 && settings.objection(replicas, delta) != null) {
       return Verdict.INVALID_SETTINGS;
-    } else if (!topicFits(
-        topic.settings(), Metadata.sizeBytesOfTopic(topic.name(), topic.settings()))) {
+    } else if (!topicFits(settings, Metadata.sizeBytesOfTopic(topic.name(), settings))) {
       return Verdict.TOO_LARGE;
     }
     Verdict verdict =
-        validateNewPartitions(topic.partitions(), replicas, topic.settings(), topic.placedOn());
+        validateNewPartitions(topic.partitions(), replicas, settings, topic.placedOn());
     if (verdict != Verdict.DONE || validateOnly) {
       return verdict;
     }
     // Kafka reserves the lowest ids, and avoids those whose base 64 starts with a dash.
     var id = new UUID(random.nextLong(1, Long.MAX_VALUE), random.nextLong());
     return grow(
-        new Topic(topic.name(), id, List.of(), topic.settings(), List.of(), true),
+        new Topic(topic.name(), id, List.of(), settings, List.of(), true),
         topic.partitions(),
         replicas,
         topic.placedOn());
@@ -574,7 +581,7 @@ final class ControllerLogic {
     Ledger.beforeDeletionOf(topic, delta);
     deletions.delete(topic, erases, wallMillis);
 
-    if (!TopicSettings.DEFAULT.keepsAsMuchAs(topic.settings())) {
+    if (!StreamDefaults.in(delta).keepsAsMuchAs(topic.settings())) {
       deletedTopics.remember(topic.name());
     }
     return Verdict.DONE;
@@ -639,7 +646,7 @@ final class ControllerLogic {
     if (topic == null) {
       return Verdict.NOT_FOUND;
     }
-    TopicSettings settings = topic.settings().with(alter.edits());
+    TopicSettings settings = StreamDefaults.edited(topic.settings(), alter.edits(), delta);
     long growthBytes = settings.sizeBytes() - topic.settings().sizeBytes();
     if (settings.objection(topic.fewestReplicas(delta::placement), delta) != null) {
       return Verdict.INVALID_SETTINGS;
@@ -806,6 +813,19 @@ final class ControllerLogic {
       return delta.hasValue(key) ? done(new Change.ValueDeleted(key)) : Verdict.DONE;
     }
     return putValue(key, QueueSettings.STORED.encode(given), false);
+  }
+
+  private Verdict alterStreamDefaults(List<SettingEdit> edits) {
+    TopicSettings defaults = StreamDefaults.in(delta).with(edits);
+    String key = StreamDefaults.STORED.prefix();
+    if (!delta.committed().isOn(Feature.STREAM_DEFAULTS)) {
+      return Verdict.FEATURE_OFF;
+    } else if (defaults.objection(defaultReplicas(), delta) != null) {
+      return Verdict.INVALID_SETTINGS;
+    } else if (defaults.overridden().isEmpty()) {
+      return delta.hasValue(key) ? done(new Change.ValueDeleted(key)) : Verdict.DONE;
+    }
+    return putValue(key, StreamDefaults.STORED.encode(defaults), false);
   }
 
   private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {

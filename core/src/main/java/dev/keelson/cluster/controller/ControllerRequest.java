@@ -161,7 +161,8 @@ public sealed interface ControllerRequest {
     RESTORE_TOPIC,
     RESTORE_HIDDEN,
     ERASE_HIDDEN,
-    ALTER_QUEUE_SETTINGS
+    ALTER_QUEUE_SETTINGS,
+    ALTER_STREAM_DEFAULTS
   }
 
   default ByteBuffer encode() {
@@ -308,6 +309,9 @@ public sealed interface ControllerRequest {
       case Command.AlterQueueSettings(var group, var settings, var removed) ->
           QueueSettings.write(settings, out.constant(CommandKind.ALTER_QUEUE_SETTINGS).text(group))
               .list(removed, out::text);
+      case Command.AlterStreamDefaults(var edits) ->
+          out.constant(CommandKind.ALTER_STREAM_DEFAULTS)
+              .list(edits, edit -> ChangeFormat.write(out, edit));
       case Command.DeleteValue(var key) -> out.constant(CommandKind.DELETE_VALUE).text(key);
     }
     out.end();
@@ -373,6 +377,8 @@ public sealed interface ControllerRequest {
                   in.text(), readLimits(in), in.list(() -> in.constant(Quota.values())));
           case ALTER_QUEUE_SETTINGS ->
               new Command.AlterQueueSettings(in.text(), QueueSettings.read(in), in.list(in::text));
+          case ALTER_STREAM_DEFAULTS ->
+              new Command.AlterStreamDefaults(in.list(() -> ChangeFormat.readEdit(in)));
           case DELETE_VALUE -> new Command.DeleteValue(in.text());
         };
     return in.end(command);

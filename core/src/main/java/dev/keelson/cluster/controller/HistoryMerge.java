@@ -15,6 +15,7 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.Room;
+import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -422,7 +423,7 @@ final class HistoryMerge {
     }
   }
 
-  /** Only a quota's value is shown, since another could be a secret. */
+  /** Only quotas and defaults are shown, since another value could be a secret. */
   private void noteValue(String key, @Nullable ByteBuffer value, boolean take) {
     if (take) {
       takeValue(key, value);
@@ -430,6 +431,8 @@ final class HistoryMerge {
     if (ValueFamily.QUOTAS.owns(key)) {
       Object limit = value == null ? "none" : ValueFamily.QUOTAS.decode(value);
       note("AlterQuotas", Quota.userIn(key), Quota.in(key) + "=" + limit, take);
+    } else if (StreamDefaults.STORED.owns(key)) {
+      note("AlterStreamDefaults", "(new streams)", StreamDefaults.in(_ -> value).toString(), take);
     } else {
       note(value == null ? "DeleteValue" : "PutValue", key, "", take);
     }

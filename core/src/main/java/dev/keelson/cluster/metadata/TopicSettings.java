@@ -227,6 +227,13 @@ public final class TopicSettings {
     return Collections.unmodifiableSet(overrides.keySet());
   }
 
+  /** The same, with their values, under Kafka's names. */
+  public SortedMap<String, String> byName() {
+    var texts = new TreeMap<String, String>();
+    overrides.keySet().forEach(setting -> texts.put(setting.key(), text(setting)));
+    return texts;
+  }
+
   /** The value as Kafka writes it. */
   public String text(TopicSetting setting) {
     return setting.format(value(setting));

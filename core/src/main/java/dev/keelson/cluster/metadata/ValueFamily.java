@@ -90,6 +90,10 @@ public final class ValueFamily<V> {
   /** {@code GROUP}: see {@link QueueSettings}. */
   static final ValueFamily<ByteBuffer> QUEUE_SETTINGS = of("queue/", Codec.BYTES, MergeRule.LISTED);
 
+  /** See {@link StreamDefaults}. */
+  static final ValueFamily<ByteBuffer> STREAM_DEFAULTS =
+      of("stream-defaults", Codec.BYTES, MergeRule.LISTED);
+
   /** The id in 16 hexadecimal digits: an audit record that is not yet in the audit topic. */
   public static final ValueFamily<ByteBuffer> AUDIT = of("audit/", Codec.BYTES, MergeRule.RECORD);
 

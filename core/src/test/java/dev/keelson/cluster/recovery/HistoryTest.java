@@ -32,6 +32,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.ValueFamily;
@@ -1556,6 +1557,23 @@ class HistoryTest {
     assertThat(MergeReport.allIn(cluster.metadata()).getFirst().items())
         .containsExactly(
             new MergeReport.Item("AlterQuotas", "eve", "consumer_byte_rate=1000000.0", false));
+  }
+
+  @Test
+  void defaultsOutliveARecoveryAndALostChangeOfThemIsListed() {
+    ofNodes(7);
+    cluster.submit(new Command.AlterStreamDefaults(List.of(set(RETENTION_MS, -1))));
+    cluster.runFor(seconds(5));
+    loseTheController(
+        () -> cluster.submit(new Command.AlterStreamDefaults(List.of(set(RETENTION_MS, 5)))));
+    start(4, 5, 6);
+    operator.awaitWhole();
+
+    assertThat(StreamDefaults.in(cluster.metadata()).retentionMillis()).isEqualTo(-1);
+    assertThat(MergeReport.allIn(cluster.metadata()).getFirst().items())
+        .containsExactly(
+            new MergeReport.Item(
+                "AlterStreamDefaults", "(new streams)", "{retention.ms=5}", false));
   }
 
   private void limitEve(Quota quota) {

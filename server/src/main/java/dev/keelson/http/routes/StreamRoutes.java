@@ -14,6 +14,7 @@ import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -73,9 +74,9 @@ public final class StreamRoutes {
           wanted);
     }
 
-    boolean isMetBy(Topic topic, Placement first) {
+    boolean isMetBy(Topic topic, Placement first, Metadata metadata) {
       int has = first.slots().size();
-      TopicSettings wanted = topic.settings().with(edits());
+      TopicSettings wanted = StreamDefaults.edited(topic.settings(), edits(), metadata);
       return (partitions == null || partitions == topic.partitions())
           && (replicas == null || replicas == has || (replicas == 2 && has == 3))
           && Arrays.stream(TopicSetting.values())
@@ -216,9 +217,15 @@ public final class StreamRoutes {
   private Creation read(Exchange exchange, String name, int defaultReplicas) {
     try {
       CreateRequest wanted = Json.read(exchange.body().bytes(), CreateRequest.class);
+      NewTopic topic = wanted.named(name, defaultReplicas, cluster.metadata());
       return new Creation(
-          wanted.named(name, defaultReplicas, cluster.metadata()),
-          verdict -> created(exchange, wanted, verdict));
+          topic,
+          verdict -> {
+            if (verdict == Verdict.INVALID_SETTINGS) {
+              throw Problem.badRequest(topic.whyInvalid(defaultReplicas, cluster.metadata()));
+            }
+            created(exchange, wanted, verdict);
+          });
     } catch (Problem refusal) {
       return new Creation(
           NewTopic.refused(name),
@@ -245,7 +252,7 @@ public final class StreamRoutes {
     if (!isNew && "*".equals(exchange.request().header("If-None-Match"))) {
       throw new Problem(Problem.Kind.PRECONDITION_FAILED, name + " exists already.");
     }
-    if (!isNew && !wanted.isMetBy(topic, first)) {
+    if (!isNew && !wanted.isMetBy(topic, first, cluster.metadata())) {
       throw new Problem(Problem.Kind.CONFLICT, name + " exists already, with other settings.");
     }
     var answer = new CreateResponse(name, topic.partitions(), first.slots().size(), isNew);
@@ -301,7 +308,7 @@ public final class StreamRoutes {
   }
 
   /** The controller checks again, but its verdict cannot name the setting. */
-  private static void requireAcceptable(TopicSettings settings, int replicas, Metadata metadata) {
+  static void requireAcceptable(TopicSettings settings, int replicas, Metadata metadata) {
     String objection = settings.objection(replicas, metadata);
     if (objection != null) {
       throw Problem.badRequest(objection);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
@@ -164,6 +165,9 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
             }
             if (refusal == null) {
               describe(call, answers.get(item), topics.get(item), defaultReplicas, configs);
+            } else if (refusal.equals(TopicRefusals.of(Verdict.INVALID_SETTINGS))) {
+              String why = topics.get(item).whyInvalid(defaultReplicas, cluster.metadata());
+              refuse(answers.get(item), new Refusal(refusal.error(), why));
             } else {
               refuse(answers.get(item), refusal);
             }
@@ -221,8 +225,11 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
       if (configs.size() > MAX_SHARED_SHAPES) {
         configs.clear();
       }
-      answer.setConfigs(
-          configs.computeIfAbsent(new Shape(asked.settings(), replicas), Shape::configs));
+      TopicSettings given =
+          topic == null
+              ? StreamDefaults.beneath(asked.settings(), cluster.metadata())
+              : topic.settings();
+      answer.setConfigs(configs.computeIfAbsent(new Shape(given, replicas), Shape::configs));
     } else {
       answer.setTopicConfigErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
     }

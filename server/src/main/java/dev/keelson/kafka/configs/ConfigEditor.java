@@ -186,7 +186,7 @@ public final class ConfigEditor {
         String instead =
             edit.name().contains("throttled")
                 ? "Keelson paces every move by its effect on publishes, so leave the throttle out."
-                : "Only topics and share groups have settings that Kafka's tools can change.";
+                : "Only topics and share groups have settings that Kafka's tools can change. For new topics, use `keelson defaults set`.";
         return new Refusal(
             Errors.INVALID_CONFIG, "%.100s cannot be set. %s".formatted(edit.name(), instead));
       }

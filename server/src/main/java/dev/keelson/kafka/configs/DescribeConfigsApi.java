@@ -6,6 +6,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.QueueSettings;
+import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.kafka.network.Api;
@@ -135,7 +136,10 @@ public final class DescribeConfigsApi implements Api<DescribeConfigsRequestData>
   private List<ShownConfig> configsOf(DescribeConfigsResource asked) {
     if (isNode(asked)) {
       return ShownConfig.ofNode(
-          cluster.self(), settings, Placer.defaultReplicas(cluster.metadata()));
+          cluster.self(),
+          settings,
+          Placer.defaultReplicas(cluster.metadata()),
+          StreamDefaults.in(cluster.metadata()));
     } else if (isGroup(asked)) {
       return ShownConfig.ofGroup(QueueSettings.givenFor(cluster.metadata(), asked.resourceName()));
     } else if (!isTopic(asked)) {

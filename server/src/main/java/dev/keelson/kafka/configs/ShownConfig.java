@@ -70,7 +70,8 @@ public record ShownConfig(
   }
 
   /** Those of a Kafka broker's settings that mean something here. */
-  static List<ShownConfig> ofNode(int id, BrokerSettings settings, int defaultReplicas) {
+  static List<ShownConfig> ofNode(
+      int id, BrokerSettings settings, int defaultReplicas, TopicSettings defaults) {
     BrokerSettings usual = BrokerSettings.DEFAULT;
     var shown = new ArrayList<ShownConfig>();
     shown.add(fixed("node.id", ConfigType.INT, id, -1));
@@ -94,7 +95,7 @@ public record ShownConfig(
     shown.add(fixed("delete.topic.enable", ConfigType.BOOLEAN, true, true));
     TOPIC_DEFAULTS.forEach(
         (name, setting) ->
-            shown.add(fixed(name, typeOf(setting), setting.defaultText(), setting.defaultText())));
+            shown.add(fixed(name, typeOf(setting), defaults.text(setting), setting.defaultText())));
     return shown;
   }
 

@@ -127,15 +127,13 @@ public record StreamView(
           partition(partitions.size(), placements.get(partitionId), down, led.get(partitionId)));
     }
     var settings = topic.settings();
-    var overrides = new TreeMap<String, String>();
-    settings.overridden().forEach(setting -> overrides.put(setting.key(), settings.text(setting)));
     return new StreamView(
         topic.name(),
         settings.internal(),
         settings.retentionMillis(),
         settings.retentionBytes(),
         settings.maxMessageBytes(),
-        overrides,
+        settings.byName(),
         partitions,
         false);
   }

@@ -221,6 +221,7 @@ paths:
     put:
       operationId: createStream
       summary: Create a stream
+      description: A setting that is left out takes its value from /v1/defaults, if that has one.
       x-needs: CREATE on the stream
       requestBody:
         content:
@@ -263,7 +264,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema:
+            schema: &changes
               type: object
               additionalProperties: false
               properties:
@@ -354,6 +355,37 @@ paths:
                         type: {enum: [boolean, int, long, double, string, list]}
                         defaultValue: {type: string}
         default: {$ref: "#/components/responses/Problem"}
+
+  /v1/defaults:
+    get:
+      operationId: showDefaults
+      summary: The settings that have been chosen for new streams
+      x-needs: DESCRIBE_CONFIGS on the cluster
+      responses:
+        "200":
+          description: The other settings have the defaults that /v1/settings lists.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  settings: {$ref: "#/components/schemas/KafkaSettings"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: setDefaults
+      summary: Set some of the defaults; null among `settings` removes one
+      description: They are copied into each stream as it is created, so no stream changes. Below feature level 7 the answer is 409.
+      x-needs: ALTER_CONFIGS on the cluster
+      requestBody:
+        content:
+          application/json:
+            schema: *changes
+      responses: *done
+    delete:
+      operationId: removeDefaults
+      summary: Remove all of the defaults
+      x-needs: ALTER_CONFIGS on the cluster
+      responses: *done
 
   /v1/streams:
     get:

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Quota;
+import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.MqttSettings;
@@ -287,6 +288,18 @@ class MqttPublishTest {
     creating.cluster.runFor(Nanos.seconds(2));
 
     assertThat(creating.values("fresh")).containsExactly("a", "b");
+  }
+
+  @Test
+  void aStreamThatAMessageCreatesGetsTheClustersDefaults() {
+    var creating = new SimMqtt(Simulation.ofNodes(3));
+    creating.cluster.submit(new Command.AlterStreamDefaults(SettingEdit.ofLimits(-1L, null, null)));
+
+    assertThat(creating.connect(1).send(publish("fresh/1", "a", 1, 1)).next())
+        .isEqualTo("PUBACK 1");
+
+    assertThat(creating.cluster.metadata().topic("fresh").settings().retentionMillis())
+        .isEqualTo(-1);
   }
 
   @Test
