@@ -76,6 +76,7 @@ class StreamDefaultsTest {
         Arrays.stream(TopicSetting.values()).map(SettingEdit::reset).toArray(SettingEdit[]::new);
     for (List<SettingEdit> defaults : choices) {
       String name = "new" + choices.indexOf(defaults);
+      setDefaults(resets);
       submit(new Command.AlterStreamDefaults(defaults));
       create(name);
 

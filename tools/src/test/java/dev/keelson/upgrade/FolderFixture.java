@@ -198,6 +198,9 @@ public final class FolderFixture {
         node.awaitReady();
         awaitHealth(cluster);
       }
+      if (isThisBuild) {
+        cluster.keelson("defaults set --max-message-size 2M");
+      }
       cluster.keelson("stream create late");
       fill(cluster, "scans", "none", 1_000, 1_040);
       commit(cluster, "day-shift", 510);
@@ -346,6 +349,10 @@ public final class FolderFixture {
   /** What a client can see of the cluster's contents, one fact to a line. */
   static SortedSet<String> factsOf(SecureCluster cluster) throws Exception {
     var facts = new TreeSet<String>();
+    new ObjectMapper()
+        .readTree(cluster.http(cluster.admin(), "GET /v1/defaults").body())
+        .path("settings")
+        .forEachEntry((name, value) -> facts.add("new streams get " + name + "=" + value.asText()));
     Map<String, Object> settings = cluster.kafkaSettings(cluster.admin());
     try (var admin = Admin.create(settings);
         var reader = consumer(settings)) {
