@@ -1,5 +1,6 @@
 package dev.keelson.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static dev.keelson.cluster.metadata.SettingEdit.reset;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
@@ -11,6 +12,7 @@ import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -167,11 +169,11 @@ class StreamDefaultsTest {
   }
 
   private void alter(String name, SettingEdit... edits) {
-    submit(new Command.AlterSettings(cluster.metadata().topic(name).id(), List.of(edits)));
+    submit(new Command.AlterSettings(topic(name).id(), List.of(edits)));
   }
 
   private void delete(String name) {
-    submit(new Command.DeleteTopics(List.of(cluster.metadata().topic(name).id())));
+    submit(new Command.DeleteTopics(List.of(topic(name).id())));
   }
 
   private void submit(Command command) {
@@ -184,6 +186,10 @@ class StreamDefaultsTest {
   }
 
   private TopicSettings settingsOf(String name) {
-    return cluster.metadata().topic(name).settings();
+    return topic(name).settings();
+  }
+
+  private Topic topic(String name) {
+    return requireNonNull(cluster.metadata().topic(name));
   }
 }

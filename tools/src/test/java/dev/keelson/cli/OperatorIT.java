@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -127,7 +128,7 @@ class OperatorIT {
       var topic = new ConfigResource(ConfigResource.Type.TOPIC, "by-kafka");
       admin.incrementalAlterConfigs(Map.of(topic, List.of(reset))).all().get();
       var node = new ConfigResource(ConfigResource.Type.BROKER, "1");
-      var shown = admin.describeConfigs(List.of(node)).values().get(node).get();
+      var shown = requireNonNull(admin.describeConfigs(List.of(node)).all().get().get(node));
       assertThat(shown.get("log.retention.ms").value()).isEqualTo("7776000000");
     }
 

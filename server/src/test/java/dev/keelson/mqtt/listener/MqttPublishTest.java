@@ -298,7 +298,8 @@ class MqttPublishTest {
     assertThat(creating.connect(1).send(publish("fresh/1", "a", 1, 1)).next())
         .isEqualTo("PUBACK 1");
 
-    assertThat(creating.cluster.metadata().topic("fresh").settings().retentionMillis())
+    var fresh = requireNonNull(creating.cluster.metadata().topic("fresh"));
+    assertThat(fresh.settings().retentionMillis())
         .isEqualTo(-1);
   }
 
