@@ -1,6 +1,5 @@
 package dev.keelson.cluster;
 
-import static java.util.Objects.requireNonNull;
 import static dev.keelson.cluster.metadata.SettingEdit.reset;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
@@ -10,13 +9,14 @@ import static dev.keelson.cluster.metadata.TopicSetting.MIN_INSYNC_REPLICAS;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.StreamDefaults;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;

@@ -299,8 +299,7 @@ class MqttPublishTest {
         .isEqualTo("PUBACK 1");
 
     var fresh = requireNonNull(creating.cluster.metadata().topic("fresh"));
-    assertThat(fresh.settings().retentionMillis())
-        .isEqualTo(-1);
+    assertThat(fresh.settings().retentionMillis()).isEqualTo(-1);
   }
 
   @Test
