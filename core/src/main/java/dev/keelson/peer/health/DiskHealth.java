@@ -123,8 +123,13 @@ public final class DiskHealth {
     leaving = true;
   }
 
-  /** Called each tick. Returns whether the fitness has changed. */
-  public boolean assess(List<DiskReport> peers) {
+  /**
+   * Called each tick. Returns whether the fitness has changed.
+   *
+   * @param isNeeded whether one peer would be left to lead everything without this node. It then
+   *     stands back only for a plain fault, and not for noise. See journal/needed-nodes.md.
+   */
+  public boolean assess(List<DiskReport> peers, boolean isNeeded) {
     // A frozen disk completes nothing, so the write still outstanding counts too.
     long pendingNanos = store.oldestPendingWriteNanos();
     long latencyNanos = Math.max(lastSyncNanos, pendingNanos);
@@ -155,11 +160,12 @@ public final class DiskHealth {
     long standardNanos = Math.max(secondQuickestPeerNanos, excusedNanos);
     detector.observe(tickNanos * (behind ? speedUp : 1), waitNanos, standardNanos);
     lateShare.onTick(SlowDiskDetector.isFarBehind(waitNanos, standardNanos));
-    isCalm = lateShare.isCalmBeside(peers);
+    isCalm = isNeeded || lateShare.isCalmBeside(peers);
     awaitsCalm =
         detector.fitness() == Fitness.SLOW
             || (awaitsCalm && !(isCalm && detector.fitness() == Fitness.FIT));
     sickNode.setDiskCalm(isCalm);
+    sickNode.setNeeded(isNeeded);
     long quickestNanos = theirs.length == 0 ? SLOWEST_STANDARD_NANOS : theirs[0];
     inItself.observe(tickNanos, waitNanos, Math.min(quickestNanos, SLOWEST_STANDARD_NANOS));
 

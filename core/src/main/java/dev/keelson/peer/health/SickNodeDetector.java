@@ -42,6 +42,9 @@ public final class SickNodeDetector {
   /** Peers that are this many times over a limit would be no use as leaders either. */
   private static final int HOPELESS = 5;
 
+  /** A full network takes a sound node over the limits, but not by this many times. */
+  private static final int PLAINLY_SICK = 10;
+
   /** A new process stalls, and so does one that many join. Both pass. */
   private static final long WARM_UP_NANOS = Nanos.seconds(5);
 
@@ -70,6 +73,8 @@ public final class SickNodeDetector {
   private boolean relapsed;
   private boolean hasMargin;
   private boolean isDiskCalm = true;
+  private boolean isNeeded;
+  private int periodsSinceBusy = Window.PERIODS;
   private long lostNowPerMillion;
   private int mostPeers;
   private int replicas;
@@ -102,6 +107,7 @@ public final class SickNodeDetector {
 
     sinceNewReplicaNanos += periodNanos;
     sinceNewMemberNanos += periodNanos;
+    periodsSinceBusy = Math.min(periodsSinceBusy + 1, Window.PERIODS);
     late.add(period, lateNanosOfMost(links));
     Sickness found = judge(nowNanos, links);
     isNoiseShared =
@@ -174,6 +180,16 @@ public final class SickNodeDetector {
     isDiskCalm = isCalm;
   }
 
+  /** See {@link DiskHealth#assess}. */
+  void setNeeded(boolean isNeeded) {
+    this.isNeeded = isNeeded;
+  }
+
+  /** The links carry so much that the load may be what makes them late. */
+  public void onBusyLinks() {
+    periodsSinceBusy = 0;
+  }
+
   public void onReplicaCreated() {
     sinceNewReplicaNanos = 0;
   }
@@ -214,10 +230,14 @@ public final class SickNodeDetector {
     noise = sickness == null ? noise.onePeriodLater().atLeast(latest) : latest;
     lostNowPerMillion = Math.max(latest.lostPerMillion(), lostInAll(links, SEVERE_PERIODS));
 
+    // A load that is nearly too much for this node would swamp a peer that had its own as well.
+    int tolerance = isNeeded && periodsSinceBusy < Window.PERIODS ? PLAINLY_SICK : 1;
     for (Sickness kind : Sickness.values()) {
       long usual = ofAMajority(links, link -> link.noise().of(kind));
       long limit =
-          usual < HOPELESS * LIMITS.of(kind) ? LIMITS.of(kind) + FAR_WORSE * usual : Long.MAX_VALUE;
+          usual < HOPELESS * LIMITS.of(kind)
+              ? tolerance * LIMITS.of(kind) + FAR_WORSE * usual
+              : Long.MAX_VALUE;
       hasMargin &= own.of(kind) <= limit / 2;
       if (own.of(kind) > limit) {
         return kind;

@@ -150,7 +150,8 @@ public final class Links implements Peers {
     } else if (lateNanos > STANDSTILL_NANOS) {
       sickNode.onStandstill(nowNanos, table.linkWatches());
     }
-    boolean fitnessChanged = health.assess(table.up().stream().map(this::diskOf).toList());
+    boolean fitnessChanged = 
+        health.assess(table.up().stream().map(this::diskOf).toList(), !hasTwoFitCoReplicas());
     long awakeNanos = TICK_NANOS + Math.min(lateNanos, TICK_NANOS);
     identity.restartWait().tick(awakeNanos, table.up(), table.nodes());
     publish(true);
@@ -165,6 +166,18 @@ public final class Links implements Peers {
     if (ticks % TICKS_PER_SAVE == 0) {
       identity.saveMarks();
     }
+  }
+
+  /** Other peers, such as a node that has been drained, could take over nothing. */
+  private boolean hasTwoFitCoReplicas() {
+    int fit = 0;
+    for (int node : orderlyStop.coReplicas()) {
+      DiskReport disk = diskOf(node);
+      if (disk != null && disk.shownFitness() == DiskReport.Fitness.FIT && ++fit == 2) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** For a read that has just arrived: see {@link LinkRounds}. Any loop may call. */

@@ -67,6 +67,11 @@ final class OrderlyStop {
     servedAtNanos.keySet().retainAll(coReplicas);
   }
 
+  /** The other nodes with which this one shares a partition. */
+  Set<Integer> coReplicas() {
+    return coReplicas;
+  }
+
   void tick(Fitness own) {
     boolean isAnyAway = false;
     for (int node : coReplicas) {

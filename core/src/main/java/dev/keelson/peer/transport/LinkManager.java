@@ -227,6 +227,9 @@ public final class LinkManager implements Relays.Dialer {
     long fromNanos = Math.max(busyUntilNanos, nowNanos - HEARTBEAT_NANOS);
     busyUntilNanos =
         Math.min(fromNanos + bytes * BUSY_NANOS_PER_BYTE, nowNanos + LONGEST_BUSY_NANOS);
+    if (nowNanos < busyUntilNanos) {
+      sickNode.onBusyLinks();
+    }
   }
 
   /**

@@ -13,6 +13,7 @@ import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Cover;
@@ -544,6 +545,21 @@ class SpareTest {
     spare.start();
 
     assertHistoryThen(NEWER);
+  }
+
+  @Test
+  @KnownBug(id = "SP1", failsWith = "saved by the two whole voters")
+  void publishesGoOnWhileTheSpareIsDownAndAVoterIsBehindACompaction() {
+    compactBeforeTheSpareIsWhole();
+    spare.crash();
+    other.start();
+    cluster.runFor(seconds(20));
+
+    Publish publish = cluster.publish(STREAM, keyed("newest") + "value");
+
+    assertThat(cluster.runUntil(publish::isSaved, seconds(10)))
+        .as("saved by the two whole voters")
+        .isTrue();
   }
 
   @ParameterizedTest

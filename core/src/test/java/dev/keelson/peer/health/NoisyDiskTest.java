@@ -4,9 +4,11 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -73,6 +75,40 @@ class NoisyDiskTest {
     assertThat(load.partitionsLedBy(noisy)).hasSize(4);
   }
 
+  @Test
+  void noisyNodeLeadsAgainWhenOneOfItsTwoPeersFallsSick() {
+    load.runFor(seconds(16));
+    List<Long> led = load.partitionsLedBy(noisy);
+    slowAndThenNoisy();
+    load.runFor(seconds(20));
+
+    load.cluster.node(3).host().setLagNanos(millis(15));
+    load.runFor(seconds(6));
+
+    assertThat(load.partitionsLedBy(load.cluster.node(3))).isEmpty();
+    assertThat(load.partitionsLedBy(noisy)).containsAll(led);
+  }
+
+  @Test
+  void calmNodeThatIsDrainedKeepsNoNoisyOneOut() {
+    OpenLoad four = OpenLoad.on(Simulation.setup(4), 12, 200);
+    four.runFor(seconds(16));
+    for (int id = 2; id <= 3; id++) {
+      SimNode node = four.cluster.node(id);
+      node.disk().setSyncNanos(millis(100));
+      four.runFor(seconds(3));
+      makeNoisy(four.cluster, node);
+      four.runFor(seconds(20));
+      assertThat(four.partitionsLedBy(node)).isEmpty();
+    }
+
+    four.cluster.submit(new Command.DrainNode(4));
+    four.runFor(seconds(40));
+
+    assertThat(four.partitionsOn(four.cluster.node(4))).isEmpty();
+    assertThat(four.partitionsLedBy(four.cluster.node(1))).hasSizeLessThanOrEqualTo(9);
+  }
+
   private void slowAndThenNoisy() {
     noisy.disk().setSyncNanos(millis(100));
     load.runFor(seconds(5));
@@ -80,13 +116,17 @@ class NoisyDiskTest {
     makeNoisy(noisy);
   }
 
-  /** No fsync ends in 70 ms of each 710. Each node has its stalls at other times. */
   private void makeNoisy(SimNode node) {
+    makeNoisy(load.cluster, node);
+  }
+
+  /** No fsync ends in 70 ms of each 710. Each node has its stalls at other times. */
+  private static void makeNoisy(Simulation cluster, SimNode node) {
     long shiftNanos = millis(230) * node.id();
     node.disk()
         .setSyncNanos(
             () ->
                 Math.max(
-                    millis(2), millis(70) - (load.cluster.nanos() + shiftNanos) % millis(710)));
+                    millis(2), millis(70) - (cluster.nanos() + shiftNanos) % millis(710)));
   }
 }
