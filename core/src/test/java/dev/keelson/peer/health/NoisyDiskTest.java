@@ -80,7 +80,8 @@ class NoisyDiskTest {
     load.runFor(seconds(16));
     List<Long> led = load.partitionsLedBy(noisy);
     slowAndThenNoisy();
-    load.runFor(seconds(20));
+    load.runFor(seconds(40));
+    assertThat(load.partitionsLedBy(noisy)).isEmpty();
 
     load.cluster.node(3).host().setLagNanos(millis(15));
     load.runFor(seconds(6));
