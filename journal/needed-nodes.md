@@ -1,0 +1,45 @@
+# A node that is needed keeps leading
+
+**The problem.** Two bugs ended alike, with one node leading everything.
+
+- **CM1.** On [three capped machines](capped-machines.md#why-the-fault-hurts), a slow disk left two nodes to fill their network. One of them then looked sick, and the third could not carry the whole load.
+- **LS1.** Two calm peers [kept any number of noisy nodes out](return-on-trial.md#a-disk-that-is-nearly-slow), even if one of the two had been drained and could lead nothing.
+
+The logs of the three collapses show one verdict of stalls and two of lost packets, each while the other node was still `slow`. Each symptom was back under its limit within 2.3 s. Its size was not logged.
+
+**The rule.** A node is *needed* while fewer than two of the nodes that share its partitions are fit. It then stands back only for a plain fault.
+
+- Noisy fsyncs do not keep it out.
+- If its links have carried over 20 MB/s in the last five seconds, the limits of its [three symptoms](three-symptoms.md) are ten times as high: a second of stalls in five, 3% of its packets, or about 200 ms on its links.
+  Ten is a judgment, and was not measured. A loss of over 5% is found as before.
+
+Nothing changes for a slow, frozen or full disk, or for a node that is dead or cut off.
+
+## The options
+
+None of the others was built.
+
+| option | |
+|---|---|
+| A mild verdict counts only while a *majority* of the peers are fit | In the logs of [120 noisy machines](where-the-time-goes.md), 56 nodes stood back at some time, and 20 of them then lacked such a majority. They could have returned too soon, and left again. |
+| **Only while two are fit** | None of the 56 ever lacked two, nor did any of the 68 verdicts of sickness. Had no node ever returned, two of the 56 would have. So that fleet should move the same leaders as without the rule. |
+| Each partition's leader decides, by its followers | The node would still be sick, and send its clients away. And once the slow node had caught up, it would hand everything to the one fit peer after all. |
+| Count a recovering peer as fit | A sick node hands off to fit peers first, and the catch-up that fills the network can outlast the verdict `slow`. |
+| Raise the limits at any load | At a light load one node can lead everything. A second sick machine would be hidden later for no gain. |
+
+## Shown by
+
+Five cases in the simulator failed before the rule, with no partition left on the second node or all twelve on the first.
+
+| test | |
+|---|---|
+| `NeededNodeTest` | Beside a slow disk, a busy node with 1% loss, stalls of 25 ms or a delay of 15 ms keeps its partitions. It gives them up once the other is fit. With 5% or 30% loss, stalls of 400 ms, a frozen disk or little traffic, it gives them up anyway. |
+| `NoisyDiskTest` | A noisy node leads again when one of its two peers falls sick, and one of two does after a drain. |
+
+The simulator has no cap on a whole machine's network. So these tests inject the symptoms, and show who leads, not the collapse. **The three capped machines were not run again.**
+
+## What it costs, and what is left
+
+- On three busy nodes, a mild fault is not hidden while another node is slow or recovering. That can be 21 minutes, if the other waits for a trial. Beside a slow disk little is lost, since every commit needs the faulty node anyway.
+- A noisy node that has returned stays when its peer is well again, as one does that was never slow.
+- Two fit nodes can still lead for many that stand back. Two nodes of three that were plainly sick, or have slow disks, still leave everything to the third.
