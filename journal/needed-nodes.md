@@ -5,7 +5,7 @@
 - **CM1.** On [three capped machines](capped-machines.md#why-the-fault-hurts), a slow disk left two nodes to fill their network. One of them then looked sick, and the third could not carry the whole load.
 - **LS1.** Two calm peers [kept any number of noisy nodes out](return-on-trial.md#a-disk-that-is-nearly-slow), even if one of the two had been drained and could lead nothing.
 
-The logs of the three collapses show one verdict of stalls and two of lost packets, each while the other node was still `slow`. Each symptom was back under its limit within 2.3 s. Its size was not logged.
+The logs of the three collapses show one verdict of stalls and two of lost packets, each while the other node was still `slow`. Those verdicts lasted 3.4 to 5.3 s, and the least possible is 3. The size of the symptoms was not logged.
 
 **The rule.** A node is *needed* while fewer than two of the nodes that share its partitions are fit. It then stands back only for a plain fault.
 
