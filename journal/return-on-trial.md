@@ -53,7 +53,7 @@ The margin does nearly all of it, and costs a disk that is wholly well again no 
 The limit is 1%, and twice the share of the second calmest peer, so noise that all disks have keeps no node out. A sick node's trial waits for the same. `NoisyDiskTest` has the cases.
 
 Two calm peers are enough to keep any number of others out. On four real nodes, two that had been slow once and then stalled for 300 ms in every 4 s led nothing until that ended, and after a drain one node led everything.
-Drains, stops and `node check` went on as usual, but the status said that all was well. It now names a node that waits for this reason.
+Drains, stops and `node check` went on as usual, but the status said that all was well. It now names a node that waits for this reason, and [the wait ends](needed-nodes.md) if only one peer is fit.
 
 ## Two smaller changes
 

@@ -624,3 +624,4 @@ Models found all of these.
 - [KE1: An older message was given as the latest, once a later one had been removed elsewhere](ke1-removed-message-leaves-no-trace.md)
 - [PK2: A repaired block hid the entries that replaced its own](pk2-repaired-block-hides-new-entries.md)
 - [A partition that grows gave one node two votes](sp7-vote-beside-a-lost-one.md)
+- [CM1, LS1: One node comes to lead everything](cm1-one-node-leads-everything.md)
