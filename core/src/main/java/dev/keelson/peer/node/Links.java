@@ -150,7 +150,7 @@ public final class Links implements Peers {
     } else if (lateNanos > STANDSTILL_NANOS) {
       sickNode.onStandstill(nowNanos, table.linkWatches());
     }
-    boolean fitnessChanged = 
+    boolean fitnessChanged =
         health.assess(table.up().stream().map(this::diskOf).toList(), !hasTwoFitCoReplicas());
     long awakeNanos = TICK_NANOS + Math.min(lateNanos, TICK_NANOS);
     identity.restartWait().tick(awakeNanos, table.up(), table.nodes());

@@ -99,7 +99,12 @@ class NeededNodeTest {
         () -> {
           for (int peer : new int[] {1, 3}) {
             rpc.call(
-                peer, Service.PROBE, filler.duplicate(), seconds(1), ByteBuffer::remaining, _ -> {});
+                peer,
+                Service.PROBE,
+                filler.duplicate(),
+                seconds(1),
+                ByteBuffer::remaining,
+                _ -> {});
           }
         });
     load.runFor(seconds(1));

@@ -126,8 +126,6 @@ class NoisyDiskTest {
     long shiftNanos = millis(230) * node.id();
     node.disk()
         .setSyncNanos(
-            () ->
-                Math.max(
-                    millis(2), millis(70) - (cluster.nanos() + shiftNanos) % millis(710)));
+            () -> Math.max(millis(2), millis(70) - (cluster.nanos() + shiftNanos) % millis(710)));
   }
 }
