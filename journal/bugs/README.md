@@ -614,6 +614,7 @@ Models found all of these.
 - [VH1: A rolling restart looks like two copies of the bucket](vh1-restart-looks-like-two-buckets.md)
 - [QU1: A partition that opens late skips jobs](qu1-late-opening-skips-jobs.md)
 - [QU2: A late opening went by timestamps, and a failed deletion repeated jobs](qu2-late-opening-goes-by-timestamps.md)
+- [QU5: Dead letters let a user read and write streams without the right](qu5-dead-letters-lend-rights.md)
 - [VH2: A loss of the bucket is known to one node only](vh2-loss-known-to-one-node.md)
 - [VK1: One slow disk holds up kafkajs's whole backlog](vk1-slow-leader-holds-up-a-gateway.md)
 - [VK2: kafkajs with a `rackId` stays with a dead follower](vk2-kafkajs-stays-with-a-dead-follower.md)

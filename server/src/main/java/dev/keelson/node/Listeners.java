@@ -63,6 +63,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** The Kafka, HTTP and MQTT listeners, wired to a node's core. */
@@ -153,7 +155,17 @@ final class Listeners {
             memory.transactionBytes());
     core.cutSteps().setCoordinators(transactions);
     var queueHost =
-        new QueueHost(loop, core::rpcOf, core.partitions(), core.cluster(), memory.queueBytes());
+        new QueueHost(
+            loop,
+            core::rpcOf,
+            core.partitions(),
+            core.cluster(),
+            memory.queueBytes(),
+            (user, stream) ->
+                accounts == null
+                    || accounts
+                        .streamRightsOf(user)
+                        .allow(AclOperation.READ, ResourceType.TOPIC, stream));
     var queues = new QueueDirectory(loop, core.cluster(), door, groups, queueHost);
     var queueMetrics = new QueueMetrics(loop, core.cluster(), queueHost);
     queueMetrics.register(metrics);

@@ -132,7 +132,9 @@ public final class SimHttp {
         new FrontDoor(node.loop(), core.partitions(), core.cluster(), node.loop(), node.loop());
     door.onPublish(monitor::published);
     QuotaMetrics.register(metrics, door.quotas());
-    var host = new QueueHost(node.loop(), core::rpcOf, core.partitions(), core.cluster(), 16 << 20);
+    var host =
+        new QueueHost(
+            node.loop(), core::rpcOf, core.partitions(), core.cluster(), 16 << 20, (_, _) -> true);
     var queues = new QueueDirectory(node.loop(), core.cluster(), door, groups, host);
     var queueMetrics = new QueueMetrics(node.loop(), core.cluster(), host);
     queueMetrics.register(metrics);

@@ -67,7 +67,9 @@ public final class SimKafka {
         listener.metadataWaiters(),
         listener.routing());
     listener.serveTransactions(loop, transactions, groups, Runnable::run);
-    var host = new QueueHost(loop, core::rpcOf, core.partitions(), core.cluster(), 16 << 20);
+    var host =
+        new QueueHost(
+            loop, core::rpcOf, core.partitions(), core.cluster(), 16 << 20, (_, _) -> true);
     var door = new FrontDoor(loop, core.partitions(), core.cluster(), Runnable::run, Runnable::run);
     listener.serveQueues(groups, new QueueDirectory(loop, core.cluster(), door, groups, host));
   }

@@ -23,7 +23,6 @@ import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Node.State;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -800,9 +799,7 @@ final class ControllerLogic {
     var given = QueueSettings.givenFor(delta, alter.group());
     alter.removed().forEach(given::remove);
     try {
-      alter
-          .settings()
-          .forEach((key, text) -> given.put(key, QueueSetting.named(key).checked(text)));
+      alter.settings().forEach((key, text) -> given.put(key, QueueSettings.checked(key, text)));
     } catch (IllegalArgumentException _) {
       return Verdict.INVALID_SETTINGS;
     }

@@ -26,6 +26,7 @@ import java.util.function.Function;
  * @param startMillis where a new queue starts: {@link #LATEST}, {@link #EARLIEST}, or else at the
  *     first record that is at most this old
  * @param deadLetterTopic empty if there is none
+ * @param lettersUser see {@link #LETTERS_USER}. It is empty if no client has set them.
  */
 public record QueueSettings(
     int lockMillis,
@@ -37,10 +38,17 @@ public record QueueSettings(
     int sessionMillis,
     int heartbeatMillis,
     String deadLetterTopic,
-    boolean copiesRecord) {
+    boolean copiesRecord,
+    String lettersUser) {
   public static final long LATEST = -1;
   public static final long EARLIEST = -2;
-  public static final QueueSettings DEFAULT = from(QueueSetting::defaultText);
+  public static final QueueSettings DEFAULT = from(Map.of());
+
+  /**
+   * Is stored among the settings, but no client can name it: the user who last set one of those for
+   * dead letters. A job is copied to its letter only while that user may read its stream.
+   */
+  public static final String LETTERS_USER = "letters.user";
 
   /** By group: the values of the settings that are set, by their names. */
   public static final ValueFamily<NavigableMap<String, String>> STORED =
@@ -49,9 +57,12 @@ public record QueueSettings(
 
   public static QueueSettings of(Metadata metadata, String group) {
     Map<String, String> given = STORED.get(metadata, group);
-    return given == null
-        ? DEFAULT
-        : from(setting -> given.getOrDefault(setting.key(), setting.defaultText()));
+    return given == null ? DEFAULT : from(given);
+  }
+
+  /** As {@link QueueSetting#checked}, for anything that is stored. */
+  public static String checked(String key, String text) {
+    return key.equals(LETTERS_USER) ? text : QueueSetting.named(key).checked(text);
   }
 
   /** A copy of the settings that are set. */
@@ -60,7 +71,9 @@ public record QueueSettings(
     return given == null ? new TreeMap<>() : given;
   }
 
-  private static QueueSettings from(Function<QueueSetting, String> text) {
+  private static QueueSettings from(Map<String, String> given) {
+    Function<QueueSetting, String> text =
+        setting -> given.getOrDefault(setting.key(), setting.defaultText());
     return new QueueSettings(
         Integer.parseInt(text.apply(SHARE_RECORD_LOCK_DURATION_MS)),
         Integer.parseInt(text.apply(SHARE_DELIVERY_COUNT_LIMIT)),
@@ -71,7 +84,8 @@ public record QueueSettings(
         Integer.parseInt(text.apply(SHARE_SESSION_TIMEOUT_MS)),
         Integer.parseInt(text.apply(SHARE_HEARTBEAT_INTERVAL_MS)),
         text.apply(ERRORS_DEADLETTERQUEUE_TOPIC_NAME),
-        Boolean.parseBoolean(text.apply(ERRORS_DEADLETTERQUEUE_COPY_RECORD_ENABLE)));
+        Boolean.parseBoolean(text.apply(ERRORS_DEADLETTERQUEUE_COPY_RECORD_ENABLE)),
+        given.getOrDefault(LETTERS_USER, ""));
   }
 
   public static Encoder write(Map<String, String> given, Encoder out) {

@@ -15,6 +15,7 @@ import dev.keelson.partition.window.WindowEdit;
 import dev.keelson.partition.window.WindowEdit.Run;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * a letter may be stored twice.
  */
 final class DeadLetters {
-  /** Letters are written without a user's rights, so the stream must have asked for them. */
+  /** Workers cause letters without the right to write, so the stream must have asked for them. */
   private static final TopicSetting CONSENT = TopicSetting.ERRORS_DEADLETTERQUEUE_GROUP_ENABLE;
 
   private static final long RETRY_NANOS = Nanos.millis(500);
@@ -47,6 +48,7 @@ final class DeadLetters {
   private final LeaderHandle leadership;
   private final Partitions partitions;
   private final Cluster cluster;
+  private final BiPredicate<String, String> mayRead;
   private final WindowEditor editor;
   private final Runnable onStored;
   private boolean isBusy;
@@ -61,6 +63,7 @@ final class DeadLetters {
       LeaderHandle leadership,
       Partitions partitions,
       Cluster cluster,
+      BiPredicate<String, String> mayRead,
       WindowEditor editor,
       Runnable onStored) {
     this.group = group;
@@ -68,6 +71,7 @@ final class DeadLetters {
     this.leadership = leadership;
     this.partitions = partitions;
     this.cluster = cluster;
+    this.mayRead = mayRead;
     this.editor = editor;
     this.onStored = onStored;
   }
@@ -156,6 +160,11 @@ final class DeadLetters {
     String objection = objectionTo(target, source);
     if (objection != null) {
       fail(stream + " " + objection);
+      return;
+    } else if (settings.copiesRecord() && !mayRead.test(settings.lettersUser(), source.name())) {
+      fail(
+          "they were set by %s, who may not read %s. Set them again as a user who may"
+              .formatted(settings.lettersUser(), source.name()));
       return;
     }
     int partition = source.numberOf(leadership.partitionId());

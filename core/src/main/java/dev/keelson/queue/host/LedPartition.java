@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,15 @@ final class LedPartition {
   private boolean isFindingOldest;
 
   LedPartition(
-      Loop loop, LeaderHandle leadership, Partitions partitions, Cluster cluster, QueueRoom room) {
+      Loop loop,
+      LeaderHandle leadership,
+      Partitions partitions,
+      Cluster cluster,
+      QueueRoom room,
+      BiPredicate<String, String> mayRead) {
     this.leadership = leadership;
-    shared = new LedQueue.Shared(loop, leadership, partitions, cluster, room, this::hasRoom);
+    shared =
+        new LedQueue.Shared(loop, leadership, partitions, cluster, room, mayRead, this::hasRoom);
     leadership
         .queues()
         .copyWindows()

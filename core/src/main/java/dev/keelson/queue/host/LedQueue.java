@@ -21,6 +21,7 @@ import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class LedQueue {
   /**
    * What a partition's queues share.
    *
+   * @param mayRead whether a user may read a stream
    * @param hasRoomForAnother whether the partition may have one more queue
    */
   record Shared(
@@ -41,6 +43,7 @@ final class LedQueue {
       Partitions partitions,
       Cluster cluster,
       QueueRoom room,
+      BiPredicate<String, String> mayRead,
       BooleanSupplier hasRoomForAnother) {}
 
   /** A take waits this long for the disk or the bucket. Then its poll tries other partitions. */
@@ -94,7 +97,14 @@ final class LedQueue {
     picker = new JobPicker(leadership.reader(), shared.room, this::decideSoon);
     deadLetters =
         new DeadLetters(
-            group, loop, leadership, shared.partitions, shared.cluster, editor, this::decideSoon);
+            group,
+            loop,
+            leadership,
+            shared.partitions,
+            shared.cluster,
+            shared.mayRead,
+            editor,
+            this::decideSoon);
 
     charge();
   }

@@ -18,6 +18,7 @@ import dev.keelson.queue.Take;
 import dev.keelson.queue.Taken;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,17 +36,23 @@ public final class QueueHost implements Queues {
   private final QueueCalls calls;
   private final PerLoop<JobLanes> lanes;
 
-  /** Only for start-up. {@code roomBytes} is the heap that all this node's queues may take. */
+  /**
+   * Only for start-up.
+   *
+   * @param roomBytes the heap that all this node's queues may take
+   * @param mayRead whether a user may read a stream. Any loop may ask.
+   */
   public QueueHost(
       Loop control,
       Function<Loop, PeerRpc> rpcs,
       Partitions partitions,
       Cluster cluster,
-      long roomBytes) {
+      long roomBytes,
+      BiPredicate<String, String> mayRead) {
     this.partitions = partitions;
     loops = control.loops();
     room = new QueueRoom(roomBytes);
-    shards = loops.each(loop -> new QueueShard(loop, partitions, cluster, room));
+    shards = loops.each(loop -> new QueueShard(loop, partitions, cluster, room, mayRead));
     calls = new QueueCalls(loops, rpcs, partitions, cluster, shards);
     lanes = loops.each(loop -> new JobLanes(loop, calls));
     partitions.onLeadership(

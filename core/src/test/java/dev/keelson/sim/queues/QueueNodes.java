@@ -65,7 +65,12 @@ public final class QueueNodes {
           processes.put(
               node.processId(),
               new QueueHost(
-                  node.loop(), core::rpcOf, core.partitions(), core.cluster(), roomBytes));
+                  node.loop(),
+                  core::rpcOf,
+                  core.partitions(),
+                  core.cluster(),
+                  roomBytes,
+                  (_, _) -> true));
         });
   }
 

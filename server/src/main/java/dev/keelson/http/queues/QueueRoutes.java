@@ -3,6 +3,7 @@ package dev.keelson.http.queues;
 import static org.apache.kafka.common.acl.AclOperation.ALTER_CONFIGS;
 import static org.apache.kafka.common.acl.AclOperation.DELETE;
 import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
+import static org.apache.kafka.common.acl.AclOperation.WRITE;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Hash;
@@ -88,12 +89,15 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
     }
     Runnable submit =
         () -> {
-          Command command;
+          Command.AlterQueueSettings command;
           try {
-            command = QueueEdits.commandFor(directory.cluster().metadata(), name, edits);
+            command =
+                QueueEdits.commandFor(directory.cluster().metadata(), exchange.user(), name, edits);
           } catch (IllegalArgumentException e) {
             throw Problem.badRequest(String.valueOf(e.getMessage()));
           }
+          QueueEdits.streamWrittenBy(command)
+              .ifPresent(stream -> exchange.require(new Permission.OnStream(WRITE, stream)));
           new CommandSubmitter(directory.cluster())
               .carryOut(exchange, command, problemOf(name, Errors.GROUP_ID_NOT_FOUND));
         };

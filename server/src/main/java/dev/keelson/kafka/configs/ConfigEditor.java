@@ -132,14 +132,26 @@ public final class ConfigEditor {
     if (refusal != null) {
       return;
     }
-    Command command;
+    Command.AlterQueueSettings command;
     try {
-      command = QueueEdits.commandFor(cluster.metadata(), target.name(), editsOf(order, target));
+      command =
+          QueueEdits.commandFor(
+              cluster.metadata(), call.actor().user(), target.name(), editsOf(order, target));
     } catch (IllegalArgumentException e) {
       target.refuse().accept(new Refusal(Errors.INVALID_CONFIG, String.valueOf(e.getMessage())));
       return;
     }
-    submit(call, order, target, command, commands);
+    if (QueueEdits.streamWrittenBy(command).stream()
+        .allMatch(stream -> call.may(AclOperation.WRITE, ResourceType.TOPIC, stream))) {
+      submit(call, order, target, command, commands);
+    } else {
+      target
+          .refuse()
+          .accept(
+              new Refusal(
+                  Errors.TOPIC_AUTHORIZATION_FAILED,
+                  "Naming a dead-letter stream needs the right to write it."));
+    }
   }
 
   private static Map<String, @Nullable String> editsOf(Order order, Target group) {

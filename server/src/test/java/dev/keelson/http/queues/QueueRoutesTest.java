@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AclOperation;
 import org.junit.jupiter.api.Test;
 
 /** Workers and operators over HTTP, on simulated nodes. */
@@ -239,6 +241,31 @@ class QueueRoutesTest {
     assertThat(finish(allowed(p -> p instanceof Permission.OnGroup), "accept", token).status())
         .isEqualTo(403);
     assertThat(finish(client, "accept", token).status()).isEqualTo(204);
+  }
+
+  @Test
+  @KnownBug(id = "QU3", failsWith = "the jobs that wait")
+  void anAddedPartitionsJobsAreCountedBeforeAWorkerTakes() {
+    client.call(TAKE + "&wait=0", "");
+    cluster.submit(
+        new Command.AddPartitions(requireNonNull(cluster.metadata().topic("jobs")).id(), 2));
+    cluster.runFor(seconds(2));
+    assertThat(client.call("POST /v1/streams/jobs/messages?partition=1", "a").status())
+        .isEqualTo(200);
+    cluster.runFor(seconds(5));
+
+    assertThat(client.get(QUEUE).text("/jobs/waiting")).as("the jobs that wait").isEqualTo("1");
+  }
+
+  @Test
+  void namingADeadLetterStreamNeedsTheRightToWriteIt() {
+    String edit = "{\"settings\":{\"errors.deadletterqueue.topic.name\":\"%s\"}}";
+    var mayWrite = new Permission.OnStream(AclOperation.WRITE, "dlq.own");
+    SimHttpClient eve = allowed(p -> p instanceof Permission.OnGroup || p.equals(mayWrite));
+
+    assertThat(eve.call("PATCH " + QUEUE, edit.formatted(" dlq.other")).status()).isEqualTo(403);
+    assertThat(eve.call("PATCH " + QUEUE, edit.formatted("dlq.own")).status()).isEqualTo(204);
+    assertThat(eve.call("PATCH " + QUEUE, edit.formatted("")).status()).isEqualTo(204);
   }
 
   private SimHttpClient allowed(Predicate<Permission> may) {
