@@ -55,4 +55,5 @@ With 40 workers at 1,000 jobs a second, and one disk slowed by 2 s, the p99 was 
 
 - A reset or a deletion changes one partition after another. If it fails half way, repeat it.
 - A partition in which no worker has asked yet has no counts, so a backlog in one that was just added shows only once a worker takes.
+- `keelson group reset` moves no queue. It used to say that the group does not exist (QU4), and now names the tool that does.
 - A late opening, a late reset and the queues in a deleted stream were left here at first. [They have been mended](bugs/qu1-late-opening-skips-jobs.md).

@@ -159,23 +159,32 @@ final class GroupCommand {
       partitions.forEach(wanted.putArray("partitions")::add);
     }
     ApiClient client = api.client();
-    JsonNode answer = client.send("POST", path(name) + "/reset", wanted.put("dryRun", true));
-    if (!dryRun) {
-      long skipped = ApiClient.as(ResetResult.class, answer).skippedOffsets();
-      if (to.equals("latest")) {
-        // More may be published before the answer.
-        confirmation.requireFor(
-            "make %s skip every message that it has not read (%s by now)"
-                .formatted(name, Words.count(skipped, "offset")));
-      } else if (skipped > 0) {
-        confirmation.requireFor("make " + name + " skip " + Words.count(skipped, "offset"));
+    JsonNode answer;
+    try {
+      answer = client.send("POST", path(name) + "/reset", wanted.put("dryRun", true));
+      if (!dryRun) {
+        long skipped = ApiClient.as(ResetResult.class, answer).skippedOffsets();
+        if (to.equals("latest")) {
+          // More may be published before the answer.
+          confirmation.requireFor(
+              "make %s skip every message that it has not read (%s by now)"
+                  .formatted(name, Words.count(skipped, "offset")));
+        } else if (skipped > 0) {
+          confirmation.requireFor("make " + name + " skip " + Words.count(skipped, "offset"));
+        }
+        answer =
+            client.change(
+                "POST",
+                path(name) + "/reset",
+                answer.path("previousEtag"),
+                wanted.put("dryRun", false));
       }
-      answer =
-          client.change(
-              "POST",
-              path(name) + "/reset",
-              answer.path("previousEtag"),
-              wanted.put("dryRun", false));
+    } catch (ApiException e) {
+      if (e.isNotFound() && QueueReports.find(client, name) != null) {
+        throw new CommandFailure(
+            name + " is a share group. Move its start with 'kafka-share-groups --reset-offsets'.");
+      }
+      throw e;
     }
     List<ResetResult.Partition> moved = ApiClient.as(ResetResult.class, answer).partitions();
     var table = new TextTable("STREAM", "PARTITION", "FROM", "TO");

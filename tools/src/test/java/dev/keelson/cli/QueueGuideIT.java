@@ -48,6 +48,10 @@ class QueueGuideIT {
         .containsExactlyInAnyOrder("load", "deliver", "bad", "bad", "bad");
     assertThat(keelson("group describe dispatch"))
         .contains("0 waiting, 0 held, 1 dead, 0 expired", "jobs/1", "dlq.jobs");
+    for (String where : List.of("", " --stream jobs")) {
+      String reset = "group reset dispatch --to earliest --server " + cluster.node(1).http();
+      assertThat(Ran.keelson((reset + where).split(" ")).err()).contains("is a share group");
+    }
     assertThat(keelson("group delete dispatch --yes")).contains("Deleted dispatch");
     assertThat(keelson("group list")).doesNotContain("dispatch");
   }
