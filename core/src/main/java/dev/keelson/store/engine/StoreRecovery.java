@@ -81,11 +81,10 @@ final class StoreRecovery {
   private final Map<String, byte[]> notes = new TreeMap<>();
   private final Set<String> unsynced = new TreeSet<>();
 
-  /** The serials of the old segments that this start has found fit to append to. */
-
   /** The serials of the packed segments that have been repaired since the checkpoint. */
   private final Set<Long> repaired = new HashSet<>();
 
+  /** The serials of the old segments that this start has found fit to append to. */
   private final Set<Long> resumed = new HashSet<>();
 
   private FolderLevel folderLevel = FolderLevel.decode(null);
