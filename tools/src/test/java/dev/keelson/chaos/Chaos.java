@@ -97,6 +97,10 @@ final class Chaos implements Callable<Integer> {
             plan(directory),
             isLight || Runtime.getRuntime().availableProcessors() < nodes)) {
       chosen.forEach(name -> workloads.put(name, name.on(cluster, history)));
+      if (chosen.contains(Workloads.QUEUES)) {
+        // Some jobs come in transactions, and that workload's operator ends those in doubt.
+        workloads.computeIfAbsent(Workloads.TRANSACTIONS, name -> name.on(cluster, history));
+      }
       torment(cluster);
       cluster.examineLogs();
       whole.count("MiB in a node at most", cluster.peakMib());

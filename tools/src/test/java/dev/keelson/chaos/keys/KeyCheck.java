@@ -249,7 +249,7 @@ final class KeyCheck {
   }
 
   private void breachUnlessLost(Saved message, KeyPromise promise, String what, Read read) {
-    if (record.mayHaveLost(message.write().sentNanos(), message.knownNanos())) {
+    if (record.mayHaveLost(message.place(), message.write().sentNanos(), message.knownNanos())) {
       verdict.excuse("a recovery or a restore lost the message: " + promise);
     } else {
       breach(promise, what, read);

@@ -13,6 +13,7 @@ import dev.keelson.chaos.keys.KeyRecord.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -95,6 +96,10 @@ class KeyCheckTest {
     plain.reads.add(latest(new Found(200, new Place(0, 20), false, true), 600));
 
     losses.add(new Loss(Loss.Kind.RESTORE, 350, 550, Map.of()));
+    assertThat(KeyCheck.of(List.of(plain)).breaches()).containsKey("LATEST_IS_FRESH");
+
+    losses.add(
+        new Loss(Loss.Kind.RESTORE, 250, 550, Map.of(new TopicPartition("parcels", 0), 31L)));
     assertThat(KeyCheck.of(List.of(plain)).breaches()).containsKey("LATEST_IS_FRESH");
 
     losses.add(new Loss(Loss.Kind.RESTORE, 250, 550, Map.of()));

@@ -4,6 +4,7 @@ import dev.keelson.chaos.Loss;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,19 @@ final class KeyRecord {
     copy.writes.addAll(writes);
     copy.reads.addAll(reads);
     return copy;
+  }
+
+  /** A message that is below the offset which the operator was told is not lost. */
+  boolean mayHaveLost(Place place, long sentNanos, long answeredNanos) {
+    var partition = new TopicPartition(stream, place.partition());
+    for (Loss loss : losses) {
+      long ifUntold = loss.kind() == Loss.Kind.RESTORE ? 0 : Long.MAX_VALUE;
+      if (loss.covers(sentNanos, answeredNanos)
+          && place.offset() >= loss.safeBelow().getOrDefault(partition, ifUntold)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a recovery or a restore may have undone what was done at these times. */

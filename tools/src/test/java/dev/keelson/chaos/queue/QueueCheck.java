@@ -127,12 +127,20 @@ final class QueueCheck {
       return;
     }
     boolean isRejected = story.acks().stream().anyMatch(a -> a.isDone() && a.verb() == Verb.REJECT);
-    if (isRejected || !mayHave(story, Verb.ACCEPT)) {
-      breachUnless(
-          isShaken(story, DEAD_LETTERS) || (mayHave(story, Verb.ACCEPT) && isShaken(story, JOBS)),
-          QueuePromise.EVERY_JOB_ENDS,
-          "it has no dead letter: " + story);
+    if (mayHave(story, Verb.ACCEPT) && (!isRejected || isShaken(story, JOBS))) {
+      return;
     }
+    if (isShaken(story, DEAD_LETTERS) && mayHaveDied(story)) {
+      verdict.excuse("a recovery or a restore lost a dead letter, and not its job's end");
+    } else {
+      verdict.breach(QueuePromise.EVERY_JOB_ENDS, "it has no dead letter: " + story);
+    }
+  }
+
+  /** Its last delivery may have reached no worker. */
+  private static boolean mayHaveDied(JobStory story) {
+    return mayHave(story, Verb.REJECT)
+        || story.deliveries().stream().anyMatch(one -> one.count() >= DELIVERY_LIMIT - 1);
   }
 
   private void checkNothingFollows(JobStory story, Ack end) {
