@@ -1,7 +1,7 @@
 # The outside check of 0.4.0
 
 A model that wrote none of Keelson made and ran this check, on 2027-01-08. It recorded what clients sent and got back while real nodes failed, and held the record against [the promises](../docs/guarantees.md).
-Its scripts are not in this repository. [An earlier check](promises.md) covers what is older than this release.
+Its scripts are not in this repository. [An earlier check](release-0.3.0-check.md) covers what is older than this release.
 
 **No saved message was lost, moved or doubled, and no aborted transaction was read.** One transaction was partial, because [its client committed early](#the-repeat-after-the-last-fix). Promise 20's 5 s held under a light load, and was missed on saturated cores. One run failed, with [an outage of 20 s](#what-it-found).
 

@@ -1,6 +1,6 @@
 # Which tests hold each promise
 
-The numbers are those of [the guarantees](../docs/guarantees.md). [The outside check](promises.md) is separate from these tests.
+The numbers are those of [the guarantees](../docs/guarantees.md). [Another page](promises.md) says which of them `bin/chaos` checks on real nodes.
 
 Names in capitals are invariants that the simulator checks in every run (`sim/checks/Invariant.java`). `ChaosIT` checks promises 1 to 8 again
 from outside, on real processes, except for power cuts and failed fsyncs.
