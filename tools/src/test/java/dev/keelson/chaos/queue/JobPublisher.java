@@ -33,10 +33,9 @@ final class JobPublisher extends ChaosClient {
     int key = random.nextInt();
     // A job's own time may be long before it is published.
     long timestamp = System.currentTimeMillis() - (Plan.oneIn(2) ? 3_600_000 : 0);
-    String form = "{\"key\":\"%d\",\"timestamp\":%d,\"value\":\"%s\"}";
     String body =
         jobs.stream()
-            .map(job -> form.formatted(key, timestamp, job))
+            .map(job -> "{\"key\":\"%d\",\"timestamp\":%d,\"value\":\"%s\"}".formatted(key, timestamp, job))
             .collect(joining(",", "{\"messages\":[", "]}"));
     long sentNanos = history.nanos();
     if (http.send("POST", "/v1/streams/" + QueueWorkload.JOBS + "/batches", body).status() == 200) {

@@ -145,7 +145,10 @@ final class QueueRecord {
     var all = new LinkedHashMap<Key, JobStory>();
     BiFunction<String, String, JobStory> of =
         (group, job) -> all.computeIfAbsent(new Key(group, job), _ -> new JobStory(group, job));
-    counts.forEach(queue -> stored.forEach(job -> of.apply(queue.group(), job.job())));
+    for (Counts queue : counts) {
+      String group = queue.group();
+      stored.forEach(one -> all.put(new Key(group, one.job()), new JobStory(group, one.job())));
+    }
     deliveries.forEach(one -> of.apply(one.group(), one.job()).deliveries().add(one));
     acks.forEach(one -> of.apply(one.delivery().group(), one.delivery().job()).acks().add(one));
     letters.forEach(one -> of.apply(one.group(), one.job()).letters().add(one));
