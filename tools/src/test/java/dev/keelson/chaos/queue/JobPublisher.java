@@ -35,7 +35,10 @@ final class JobPublisher extends ChaosClient {
     long timestamp = System.currentTimeMillis() - (Plan.oneIn(2) ? 3_600_000 : 0);
     String body =
         jobs.stream()
-            .map(job -> "{\"key\":\"%d\",\"timestamp\":%d,\"value\":\"%s\"}".formatted(key, timestamp, job))
+            .map(
+                job ->
+                    "{\"key\":\"%d\",\"timestamp\":%d,\"value\":\"%s\"}"
+                        .formatted(key, timestamp, job))
             .collect(joining(",", "{\"messages\":[", "]}"));
     long sentNanos = history.nanos();
     if (http.send("POST", "/v1/streams/" + QueueWorkload.JOBS + "/batches", body).status() == 200) {
