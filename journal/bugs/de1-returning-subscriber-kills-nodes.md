@@ -13,3 +13,6 @@
 **What is left.** A session that has outgrown the limit is refused until streams go, nodes get more memory, or it starts clean.
 
 **Test.** `MqttSubscriberMemoryTest.aSessionWhoseFiltersHaveComeToCoverTooMuchIsRefused`.
+
+**Since then** the weighing had grown to four searches of the topic rules for each filter and stream. On starved cores the tester's script held a shard for 8 s, and the node closed its other clients.
+It now searches once for each filter, and makes a seventh of the garbage. `weighingAReturningSessionSearchesNoRulesForEachFilterAndStream`.

@@ -20,7 +20,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -288,10 +290,15 @@ final class Reading {
   /** Gives those of the filters that a stream's messages may match. */
   private Function<String, List<TopicFilter>> byStream(List<TopicFilter> filters) {
     var known = new HashMap<String, List<TopicFilter>>();
+    List<Predicate<String>> mayMatch = filters.stream().map(sources.topics()::mayMatch).toList();
     return stream ->
         known.computeIfAbsent(
             stream,
-            _ -> filters.stream().filter(each -> sources.topics().mayMatch(each, stream)).toList());
+            _ ->
+                IntStream.range(0, filters.size())
+                    .filter(i -> mayMatch.get(i).test(stream))
+                    .mapToObj(filters::get)
+                    .toList());
   }
 
   private String presentName(Cursor cursor) {
@@ -307,7 +314,10 @@ final class Reading {
   }
 
   private Stream<String> newerThan(long partitionId, String stream) {
-    return matching(stream).filter(text -> !requireNonNull(since.get(text)).precedes(partitionId));
+    return interests.values().stream()
+        .filter(each -> !requireNonNull(since.get(each.text())).precedes(partitionId))
+        .filter(each -> sources.topics().mayMatch(each.filter(), stream))
+        .map(Interest::text);
   }
 
   Stream<Interest> interestsIn(String topic) {
@@ -380,14 +390,19 @@ final class Reading {
     return interests.remove(text) != null;
   }
 
-  /** Makes room. A restore then brings again what those partitions have brought before. */
-  void forgetHidden() {
+  /**
+   * Makes room, and returns whether it could. A restore then brings again what those partitions
+   * have brought before.
+   */
+  boolean forgetHidden() {
+    int before = cursors.size();
     for (Cursor cursor : List.copyOf(cursors.values())) {
       if (sources.cluster().metadata().isHidden(cursor.partitionId)) {
         cursor.close();
         cursors.remove(cursor.partitionId);
       }
     }
+    return cursors.size() < before;
   }
 
   /** Has each cursor read what the subscriptions now ask of it, and drops those of no more use. */

@@ -410,10 +410,11 @@ public final class Subscriber {
       Map<Long, String> partitions = coverage.partitionsOf(reading.interests.values());
       partitions.keySet().removeIf(reading.cursors::containsKey);
       missing.put(reading, partitions);
-      if (!hasRoomFor(weight.plus(reading.weightWith(null, partitions, Map.of())))) {
-        reading.forgetHidden();
+      Weight added = reading.weightWith(null, partitions, Map.of());
+      if (!hasRoomFor(weight.plus(added)) && reading.forgetHidden()) {
+        added = reading.weightWith(null, partitions, Map.of());
       }
-      weight = weight.plus(reading.weightWith(null, partitions, Map.of()));
+      weight = weight.plus(added);
       if (!hasRoomFor(weight)) {
         client.close(TOO_MANY);
         return;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -156,7 +157,12 @@ public record TopicMap(List<TopicRule> rules) {
   }
 
   public boolean mayMatch(TopicFilter filter, String stream) {
+    return mayMatch(filter).test(stream);
+  }
+
+  /** For many streams, since the rules are searched only once. */
+  public Predicate<String> mayMatch(TopicFilter filter) {
     Set<String> streams = streamsFor(filter);
-    return streams == null || streams.contains(stream);
+    return streams == null ? _ -> true : streams::contains;
   }
 }

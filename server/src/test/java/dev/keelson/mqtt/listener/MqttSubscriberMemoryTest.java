@@ -6,6 +6,7 @@ import static dev.keelson.mqtt.listener.Packets.reply;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.MemoryAccount;
@@ -83,6 +84,25 @@ class MqttSubscriberMemoryTest {
 
     assertWithin(sources().memory(), beforeBytes);
     assertThat(answers).containsExactly("CONNACK 0x97");
+  }
+
+  /** A shard does nothing else meanwhile. Its garbage stands for its time. */
+  @Test
+  void weighingAReturningSessionSearchesNoRulesForEachFilterAndStream() {
+    mqtt.resume(1, "office", 5).subscribe(1, filters(250, i -> "+/truck-" + i + "/scan/#")).leave();
+    cluster.withTopics(
+        IntStream.range(0, 200)
+            .mapToObj(i -> new Command.NewTopic("depot-" + i, 1, 3, TopicSettings.DEFAULT))
+            .toList());
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+
+    List<String> answers = mqtt.attempt(2, Packets.resume(MQTT_5, "office").build()).soon();
+
+    assertThat(answers).containsExactly("CONNACK 0x97");
+    assertThat((threads.getCurrentThreadAllocatedBytes() - beforeBytes) / (250 * 200))
+        .as("bytes for each filter and stream")
+        .isLessThan(1_000);
   }
 
   @Test
