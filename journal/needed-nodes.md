@@ -38,8 +38,17 @@ Five cases in the simulator failed before the rule, with no partition left on th
 
 The simulator has no cap on a whole machine's network. So these tests inject the symptoms, and show who leads, not the collapse. **The three capped machines were not run again.**
 
+Three real nodes on one machine took 21 MB/s in twelve streams. One disk got 200 ms more, and then a second node 15 ms of delay, which stayed after the disk was healed. Each build ran once, and nothing was lost.
+
+| | partitions led beside the slow disk | once it is fit | p50 over 50 s | p99 |
+|---|---|---|---|---|
+| 0.5.0 | 0, 0 and 12 | 4, 0 and 8 | 2.4 ms | 41 ms |
+| with the rule | 0, 6 and 6 | 6, 0 and 6 | **7.6 ms** | 42 ms |
+
+One node could carry all of that load, so these waits show the rule's cost and not its gain.
+
 ## What it costs, and what is left
 
-- On three busy nodes, a mild fault is not hidden while another node is slow or recovering. That can be 21 minutes, if the other waits for a trial. Beside a slow disk little is lost, since every commit needs the faulty node anyway.
+- On three busy nodes, a mild fault is not hidden while another node is slow or recovering. That can be 21 minutes, if the other waits for a trial. Beside a slow disk less is lost, since every commit needs the faulty node anyway.
 - A noisy node that has returned stays when its peer is well again, as one does that was never slow.
 - Two fit nodes can still lead for many that stand back. Two nodes of three that were plainly sick, or have slow disks, still leave everything to the third.
