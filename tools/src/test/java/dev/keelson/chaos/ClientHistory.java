@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The part of a run's record that all workloads share. Times are from its start, on one clock. */
 public final class ClientHistory {
   /** A time throughout which at most one disk worked. */
-  record Freeze(long fromNanos, long untilNanos) {}
+  public record Freeze(long fromNanos, long untilNanos) {}
 
   /** A time between two faults, throughout which the cluster was whole. */
   public record Calm(long fromNanos, long untilNanos) {}
@@ -26,7 +26,7 @@ public final class ClientHistory {
   /** For each recovery whose given-up disks came back, the messages that the operator was given. */
   final Map<Loss, Set<Long>> returned = new ConcurrentHashMap<>();
 
-  final Queue<Freeze> freezes = new ConcurrentLinkedQueue<>();
+  public final Queue<Freeze> freezes = new ConcurrentLinkedQueue<>();
 
   /** Broken promises that a client or the nemesis saw directly, with no need of a check. */
   final Queue<Promise.Breach> breaches = new ConcurrentLinkedQueue<>();

@@ -3,6 +3,7 @@ package dev.keelson.chaos.mqtt;
 import static dev.keelson.chaos.mqtt.MqttRecord.NEVER;
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.chaos.ClientHistory.Freeze;
 import dev.keelson.chaos.mqtt.Ledger.Fate;
 import dev.keelson.chaos.mqtt.MqttRecord.Attempt;
 import dev.keelson.chaos.mqtt.MqttRecord.Connection;
@@ -37,6 +38,12 @@ final class Forger {
 
   void lose(Mode mode) {
     first(plain(mode).filter(fate -> !fate.isRetained), fate -> erase(fate.message));
+  }
+
+  void freezeDisks() {
+    first(
+        plain(Mode.AT_LEAST_ONCE),
+        fate -> record.freezes.add(new Freeze(fate.sentNanos, fate.firstAckNanos + 1)));
   }
 
   void storeTwice(Mode mode) {

@@ -75,7 +75,7 @@ abstract class MqttClient extends ChaosClient {
 
   final MqttRecord record;
   final Random random = new Random();
-  private final Site site;
+  final Site site;
   private final MqttVersion version;
   private @Nullable Visit visit;
   private @Nullable Wire halfOpen;
@@ -276,6 +276,9 @@ abstract class MqttClient extends ChaosClient {
     record.attempts.add(attempt);
     MqttQoS qos = MqttQoS.valueOf(attempt.mode().qos);
     Message message = attempt.message();
+    if (attempt.isRetained()) {
+      site.retainedTopics().put(name, message.topic());
+    }
     send(
         new MqttPublishMessage(
             new MqttFixedHeader(MqttMessageType.PUBLISH, isRepeat, qos, attempt.isRetained(), 0),

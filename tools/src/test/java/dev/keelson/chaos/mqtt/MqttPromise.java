@@ -4,6 +4,8 @@ package dev.keelson.chaos.mqtt;
 enum MqttPromise {
   /** 1, 26: an acknowledged message is in its stream. */
   SAVED_STAYS,
+  /** 5: while no majority of disks works, no new message is acknowledged. */
+  NO_MAJORITY_NO_ANSWER,
   /** 2: streams hold only what was sent, and subscribers get only what streams hold. */
   NOTHING_INVENTED,
   /** 3, 26: at QoS 0, at QoS 2 and with a number, no message is stored twice. */

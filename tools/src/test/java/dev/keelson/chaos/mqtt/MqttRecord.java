@@ -122,6 +122,7 @@ final class MqttRecord {
   final Collection<Message> retainedInTheEnd = new ConcurrentLinkedQueue<>();
   final Collection<Loss> losses = new ConcurrentLinkedQueue<>();
   final Collection<ClientHistory.Calm> calms = new ConcurrentLinkedQueue<>();
+  final Collection<ClientHistory.Freeze> freezes = new ConcurrentLinkedQueue<>();
 
   /** An effect is copied before its cause, since clients may still be at work. */
   MqttRecord copy() {
@@ -138,6 +139,7 @@ final class MqttRecord {
     copy.retainedInTheEnd.addAll(retainedInTheEnd);
     copy.losses.addAll(losses);
     copy.calms.addAll(calms);
+    copy.freezes.addAll(freezes);
     return copy;
   }
 }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Devices that publish, subscribe, retain messages and leave wills, in MQTT 3.1.1 and 5. */
@@ -39,7 +40,7 @@ public final class MqttWorkload implements Workload {
   public MqttWorkload(ChaosCluster cluster, ClientHistory history) {
     try {
       var packets = Files.newBufferedWriter(cluster.directory().resolve("mqtt-packets.log"));
-      site = new Site(cluster, history, new MqttRecord(), new PrintWriter(packets));
+      site = new Site(cluster, history, new MqttRecord(), new ConcurrentHashMap<>(), new PrintWriter(packets));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -114,6 +115,7 @@ public final class MqttWorkload implements Workload {
     stock.storedInTheEnd.addAll(reader.readToTheEnd());
     stock.losses.addAll(site.history().losses);
     stock.calms.addAll(site.history().calms);
+    stock.freezes.addAll(site.history().freezes);
     return stock;
   }
 

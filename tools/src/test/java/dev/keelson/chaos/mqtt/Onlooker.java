@@ -30,14 +30,17 @@ final class Onlooker extends Receiver {
 
   @Override
   long stayNanos() {
-    return isThorough ? millis(60_000) : millis(random.nextInt(300, 1_500));
+    return isThorough ? millis(60_000) : millis(random.nextInt(100, 1_000));
   }
 
   @Override
   void onAccepted(boolean foundSession) throws IOException {
     forgetSession();
     askedNanos = history.nanos();
-    subscribe(List.of(Site.PRESENCE + "/#"), random.nextInt(3));
+    // The topics of beacons that have broken down pile up, so those are seldom asked for.
+    List<String> live = List.copyOf(site.retainedTopics().values());
+    boolean wantsAll = isThorough || live.isEmpty() || random.nextInt(10) == 0;
+    subscribe(wantsAll ? List.of(Site.PRESENCE + "/#") : live, random.nextInt(3));
   }
 
   @Override

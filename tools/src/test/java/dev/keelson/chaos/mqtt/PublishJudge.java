@@ -2,6 +2,7 @@ package dev.keelson.chaos.mqtt;
 
 import static dev.keelson.chaos.mqtt.Ledger.time;
 
+import dev.keelson.chaos.ClientHistory.Freeze;
 import dev.keelson.chaos.Verdict;
 import dev.keelson.chaos.mqtt.Ledger.Fate;
 import dev.keelson.chaos.mqtt.MqttRecord.Mode;
@@ -29,6 +30,14 @@ final class PublishJudge extends Judge {
   private void judgeCopies(Fate fate) {
     verdict.count("publishes " + fate.mode, 1);
     verdict.count("publishes repeated", fate.attempts - 1);
+    for (Freeze freeze : record.freezes) {
+      if (freeze.fromNanos() <= fate.sentNanos && fate.sentNanos < freeze.untilNanos()) {
+        verdict.count("publishes with no majority", 1);
+        if (fate.firstAckNanos < freeze.untilNanos()) {
+          verdict.breach(MqttPromise.NO_MAJORITY_NO_ANSWER, fate + " during " + freeze);
+        }
+      }
+    }
     if (fate.isAcknowledged() && fate.copies.isEmpty()) {
       breachUnless(isLossAllowed(fate), MqttPromise.SAVED_STAYS, "the stream lacks " + fate);
     } else if (fate.copies.size() > 1 && !fate.mode.mayRepeat()) {

@@ -6,6 +6,7 @@ import static dev.keelson.chaos.mqtt.MqttPromise.NOTHING_INVENTED;
 import static dev.keelson.chaos.mqtt.MqttPromise.NO_FALSE_REFUSAL;
 import static dev.keelson.chaos.mqtt.MqttPromise.NO_FALSE_WILL;
 import static dev.keelson.chaos.mqtt.MqttPromise.NO_GAP;
+import static dev.keelson.chaos.mqtt.MqttPromise.NO_MAJORITY_NO_ANSWER;
 import static dev.keelson.chaos.mqtt.MqttPromise.NO_REPLAY;
 import static dev.keelson.chaos.mqtt.MqttPromise.RETAINED_IS_LATEST;
 import static dev.keelson.chaos.mqtt.MqttPromise.SAVED_STAYS;
@@ -22,6 +23,7 @@ enum Wrong {
   LOST_AT_QOS_1(SAVED_STAYS),
   LOST_WITH_A_NUMBER(SAVED_STAYS),
   LOST_AT_QOS_2(SAVED_STAYS),
+  SAVED_WITH_NO_MAJORITY(NO_MAJORITY_NO_ANSWER),
   TWICE_AT_QOS_0(STORED_ONCE),
   TWICE_WITH_A_NUMBER(STORED_ONCE),
   TWICE_AT_QOS_2(STORED_ONCE),
@@ -63,6 +65,7 @@ enum Wrong {
       case LOST_AT_QOS_1 -> forger.lose(Mode.AT_LEAST_ONCE);
       case LOST_WITH_A_NUMBER -> forger.lose(Mode.NUMBERED);
       case LOST_AT_QOS_2 -> forger.lose(Mode.EXACTLY_ONCE);
+      case SAVED_WITH_NO_MAJORITY -> forger.freezeDisks();
       case TWICE_AT_QOS_0 -> forger.storeTwice(Mode.AT_MOST_ONCE);
       case TWICE_WITH_A_NUMBER -> forger.storeTwice(Mode.NUMBERED);
       case TWICE_AT_QOS_2 -> forger.storeTwice(Mode.EXACTLY_ONCE);
