@@ -598,6 +598,7 @@ Models found all of these.
 - [RA3: A brief shortage of room stops a stream for good](ra3-brief-shortage-lasts.md)
 - [Three assumptions about S3](s3-mismatches.md)
 - [SC2: Devices were falsely told that their sessions were taken over](sc2-false-takeover.md)
+- [A device that had just connected was taken for gone](grant-on-a-dying-lease.md)
 - [A smaller Maximum Packet Size stranded exchanges at QoS 2](smaller-packets-strand-qos2.md)
 - [A full leader used up its reserve](full-leader-eats-its-reserve.md)
 - [A sync can miss a failed write](sync-misses-an-error.md)

@@ -283,6 +283,11 @@ final class SessionKeeper {
   }
 
   private StateReply granted(StateRequest.Claim claim, StoredSession held) {
+    Run run = runOf(claim.run());
+    if (run.answerRenewal == null) {
+      // A run renews only while it holds sessions, so its last lease may be about to run out.
+      run.heardNanos = clock.awakeNanos();
+    }
     StoredSession leaving = sessions.get(claim.name().forSharesEndedBy(claim.connection()));
     return leaving != null && nowMillis() < leaving.changedMillis() + SHARES_PATIENCE_MILLIS
         ? new StateReply.ClaimAgain(claim.predecessor(), FAREWELL_NANOS)

@@ -292,4 +292,26 @@ class MqttSessionTest {
 
     assertThat(devices).allSatisfy(each -> assertThat(each.untilClosed()).isEmpty());
   }
+
+  /** The node stopped renewing when its last device left, and that lease runs out after 10 s. */
+  @Test
+  void aDeviceThatReturnsAsItsNodesLastLeaseRunsOutIsNotTakenForGone() {
+    MqttConnectMessage withWill =
+        Packets.connect(MQTT_5, "truck")
+            .willFlag(true)
+            .willTopic("scans/truck")
+            .willMessage(new byte[] {1})
+            .build();
+    mqtt.connect(1, withWill).leave();
+    cluster.nodes().forEach(node -> node.disk().setSyncNanos(Nanos.millis(300)));
+
+    for (int awayMillis = 6_000; awayMillis < 10_000; awayMillis += 250) {
+      cluster.runFor(Nanos.millis(awayMillis));
+      SimMqttClient truck = mqtt.connect(1, withWill);
+      cluster.runFor(Nanos.seconds(1));
+      truck.leave();
+    }
+
+    assertThat(mqtt.values("scans")).isEmpty();
+  }
 }

@@ -68,7 +68,7 @@ final class Forger {
         deliveries(Subscriber.Kind.LASTING),
         real -> {
           var unsaved = new Message(real.message().topic(), NEVER);
-          record.attempts.add(new Attempt(unsaved, Mode.EXACTLY_ONCE, false, real.atNanos()));
+          record.attempts.add(new Attempt(unsaved, Mode.EXACTLY_ONCE, false, NEVER / 2));
           record.deliveries.add(
               new Delivery(real.subscription(), unsaved, real.qos(), real.atNanos()));
         });
