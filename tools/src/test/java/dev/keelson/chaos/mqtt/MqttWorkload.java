@@ -40,7 +40,13 @@ public final class MqttWorkload implements Workload {
   public MqttWorkload(ChaosCluster cluster, ClientHistory history) {
     try {
       var packets = Files.newBufferedWriter(cluster.directory().resolve("mqtt-packets.log"));
-      site = new Site(cluster, history, new MqttRecord(), new ConcurrentHashMap<>(), new PrintWriter(packets));
+      site =
+          new Site(
+              cluster,
+              history,
+              new MqttRecord(),
+              new ConcurrentHashMap<>(),
+              new PrintWriter(packets));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

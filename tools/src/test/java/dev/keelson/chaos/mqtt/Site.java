@@ -11,7 +11,12 @@ import java.util.Map;
  * @param retainedTopics by client, the topic of the last retained message that it sent
  * @param packets gets a line for each packet
  */
-record Site(ChaosCluster cluster, ClientHistory history, MqttRecord record, Map<String, String> retainedTopics, PrintWriter packets) {
+record Site(
+    ChaosCluster cluster,
+    ClientHistory history,
+    MqttRecord record,
+    Map<String, String> retainedTopics,
+    PrintWriter packets) {
   /** Devices' messages. */
   static final String SCANS = "mqtt-scans";
 
