@@ -52,3 +52,7 @@ One node could carry all of that load, so these waits show the rule's cost and n
 - On three busy nodes, a mild fault is not hidden while another node is slow or recovering. That can be 21 minutes, if the other waits for a trial. Beside a slow disk less is lost, since every commit needs the faulty node anyway.
 - A noisy node that has returned stays when its peer is well again, as one does that was never slow.
 - Two fit nodes can still lead for many that stand back. Two nodes of three that were plainly sick, or have slow disks, still leave everything to the third.
+
+## On capped machines
+
+**The question.** Does the collapse of [three capped machines](capped-machines.md) at 72,000 messages a second still happen? Only separate machines have a network that one node can fill.
