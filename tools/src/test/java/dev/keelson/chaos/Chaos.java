@@ -117,6 +117,7 @@ final class Chaos implements Callable<Integer> {
       FolderDamage.delete(directory);
       System.out.printf("Seed %d: every promise was kept.%n", seed);
     } else {
+      history.losses.forEach(loss -> System.out.println(loss + ": " + loss.safeBelow()));
       System.out.printf("Seed %d FAILED. The nodes' logs and data are in %s.%n", seed, directory);
     }
     return examples;

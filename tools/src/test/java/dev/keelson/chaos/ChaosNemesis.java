@@ -239,7 +239,7 @@ final class ChaosNemesis {
       case SECOND_BESIDE_SPARES -> secondBesideSpares(node, others.getFirst());
       case RECOVERY -> loseMajority(false);
       case RECOVERY_AND_RETURN -> loseMajority(true);
-      case RESTORE -> say("restored: " + disasters.restore());
+      case RESTORE -> say("done: " + disasters.restore());
     }
   }
 
@@ -271,16 +271,13 @@ final class ChaosNemesis {
     List<Fault> grave = List.of(Fault.FROZEN_DISK, Fault.KILL, Fault.POWER_CUT, Fault.PAUSE);
     inflict(anyOf(grave), first);
     cluster.await(
-        () -> {
-          JsonNode partitions = describe(second, MessagesWorkload.TOPIC);
-          for (JsonNode replica : partitions.findParents("role")) {
-            String role = replica.path("role").asText();
-            if (replica.path("node").asInt() == first.id() && !role.equals("replaced")) {
-              return "no spare has the vote of node " + first.id() + " in " + partitions;
-            }
-          }
-          return null;
-        });
+        () ->
+            describe(second, MessagesWorkload.TOPIC)
+                .valueStream()
+                .filter(one -> votersOf(one).stream().filter(Predicate.not(first::equals)).count() < 3)
+                .map(one -> "no spare votes in " + one)
+                .findAny()
+                .orElse(null));
     inflict(anyOf(grave), second);
     awaitProgress(activity -> activity.matches("(idempotent|live-reader) on .*"));
   }
@@ -288,20 +285,19 @@ final class ChaosNemesis {
   /** The survivor is cut off just before, so that it lacks some saved messages. */
   private void loseMajority(boolean disksReturn) {
     long fromNanos = history.nanos();
-    JsonNode partitions = describe(cluster.anyMember(), anyOf(cluster.streams()));
-    List<LocalNode> replicas =
-        shuffled(
-            anyOf(partitions.valueStream().toList())
-                .path("replicas")
-                .valueStream()
-                .filter(replica -> !replica.path("spare").asBoolean())
-                .map(replica -> cluster.member(replica.path("node").asInt()))
-                .toList());
-    LocalNode survivor = replicas.getFirst();
-    List<LocalNode> lost = replicas.subList(1, 3);
     // Every replica gets what was saved before, so that the loss has a beginning.
     cluster.awaitWhole();
     awaitProgress();
+    var voters = new ArrayList<LocalNode>();
+    cluster.await(
+        () -> {
+          JsonNode partitions = describe(cluster.anyMember(), anyOf(cluster.streams()));
+          voters.clear();
+          voters.addAll(shuffled(votersOf(anyOf(partitions.valueStream().toList()))));
+          return voters.size() == 3 ? null : "no partition has three voters: " + partitions;
+        });
+    LocalNode survivor = voters.getFirst();
+    List<LocalNode> lost = voters.subList(1, 3);
     history.lossBegins();
     inflict(Fault.ISOLATE, survivor);
     sleepUpTo(1_500);
@@ -312,7 +308,16 @@ final class ChaosNemesis {
       lost.forEach(LocalNode::wipe);
       cluster.startAll();
     }
-    say("recovered: " + disasters.recover(survivor, fromNanos, disksReturn));
+    say("done: " + disasters.recover(survivor, fromNanos, disksReturn));
+  }
+
+  private List<LocalNode> votersOf(JsonNode partition) {
+    return partition
+        .path("replicas")
+        .valueStream()
+        .filter(replica -> replica.path("role").asText().matches("leader|follower"))
+        .map(replica -> cluster.member(replica.path("node").asInt()))
+        .toList();
   }
 
   /** The partitions of a stream, or none if there is no such stream. */

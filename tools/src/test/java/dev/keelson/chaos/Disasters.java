@@ -60,7 +60,14 @@ record Disasters(ChaosCluster cluster, ClientHistory history, Consumer<Loss> wor
    */
   Loss recover(LocalNode survivor, long fromNanos, boolean disksReturn) {
     var safeBelow = new HashMap<TopicPartition, Long>();
-    cluster.await(() -> recoverMore(survivor, safeBelow));
+    // An empty plan may only mean that nobody has noticed yet.
+    long soonestNanos = history.nanos() + Duration.ofSeconds(10).toNanos();
+    cluster.await(
+        () -> {
+          String obstacle = recoverMore(survivor, safeBelow);
+          boolean isEarly = safeBelow.isEmpty() && history.nanos() < soonestNanos;
+          return obstacle == null && isEarly ? "nothing needs a recovery" : obstacle;
+        });
     Loss loss = end(Loss.Kind.RECOVERY, fromNanos, safeBelow);
     cluster.startAll();
     var returned = new HashSet<Long>();
@@ -76,7 +83,7 @@ record Disasters(ChaosCluster cluster, ClientHistory history, Consumer<Loss> wor
     JsonNode plan = reply.body();
     if (reply.status() != 200 || plan.path("partitions").isEmpty()) {
       boolean isDone = reply.status() == 200 && plan.path("skipped").isEmpty();
-      return isDone && !safeBelow.isEmpty() ? null : "the plan of the recovery is " + reply;
+      return isDone ? null : "the plan of the recovery is " + reply;
     }
     String lost =
         plan.path("absent").valueStream().map(JsonNode::asText).collect(Collectors.joining(","));

@@ -35,7 +35,7 @@ final class LedgerWriter extends StreamClient {
       successor = null;
       return;
     }
-    if (successor == null && oneIn(30)) {
+    if (successor == null && oneIn(15)) {
       successor = CompletableFuture.supplyAsync(this::startProducer, Thread::startVirtualThread);
     } else if (successor != null && successor.isDone() && successor.join() == null) {
       successor = null;
@@ -70,7 +70,7 @@ final class LedgerWriter extends StreamClient {
       current.close();
       id = name + "-" + history.newMessage();
     } else {
-      if (successor != null && oneIn(3)) {
+      if (successor != null && oneIn(20)) {
         var _ = successor.join();
       }
       current.commit(successor != null && successor.getNow(null) != null);

@@ -20,6 +20,12 @@ public record Loss(
     RESTORE
   }
 
+  @Override
+  public String toString() {
+    return "%s of %d partitions, from %.3f s to %.3f s"
+        .formatted(kind, safeBelow.size(), fromNanos / 1e9, untilNanos / 1e9);
+  }
+
   /** Whether something that was first sent and last answered at these times may be undone. */
   public boolean covers(long sentNanos, long answeredNanos) {
     return answeredNanos >= fromNanos && sentNanos <= untilNanos;
