@@ -3,6 +3,7 @@ package dev.keelson.chaos;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -15,14 +16,13 @@ public abstract class ChaosClient {
   protected final String name;
   protected final ChaosCluster cluster;
   protected final ClientHistory history;
-  private final Thread thread;
+  private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean stopping;
 
   protected ChaosClient(String name, ChaosCluster cluster, ClientHistory history) {
     this.name = name;
     this.cluster = cluster;
     this.history = history;
-    thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
   }
 
   protected abstract void step();
@@ -31,7 +31,7 @@ public abstract class ChaosClient {
   protected abstract void finish();
 
   public final void start() {
-    thread.start();
+    Thread.ofPlatform().name(name).daemon().start(this::run);
   }
 
   public final void stop() {
@@ -39,7 +39,7 @@ public abstract class ChaosClient {
   }
 
   public final void join() throws InterruptedException {
-    thread.join();
+    ended.await();
   }
 
   protected final Map<String, Object> kafkaSettings(Map<String, Object> own) {
@@ -69,6 +69,8 @@ public abstract class ChaosClient {
       finish();
     } catch (RuntimeException e) {
       history.breach(Promise.NO_FATAL_ERROR, name + " got " + e + ", caused by " + e.getCause());
+    } finally {
+      ended.countDown();
     }
   }
 }

@@ -6,6 +6,8 @@ import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import dev.keelson.node.ManyThreads;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.stream.Stream;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -228,6 +230,7 @@ public final class ChaosCluster implements AutoCloseable {
       members.forEach(this::examine);
       if (history.nanos() > deadlineNanos) {
         history.breach(promise, reason);
+        saveViews();
         throw new StuckException(reason);
       }
       LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
@@ -286,6 +289,26 @@ public final class ChaosCluster implements AutoCloseable {
 
   private static @Nullable String failure(Reply reply) {
     return reply.status() / 100 == 2 ? null : "the operator is told " + reply;
+  }
+
+  /** Keeps beside each node's log how that node sees the cluster, before the faults are mended. */
+  private void saveViews() {
+    List<String> paths =
+        Stream.concat(Stream.of("status"), streams().stream().map(name -> "streams/" + name))
+            .toList();
+    for (LocalNode node : members) {
+      List<String> views =
+          paths.stream()
+              .map(path -> call(node, "GET", "/v1/" + path, ""))
+              .takeWhile(reply -> reply.status() != 0)
+              .map(reply -> reply.body().toString())
+              .toList();
+      try {
+        Files.write(directory().resolve("n" + node.id() + ".json"), views);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   private void excuse(LocalNode node) {

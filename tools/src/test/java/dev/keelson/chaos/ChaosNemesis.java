@@ -278,6 +278,8 @@ final class ChaosNemesis {
                 .map(one -> "no spare votes in " + one)
                 .findAny()
                 .orElse(null));
+    // A spare is shown as a voter from the beginning of its swap, and counts alone from the end.
+    sleep(1_000);
     inflict(anyOf(grave), second);
     awaitProgress(activity -> activity.matches("(idempotent|live-reader) on .*"));
   }
@@ -501,7 +503,11 @@ final class ChaosNemesis {
   }
 
   private void sleepUpTo(int millis) {
-    long untilNanos = history.nanos() + Duration.ofMillis(random.nextInt(millis)).toNanos();
+    sleep(random.nextInt(millis));
+  }
+
+  private void sleep(int millis) {
+    long untilNanos = history.nanos() + Duration.ofMillis(millis).toNanos();
     while (history.nanos() < untilNanos) {
       LockSupport.parkNanos(untilNanos - history.nanos());
     }
