@@ -274,7 +274,8 @@ final class ChaosNemesis {
         () ->
             describe(second, MessagesWorkload.TOPIC)
                 .valueStream()
-                .filter(one -> votersOf(one).stream().filter(Predicate.not(first::equals)).count() < 3)
+                .filter(
+                    one -> votersOf(one).stream().filter(Predicate.not(first::equals)).count() < 3)
                 .map(one -> "no spare votes in " + one)
                 .findAny()
                 .orElse(null));
