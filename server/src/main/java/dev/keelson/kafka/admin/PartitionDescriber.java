@@ -57,7 +57,7 @@ final class PartitionDescriber {
                         .toList())
                     .all);
     boolean hasMajority =
-        placement.spares().isEmpty() || placement.isMoving()
+        (placement.spares().isEmpty() || placement.isMoving())
             ? isMajorityUp(placement, replicas)
             : 2 * mostVotesUp(placement, replicas, roster, isInSync) > placement.slots().size();
     if (!hasMajority && !routing.leads(partitionId)) {
@@ -93,7 +93,7 @@ final class PartitionDescriber {
             : isMajorityUp(replicas);
     // At most one spare votes, in the place of a slot.
     return hasMajority
-        || !placement.spares().isEmpty() && 2 * replicas.up.size() > placement.slots().size();
+        || (!placement.spares().isEmpty() && 2 * replicas.up.size() > placement.slots().size());
   }
 
   /**
