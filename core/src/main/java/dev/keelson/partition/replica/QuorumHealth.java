@@ -53,10 +53,12 @@ public final class QuorumHealth {
 
   /**
    * Whether the partition is led here and is held up only by flow control: a majority have sound
-   * disks and nothing to catch up on.
+   * disks and nothing to catch up on, and the leader has no other reason to take nothing.
    */
   public boolean awaitsOnlyCredit(Replica replica) {
     return replica.raft().isLeader()
+        && !replica.awaitsRecovery()
+        && !replica.awaitsUnsealing()
         && replica.raft().stuckNanos() < STUCK_WHILE_BUSY_NANOS
         && replica.raft().membership().isMajority(voter -> isReady(replica, voter));
   }

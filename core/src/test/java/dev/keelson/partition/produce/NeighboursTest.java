@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
@@ -83,6 +84,29 @@ class NeighboursTest {
     assertPrompt(healthy, shared, 100);
   }
 
+  @Test
+  void restoredStreamThatWaitsForTheControllerHoldsUpNoOther() {
+    cluster = setup(1 << 20).archive(_ -> {}).start().withStreams("s", STREAMS);
+    cluster.runFor(seconds(10));
+    shared = cluster.leaderOf("s0");
+    List<SimNode> left = List.of(shared, cluster.followersOf("s0").getFirst());
+    String healthy =
+        streams(name -> shared.equals(cluster.leaderOf(name)) && cluster.replicasOf(name).containsAll(left))
+            .getLast();
+    var topic = Objects.requireNonNull(cluster.metadata().topic("s0"));
+    cluster.submit(new Command.DeleteTopics(List.of(topic.id())));
+    cluster.runFor(seconds(1));
+    long hiddenAt = List.copyOf(cluster.metadata().hiddenTopics()).getLast().hiddenAt();
+    cluster.submit(shared, new Command.RestoreHidden(topic.id(), hiddenAt, "s0"));
+    cluster.nodes().stream().filter(node -> !left.contains(node)).forEach(SimNode::crash);
+    List<SimProducer> crowd = crowdOn("s0", shared);
+    cluster.runFor(seconds(2));
+
+    assertPrompt(healthy, shared, 100);
+
+    assertThat(crowd).allMatch(producer -> producer.timings().isEmpty());
+  }
+
   /** Here it is the store that fills, as it would if clients went on retrying for long enough. */
   @Test
   void entriesThatCannotCommitLeaveRoomForThoseThatCan() {
@@ -109,14 +133,16 @@ class NeighboursTest {
     assertThat(shared.store().roomBytes()).as("room").isLessThan(STORE_BYTES / 2);
   }
 
-  /** A spare would end the stall beside which these stories measure the other partitions. */
   private static Simulation start(long unansweredBytes) {
+    return setup(unansweredBytes).start().withStreams("s", STREAMS);
+  }
+
+  /** A spare would end the stall beside which these stories measure the other partitions. */
+  private static Setup setup(long unansweredBytes) {
     return Simulation.setup(5)
         .withoutSpares()
         .store(NeighboursTest::store)
-        .unansweredBytes(unansweredBytes)
-        .start()
-        .withStreams("s", STREAMS);
+        .unansweredBytes(unansweredBytes);
   }
 
   private static StoreSettings store(int node) {
