@@ -91,7 +91,10 @@ class NeighboursTest {
     shared = cluster.leaderOf("s0");
     List<SimNode> left = List.of(shared, cluster.followersOf("s0").getFirst());
     String healthy =
-        streams(name -> shared.equals(cluster.leaderOf(name)) && cluster.replicasOf(name).containsAll(left))
+        streams(
+                name ->
+                    shared.equals(cluster.leaderOf(name))
+                        && cluster.replicasOf(name).containsAll(left))
             .getLast();
     var topic = Objects.requireNonNull(cluster.metadata().topic("s0"));
     cluster.submit(new Command.DeleteTopics(List.of(topic.id())));
