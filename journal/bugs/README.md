@@ -627,3 +627,4 @@ Models found all of these.
 - [PK2: A repaired block hid the entries that replaced its own](pk2-repaired-block-hides-new-entries.md)
 - [A partition that grows gave one node two votes](sp7-vote-beside-a-lost-one.md)
 - [CM1, LS1: One node comes to lead everything](cm1-one-node-leads-everything.md)
+- [NB1: A leader that takes nothing was not called stalled](nb1-a-leader-that-takes-nothing.md)
