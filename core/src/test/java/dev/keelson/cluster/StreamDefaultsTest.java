@@ -105,6 +105,17 @@ class StreamDefaultsTest {
   }
 
   @Test
+  void aResetPolicyStaysCompactThoughAnotherEditKeepsLess() {
+    setDefaults(set(CLEANUP_POLICY, "compact"), set(RETENTION_MS, HOUR));
+    create("table", set(MIN_COMPACTION_LAG_MS, HOUR));
+
+    alter("table", reset(CLEANUP_POLICY), reset(MIN_COMPACTION_LAG_MS));
+
+    assertThat(settingsOf("table"))
+        .isEqualTo(of(set(CLEANUP_POLICY, "compact"), set(RETENTION_MS, HOUR)));
+  }
+
+  @Test
   void firstUseMakesADeletedStreamAgainOnlyIfTheDefaultsKeepAsMuch() {
     create("week");
     setDefaults(set(RETENTION_MS, YEAR));

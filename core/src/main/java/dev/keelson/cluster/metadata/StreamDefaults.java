@@ -1,5 +1,6 @@
 package dev.keelson.cluster.metadata;
 
+import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
@@ -47,7 +48,8 @@ public final class StreamDefaults {
    * MirrorMaker and other tools keep resetting all that they did not set themselves.
    *
    * <p>The guards against keeping less know only {@link TopicSettings#with}. So the result keeps as
-   * much as that gives, or else as much as {@code before}.
+   * much as that gives, or else as much as {@code before}, unless those guards have objected. A
+   * policy is then judged by itself: to delete by time is no safe stand-in for compaction.
    */
   public static TopicSettings edited(
       TopicSettings before, List<SettingEdit> edits, ValueFamily.Values metadata) {
@@ -58,6 +60,12 @@ public final class StreamDefaults {
         filled = filled.withSettingOf(plain, setting);
       }
     }
-    return filled.keepsAsMuchAs(before) ? filled : plain.withWhatKeepsMore(filled);
+    if (filled.keepsAsMuchAs(before)) {
+      return filled;
+    } else if (!plain.keepsAsMuchAs(before)
+        && before.withSettingOf(filled, CLEANUP_POLICY).keepsAsMuchAs(before)) {
+      plain = plain.withSettingOf(filled, CLEANUP_POLICY);
+    }
+    return plain.withWhatKeepsMore(filled);
   }
 }
