@@ -132,13 +132,31 @@ class OperatorIT {
       assertThat(shown.get("log.retention.ms").value()).isEqualTo("7776000000");
     }
 
-    keelson("defaults remove retention.ms").output();
+    for (String less :
+        List.of("set --retention 30d", "set --set cleanup.policy=compact", "remove")) {
+      assertThat(keelson("defaults " + less).err()).contains("MirrorMaker", "--yes");
+    }
+    assertThat(keelson("defaults show").output()).containsPattern("retention.ms +90d");
+    keelson("defaults remove retention.ms --yes").output();
     assertThat(keelson("defaults show --json").output())
         .isEqualTo("{\"settings\":{\"min.insync.replicas\":\"2\"}}\n");
     keelson("defaults remove").output();
     assertThat(keelson("defaults show").output()).contains("No defaults");
     assertThat(keelson("stream describe by-command").output()).contains(" 90d\n");
     assertThat(keelson("stream describe by-kafka").output()).contains(" 90d\n");
+  }
+
+  @Test
+  void aKafkaClientIsListedByItsIdThoughItNeitherPublishesNorFetches() throws Exception {
+    try (var admin =
+        Admin.create(Map.of("bootstrap.servers", cluster.bootstrapServers(), "client.id", "mop"))) {
+      admin.listTopics().names().get();
+
+      assertThat(keelson("client list").output().lines().filter(line -> line.contains("on kafka")))
+          .isNotEmpty()
+          .allMatch(line -> line.startsWith("ANONYMOUS/mop "));
+      assertThat(keelson("client disconnect ANONYMOUS/mop").output()).contains("Closed");
+    }
   }
 
   @Test

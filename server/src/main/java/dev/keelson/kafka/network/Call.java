@@ -17,8 +17,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +122,19 @@ public final class Call extends Pipeline.Entry {
     frameBytes = frame.remaining();
   }
 
+  /** Reads the client id ahead of the rest. Every header that is served begins as version 1. */
+  void peekAtClientId(ByteBuffer frame) {
+    try {
+      setClientId(new RequestHeaderData(new ByteBufferAccessor(frame), (short) 1).clientId());
+    } catch (RuntimeException _) {
+      // The request is refused as malformed when it is decoded.
+    }
+  }
+
+  private void setClientId(@Nullable String name) {
+    clientId = name == null ? "" : name.substring(0, Math.min(name.length(), MAX_CLIENT_ID_CHARS));
+  }
+
   /** Charges for the decoded request. False if it must wait for memory. */
   boolean tryBegin(@Nullable String name, long weight) {
     if (!isOnConnection()) {
@@ -128,7 +143,7 @@ public final class Call extends Pipeline.Entry {
     if (!connection.shared.heap.mayStart(connection, weight)) {
       return false;
     }
-    clientId = name == null ? "" : name.substring(0, Math.min(name.length(), MAX_CLIENT_ID_CHARS));
+    setClientId(name);
     weightBytes = weight;
     startWeightBytes = weight;
     connection.chargeDecoded(weight);

@@ -328,6 +328,9 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     var call = new Call(this, shared.control, api, frame.nioBuffer());
     call.earliestNanos = earliestRequestNanos;
     call.followsAnswer = followsAnswer;
+    if (!session.client().isListedAs(client.quotaUser())) {
+      call.peekAtClientId(frame.nioBuffer());
+    }
     add(call);
     call.setThrottleMillis(quota.throttleMillis());
     var request = new ControlRequest(this, call, frame);
