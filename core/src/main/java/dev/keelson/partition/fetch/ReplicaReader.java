@@ -373,7 +373,7 @@ final class ReplicaReader implements PartitionReader {
       recent.visit(offset, readableIndex, visit);
     }
     if (visit.bytes > 0) {
-      traffic.fetched(visit.nextOffset - offset, visit.bytes);
+      traffic.fetched(visit.messages, visit.bytes);
     }
     return visit.nextOffset;
   }
@@ -384,6 +384,7 @@ final class ReplicaReader implements PartitionReader {
     private final int maxBytes;
     private final BatchSink sink;
     private long nextOffset;
+    private long messages;
     private long bytes;
 
     Visit(long offset, long endOffset, int maxBytes, BatchSink sink) {
@@ -402,6 +403,7 @@ final class ReplicaReader implements PartitionReader {
           return false;
         }
         bytes += length;
+        messages += Payload.messages(payload);
         sink.add(payload, payload.position() + Payload.BATCH, length);
         nextOffset = Payload.baseOffset(payload) + entry.records();
       }
@@ -444,7 +446,7 @@ final class ReplicaReader implements PartitionReader {
       done.accept(new ReadResult.Unavailable());
     } else {
       traffic.fetched(
-          payloads.stream().mapToLong(Payload::records).sum(),
+          payloads.stream().mapToLong(Payload::messages).sum(),
           payloads.stream().mapToLong(each -> each.remaining() - Payload.BATCH).sum());
       show(payloads, true, isolation, done);
     }

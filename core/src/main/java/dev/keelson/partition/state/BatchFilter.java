@@ -39,7 +39,6 @@ public final class BatchFilter implements RecordFormat {
   private static final int ATTRIBUTES = Payload.BATCH + 21;
   private static final int CODEC_MASK = 0x07;
   private static final int MAX_TIMESTAMP = Payload.BATCH + 35;
-  private static final int COUNT = Payload.BATCH + 57;
 
   private interface Packer {
     OutputStream into(ByteBufferOutputStream sink) throws IOException;
@@ -103,7 +102,7 @@ public final class BatchFilter implements RecordFormat {
       throw new IOException("a batch is too large once it has been compressed again");
     }
     result.putInt(LENGTH, result.limit() - LENGTH - Integer.BYTES);
-    result.putInt(COUNT, kept.cardinality());
+    result.putInt(Payload.COUNT, kept.cardinality());
     result.putLong(MAX_TIMESTAMP, maxTimeMillis);
     long checksum = Crc32C.compute(result, CHECKED_FROM, result.limit() - CHECKED_FROM);
     return result.putInt(CHECKSUM, (int) checksum);
@@ -173,12 +172,12 @@ public final class BatchFilter implements RecordFormat {
 
   @Override
   public boolean isPlaceholder(ByteBuffer payload) {
-    return payload.getInt(payload.position() + COUNT) == 0;
+    return Payload.messages(payload) == 0;
   }
 
   /** Whether the batch has a record at each of its offsets. */
   public static boolean isWhole(ByteBuffer payload) {
-    return payload.getInt(payload.position() + COUNT) == Payload.records(payload);
+    return Payload.messages(payload) == Payload.records(payload);
   }
 
   @Override

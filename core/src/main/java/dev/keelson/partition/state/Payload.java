@@ -24,6 +24,7 @@ public final class Payload {
   private static final int PRODUCER_ID = BATCH + 43;
   private static final int PRODUCER_EPOCH = BATCH + 51;
   private static final int BASE_SEQUENCE = BATCH + 53;
+  static final int COUNT = BATCH + 57;
   private static final int HEADER_BYTES = BATCH + 61;
 
   private static final int CODEC = 0x07;
@@ -255,6 +256,11 @@ public final class Payload {
 
   public static int records(ByteBuffer payload) {
     return payload.getInt(payload.position() + LAST_OFFSET_DELTA) + 1;
+  }
+
+  /** Unlike {@link #records}, this leaves out the offsets of a jump, and what was compacted. */
+  public static int messages(ByteBuffer payload) {
+    return payload.getInt(payload.position() + COUNT);
   }
 
   public static long timeMillis(ByteBuffer payload) {

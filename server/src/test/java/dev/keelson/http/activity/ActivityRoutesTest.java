@@ -61,6 +61,25 @@ class ActivityRoutesTest {
   }
 
   @Test
+  void theOffsetsThatARestoreSkipsAreNotCountedAsMessagesRead() {
+    Simulation lost = Simulation.setup(3).archive(true).start().withStream("scans");
+    new SimHttp(lost).connect(lost.node(1)).call("POST /v1/streams/scans/messages", "before");
+    lost.runFor(seconds(90));
+    Simulation restored = Simulation.setup(3).startInPlaceOf(lost);
+    restored.restore();
+    SimHttpClient reader = new SimHttp(restored).connect(restored.node(1));
+    reader.call("POST /v1/streams/scans/messages", "after");
+
+    for (int i = 0; i < 12; i++) {
+      assertThat(reader.get("/v1/streams/scans/messages?from=1").body()).contains("after");
+      restored.runFor(seconds(1));
+    }
+
+    assertThat(reader.get("/v1/traffic").json().at("/streams/0/perSecond/messagesOut").asDouble())
+        .isBetween(0.5, 5.0);
+  }
+
+  @Test
   void theMetricsNameOnlyTheBusiestUsers() {
     for (int i = 0; i < 60; i++) {
       connect(1, "user" + i)
