@@ -12,3 +12,16 @@
 | The console and the command sort groups by lag. | the node sorting them | No node knows a lag: it takes the group's coordinator and each partition's leader. |
 
 The cost to a publish, and a search among a million sessions, were not measured.
+
+## A trial from the guides
+
+A model that had built none of this, and had read no code, took the on-call's questions to three real nodes with no sign-in, under about 290 messages a second from kcat and Mosquitto's clients. It did not open the console.
+
+| question | how it went |
+|---|---|
+| Where is parcel 7? | `keelson get` answered at once. |
+| Its history between two times? | The guide named `--from` and `--to`, but gave no form, and `08:00` and `2h` were refused. The answer has no times without `--json`. The example now has both. |
+| What is busy? | `keelson top` agreed with the load, except that searches by key raised a stream's rate out sixfold. The guide now says that they count. |
+| Who is connected? | MQTT's clients were right. Most Kafka connections [had lost their client ids](bugs/defaults-and-client-ids.md). |
+| Disconnect one | The example's `trucks:truck-7/cab` did not show what a name is made of, and `truck-7` failed. The error said what to give. `ANONYMOUS/` also closes the command's own HTTP connection, so that its outcome is unknown: that is still so. |
+| 30 days for all new streams | `keelson defaults set --retention 30d` worked at the first try. |

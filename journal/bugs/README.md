@@ -628,3 +628,4 @@ Models found all of these.
 - [A partition that grows gave one node two votes](sp7-vote-beside-a-lost-one.md)
 - [CM1, LS1: One node comes to lead everything](cm1-one-node-leads-everything.md)
 - [NB1: A leader that takes nothing was not called stalled](nb1-a-leader-that-takes-nothing.md)
+- [Defaults that kept less, nameless Kafka clients, and a billion reads a second](defaults-and-client-ids.md)
