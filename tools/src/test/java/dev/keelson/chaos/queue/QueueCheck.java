@@ -19,9 +19,12 @@ import dev.keelson.chaos.queue.QueueRecord.Stored;
 import dev.keelson.chaos.queue.QueueRecord.Verb;
 import dev.keelson.chaos.queue.QueueRecord.Visit;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Checks a record against each {@link QueuePromise}. It does not know what workers meant to do. */
@@ -36,6 +39,7 @@ final class QueueCheck {
   private final Verdict verdict = new Verdict();
   private final Map<String, Place> places = new HashMap<>();
   private final Map<String, Saved> saved = new HashMap<>();
+  private final SortedMap<Long, List<Saved>> bySending = new TreeMap<>();
 
   private QueueCheck(QueueRecord record) {
     this.record = record;
@@ -100,6 +104,7 @@ final class QueueCheck {
     }
     for (Saved job : record.saved) {
       saved.put(job.job(), job);
+      bySending.computeIfAbsent(job.sentNanos(), _ -> new ArrayList<>()).add(job);
       if (!places.containsKey(job.job())) {
         boolean isLost = record.mayHaveLost(JOBS, job.sentNanos(), job.answeredNanos());
         breachUnless(isLost, QueuePromise.SAVED_JOB_STAYS, job + " is not in the stream");
@@ -274,26 +279,27 @@ final class QueueCheck {
     boolean mayBeUndone =
         record.losses.stream()
             .anyMatch(loss -> loss.covers(visit.beganNanos(), visit.endedNanos()));
-    for (Saved job : record.saved) {
-      boolean isWrong = false;
-      if (job.answeredNanos() < visit.beganNanos()) {
-        isWrong = visit.given().contains(job.job());
-      } else if (job.sentNanos() > visit.openNanos() && job.sentNanos() < visit.endedNanos()) {
-        Place place = places.get(job.job());
-        isWrong =
-            place != null
-                && place.offset() < visit.finishedBelow().getOrDefault(place.partition(), 0L)
-                && !visit.given().contains(job.job());
+    for (String given : visit.given()) {
+      Saved job = saved.get(given);
+      if (job == null || job.answeredNanos() >= visit.beganNanos()) {
+        continue;
       }
-      if (isWrong
-          && job.answeredNanos() < visit.beganNanos()
-          && visit.openNanos() - visit.beganNanos() >= OPENING_NANOS) {
+      if (visit.openNanos() - visit.beganNanos() >= OPENING_NANOS) {
         verdict.excuse("a new group got an old job, after its opening had waited for 10 s");
-      } else if (isWrong) {
-        breachUnless(
-            mayBeUndone,
-            QueuePromise.LATEST_BEGINS_AT_THE_END,
-            job + " at " + places.get(job.job()) + " and " + visit);
+      } else {
+        breachUnless(mayBeUndone, QueuePromise.LATEST_BEGINS_AT_THE_END, job + " in " + visit);
+      }
+    }
+    long openNanos = Math.min(visit.openNanos(), visit.endedNanos());
+    for (List<Saved> batch : bySending.subMap(openNanos, visit.endedNanos()).values()) {
+      for (Saved job : batch) {
+        Place place = places.get(job.job());
+        if (place != null
+            && place.offset() < visit.finishedBelow().getOrDefault(place.partition(), 0L)
+            && !visit.given().contains(job.job())) {
+          breachUnless(
+              mayBeUndone, QueuePromise.LATEST_BEGINS_AT_THE_END, place + " is not in " + visit);
+        }
       }
     }
   }
