@@ -6,4 +6,4 @@ namespace: keelson
 resources: [keelson.yaml]
 images:
   # Where you pushed it, with `bin/image --push`.
-  - {name: keelson, newName: registry.example.com/keelson, newTag: 0.5.0}
+  - {name: keelson, newName: registry.example.com/keelson, newTag: 0.6.0}

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Keelson
-  version: 0.5.0
+  version: 0.6.0
   description: |
     Served by every node, for every stream. What is published here can be read with a Kafka client,
     in the same order, and the other way round. `x-needs` is the access rule that a call needs.
