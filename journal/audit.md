@@ -1,6 +1,6 @@
 # An audit of the promises
 
-Done by someone who wrote none of the code: from the documents' promises, a record of clients under
+Done by a model that wrote none of the code: from the documents' promises, a record of clients under
 faults, and a reading of `raft`, `peer`, `stream`, `store`, `group` and the controller. To repeat it:
 
     bin/chaos --minutes 30

@@ -1,7 +1,7 @@
 # The outside check of 0.3.0
 
 This page lists the 99 promises of that time, and what *the outside check* found of each. [The present list](promises.md) has no ids.
-The check is not in this repository, and was run by people who wrote none of the code.
+The check is not in this repository, and was run by models that wrote none of the code.
 
 It runs three or five real nodes, each on an ext4 volume of its own, so that a power cut drops what was not fsynced. A reboot also loses the high-water mark.
 Stock and hand-made clients work through every node, give requests up, and retry elsewhere. All that they send and hear is recorded, and then held against the rows below.

@@ -1,6 +1,6 @@
 # Where the time goes
 
-**The question.** At the brief's full size, where does a publish spend its time, how far is that from what the machines allow, and why are the slowest publishes slow?
+**The question.** At the full size of 120 nodes, where does a publish spend its time, how far is that from what the machines allow, and why are the slowest publishes slow?
 One machine has neither the network nor the stolen time, and twelve seldom have two bad machines at once. Twelve machines rehearsed the scripts, and then 120 answered it.
 
 **The answer.** A publish takes 1.1 times the limit at the median, and 1.3 times at p99. So nearly all of it is waiting, for the network and for fsyncs. The slowest are those that touch a machine whose host is starving it.

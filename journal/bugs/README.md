@@ -344,6 +344,7 @@ Models found these, as testers.
 - [OP3b: A transaction that commits after its disks have returned is lost](op3b-commit-after-return.md)
 - [OP4: A returned replica believes in numbers that were lost](op4-replica-believes-lost-numbers.md)
 - [OP5: An append doubles keyed messages that were retried](op5-append-doubles-keyed-retry.md)
+- [OP6: An append doubles retries that lie behind an open transaction](op6-append-behind-transaction.md)
 - [OP7, RE1: A device is not told of its loss](op7-node-remembers-lost-numbers.md)
 - [OP7b, RE2: Lost messages cannot be sent again](op7b-resend-stalls.md)
 - [OP8: A reset takes a group back to an open transaction](op8-reset-rewinds-to-open-transaction.md)

@@ -9,4 +9,4 @@ A tester, a model, found these on real nodes. None was in a release.
 | Most Kafka connections were listed as `USER/`, so disconnecting a client by its id missed them. | A connection is listed at its first request. One that goes to the control loop, such as Metadata, had not been decoded by then. | Its header is read first. `OperatorIT.aKafkaClientIsListedByItsIdThoughItNeitherPublishesNorFetches` |
 | After a restore, one read made `keelson top` show 1.8 billion messages a second. | It counted offsets, and a jump is a batch with many. | It counts each batch's messages. `ActivityRoutesTest.theOffsetsThatARestoreSkipsAreNotCountedAsMessagesRead` |
 
-MirrorMaker's copies still follow a lowered default, and `/v1/defaults` does not ask. The controller cannot tell MirrorMaker's reset from that of an operator who wants the new default.
+MirrorMaker's copies still follow a lowered default, and `/v1/defaults` does not ask (DF1). The controller cannot tell MirrorMaker's reset from that of an operator who wants the new default.
