@@ -9,6 +9,7 @@ import dev.keelson.chaos.mqtt.Ledger.Fate;
 import dev.keelson.chaos.mqtt.MqttRecord.Connection;
 import dev.keelson.chaos.mqtt.MqttRecord.Delivery;
 import dev.keelson.chaos.mqtt.MqttRecord.Message;
+import dev.keelson.chaos.mqtt.MqttRecord.Mode;
 import dev.keelson.chaos.mqtt.MqttRecord.Stored;
 import dev.keelson.chaos.mqtt.MqttRecord.Subscription;
 import java.util.HashMap;
@@ -135,7 +136,8 @@ final class DeliveryJudge extends Judge {
 
     /** A delivery does not say which copy it is, so only messages with one place are compared. */
     private void takeFirst(Delivery delivery, Fate fate) {
-      if (fate.copies.size() > 1 || (fate.attempts > 1 && ledger.mayBeUndone(fate))) {
+      boolean mayBeStoredAnew = fate.attempts > 1 || fate.mode == Mode.WILL;
+      if (fate.copies.size() > 1 || (mayBeStoredAnew && ledger.mayBeUndone(fate))) {
         return;
       }
       if (fate.firstAckNanos < askedNanos) {

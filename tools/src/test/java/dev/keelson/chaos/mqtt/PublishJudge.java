@@ -78,10 +78,20 @@ final class PublishJudge extends Judge {
       }
       if (fate.mode.mayRepeat() && (isCopy || mayBeARepeat(fate, earlier.lastEntry().getValue()))) {
         verdict.excuse("at plain QoS 1, a repeat came after later messages");
+      } else if (isResentAcrossGrowth(fate, topic)) {
+        verdict.excuse("a lost message was sent again, and followed those of an added partition");
       } else {
         verdict.breach(MqttPromise.TOPIC_ORDER, fate + " follows " + overtaker.getValue());
       }
     }
+  }
+
+  /** The key's new partition may have kept later messages than its old one. */
+  private boolean isResentAcrossGrowth(Fate fate, List<Stored> topic) {
+    return fate.mode == Mode.NUMBERED
+        && fate.attempts > 1
+        && ledger.mayBeUndone(fate.message.stream(), fate.firstAckNanos, fate.firstAckNanos)
+        && topic.getFirst().partition() != topic.getLast().partition();
   }
 
   /** Whether the first attempt can have failed while the later message was under way. */
@@ -89,7 +99,7 @@ final class PublishJudge extends Judge {
     return fate.attempts > 1 && later.sentNanos < fate.firstAckNanos;
   }
 
-  /** A gap is true if the message that it names had not been saved, or was then lost. */
+  /** A gap is true if the message that it names had not been saved, or a loss has come since. */
   private void judgeRefusal(Refusal refusal) {
     Fate named = refusal.named() == null ? null : ledger.find(refusal.named());
     String evidence =
@@ -97,8 +107,14 @@ final class PublishJudge extends Judge {
             .formatted(refusal.client(), time(refusal.atNanos()), refusal.reason());
     if (refusal.reason().contains("sequence-gap") && named != null) {
       verdict.count("gaps told", 1);
-      if (named.firstAckNanos < refusal.atNanos()) {
-        breachUnless(ledger.mayBeUndone(named), MqttPromise.NO_FALSE_REFUSAL, evidence);
+      long savedNanos = named.firstAckNanos;
+      String stream = named.message.stream();
+      if (savedNanos > refusal.atNanos()) {
+        return;
+      } else if (!ledger.mayBeUndone(stream, savedNanos, refusal.atNanos())) {
+        verdict.breach(MqttPromise.NO_FALSE_REFUSAL, evidence);
+      } else if (!ledger.mayBeUndone(stream, savedNanos, savedNanos)) {
+        verdict.excuse("a gap named an earlier number than any that was lost");
       }
     } else {
       breachUnless(
