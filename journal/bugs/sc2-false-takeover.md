@@ -11,4 +11,7 @@ That alone made a true takeover of a new connection take 3 s, since the keeper g
 
 **A second cause.** A node that stood still for over 10 s lost its lease, and told all its devices of a takeover. If the lease may have run out, the connection is now closed with no DISCONNECT.
 
+**A third cause,** which `bin/chaos` met twice in one restore. A CONNECT waited for `__mqtt` to exist, and its client gave it up without closing the socket. Its age counted only from the end of that wait, so it passed for as new as the client's next connection, and displaced that.
+The age now counts from the CONNECT. `aConnectThatItsClientGaveUpDisplacesNoLaterOneThatWaitedWithIt` fails in three of six cases without that. Two CONNECTs within a second of each other still have no order.
+
 **Test.** `MqttSessionTest.noDeviceIsToldOfATakeoverWhenACutLinkComesBack` and `aDeviceIsNotToldOfATakeoverWhenItsNodeHasOnlyStoodStill`. Both fail without their fixes.

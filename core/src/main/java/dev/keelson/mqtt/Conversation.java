@@ -122,6 +122,7 @@ public final class Conversation {
   /** What the filters of the SUBSCRIBE that is being carried out hold. */
   private long askedFilterBytes;
 
+  private long connectNanos;
   private long stoodStillNanos;
 
   private boolean willResume;
@@ -189,6 +190,7 @@ public final class Conversation {
 
   public void connect(Opening asked) {
     phase = Phase.CONNECTING;
+    connectNanos = broker.loop().loops().nanos();
     clientId =
         asked.clientId().isEmpty()
             ? "keelson-" + Long.toHexString(broker.loop().random().nextLong())
@@ -282,7 +284,7 @@ public final class Conversation {
       close(ReasonCode.UNAVAILABLE);
       return;
     }
-    SessionHold claimed = broker.state().hold(name(), peer);
+    SessionHold claimed = broker.state().hold(name(), peer, connectNanos);
     hold = claimed;
     stoodStillNanos = broker.state().stoodStillNanos();
     claimed.claim(

@@ -136,7 +136,12 @@ public final class MqttState {
 
   /** {@code home} runs tasks on the connection's loop. */
   public SessionHold hold(SessionName name, Executor home) {
-    return new SessionHold(callsFor(name.hash()), home, name, newId(loops.current()));
+    return hold(name, home, loops.nanos());
+  }
+
+  /** For a connection that has waited since {@code beganNanos}. Its client may have a later one. */
+  public SessionHold hold(SessionName name, Executor home, long beganNanos) {
+    return new SessionHold(callsFor(name.hash()), home, name, newId(loops.current()), beganNanos);
   }
 
   // Each of these gives its reply to `done` on `home`. It is NOT_HERE if no leader answered in

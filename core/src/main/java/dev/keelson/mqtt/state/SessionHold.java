@@ -26,12 +26,12 @@ public final class SessionHold {
   private long revision;
   private volatile boolean hasLeft;
 
-  SessionHold(StateCalls calls, Executor home, SessionName name, long connection) {
+  SessionHold(StateCalls calls, Executor home, SessionName name, long connection, long beganNanos) {
     this.calls = calls;
     this.home = home;
     this.name = name;
     this.connection = connection;
-    beganNanos = calls.loop.loops().nanos();
+    this.beganNanos = beganNanos;
     calls.loop.execute(() -> calls.onClaiming(connection));
   }
 

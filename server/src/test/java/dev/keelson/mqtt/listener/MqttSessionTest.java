@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who holds a session, and for how long it lasts. */
@@ -313,5 +314,21 @@ class MqttSessionTest {
     }
 
     assertThat(mqtt.values("scans")).isEmpty();
+  }
+
+  /** Both wait for the sessions' topic, as on first use or during a restore, and go on together. */
+  @ParameterizedTest
+  @CsvSource({"1,2", "2,1", "1,3", "3,1", "2,3", "3,2"})
+  void aConnectThatItsClientGaveUpDisplacesNoLaterOneThatWaitedWithIt(int given, int later) {
+    cluster.nodes().forEach(node -> node.disk().freeze());
+    mqtt.attempt(given, resume());
+    cluster.runFor(Nanos.millis(1_500));
+    SimMqttClient truck = mqtt.attempt(later, resume());
+    cluster.runFor(Nanos.millis(100));
+
+    cluster.nodes().forEach(node -> node.disk().thaw());
+    cluster.runFor(Nanos.seconds(5));
+
+    assertThat(truck.received()).containsExactly("CONNACK");
   }
 }
