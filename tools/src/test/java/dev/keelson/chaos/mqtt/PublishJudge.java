@@ -79,7 +79,7 @@ final class PublishJudge extends Judge {
       if (fate.mode.mayRepeat() && (isCopy || mayBeARepeat(fate, earlier.lastEntry().getValue()))) {
         verdict.excuse("at plain QoS 1, a repeat came after later messages");
       } else if (isResentAcrossGrowth(fate, topic)) {
-        verdict.excuse("a lost message was sent again, and followed those of an added partition");
+        verdict.excuse("RO1: a lost message was sent again, and followed later ones of its key");
       } else {
         verdict.breach(MqttPromise.TOPIC_ORDER, fate + " follows " + overtaker.getValue());
       }
