@@ -58,6 +58,7 @@ A node of 0.5.0 answers a question that it does not know with the next number, s
 Three real nodes of 0.5.0 were upgraded one at a time. At each step, keyed devices published, retried and skipped numbers through random nodes, and a partition was added. Each of 972 messages was stored once.
 
 The chaos run showed two things after a restore, the second of which is open (RO1). A device with one key was sent back to 0 of its 969 messages. The repeats are compared one at a time, which took 20 to 80 s on starved cores.
-And where the stream had grown in the last minute, the bucket had later messages of a key's new partition than of its old one. The lost ones were sent again, and followed those. To refuse them would keep the order and lose them.
+And where the stream had grown in the last minute, the bucket had later messages of a key's new partition than of its old one. The stream grew once more before the lost ones were sent again. So they went to the newest home, which had not passed them, and followed those. With no second growth they go back to their old partition.
+`Survey.placeAfterLoss` could prefer a home that is older than the one that has passed the number. That was not tried.
 
 [J22](bugs/j22-half-stored-batch-and-growth.md), [J14](bugs/j14-number-reused-with-another-key.md), [VR2](bugs/vr1-forgotten-end-of-a-batch.md) and [VS1](bugs/vs1-last-request-forgotten.md) were tried once more. Their pages have the results.

@@ -233,6 +233,44 @@ class KeyedPublishTest {
   }
 
   @Test
+  void aLostMessageOfAMovedKeyGoesBackToItsOldPartition() {
+    assertOrderOfAMovedKeyAfterARestore(() -> {});
+  }
+
+  @Test
+  @KnownBug(id = "RO1", failsWith = "the key's messages")
+  void aLostMessageThatIsSentAgainPrecedesTheLaterOnesOfItsMovedKey() {
+    assertOrderOfAMovedKeyAfterARestore(() -> stream.growTo(12));
+  }
+
+  /** The key's old partition loses the second message, and its new one keeps the third. */
+  private void assertOrderOfAMovedKeyAfterARestore(Runnable beforeTheResend) {
+    startWithABucket(3);
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "crate-" + i)
+            .filter(each -> Home.of(each.getBytes(UTF_8), 6).partition() == 3)
+            .findFirst()
+            .orElseThrow();
+    String[] scans = {key + "=0", key + "=1", key + "=2"};
+    stream.connect(1).publish(0, scans[0]);
+    stream.cluster.runFor(seconds(2));
+    Set<String> early = Set.copyOf(stream.cluster.bucket().objects.keySet());
+    stream.connect(1).publish(1, scans[1]);
+    stream.growTo(6);
+    stream.connect(1).publish(2, scans[2]);
+    stream.cluster.runFor(seconds(10));
+    restoreWithOnly(early, 0);
+    assertThat(stream.readAll()).containsExactly(scans[0], scans[2]);
+    beforeTheResend.run();
+
+    IntStream.range(0, 3).forEach(i -> stream.connect(2).publish(i, scans[i]));
+
+    assertThat(stream.readAll()).containsExactlyInAnyOrder(scans);
+    assertThat(stream.readAll()).as("the key's messages").containsExactly(scans);
+  }
+
+  @Test
   void lostMessagesOfAGrownStreamAreTakenAgainThoughTheOtherPartitionsHaveExpiredTheirs() {
     startWithABucket(6);
     stream.growTo(7);
