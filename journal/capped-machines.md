@@ -39,7 +39,7 @@ The sound disks are not the cause: their syncs took 1 ms throughout. At 72,000 a
 Commits then wait 50 to 100 ms in bursts, which come while the slow node takes entries. We read that as a full network, from the bytes that were sent and from links that held 10 to 30 MB. The tunnel's own limit was not measured.
 
 **The collapses have one cause (CM1).** The burst makes a sound node look sick: it loses packets, or is late. It hands its partitions to the only other fit node, which must then send everything to two followers and the consumers, about 200 MB/s.
-That node cannot, and the acknowledgments fall by half or more until leaders go back. No rule asked who would be left to lead. [One now does](needed-nodes.md), though it has not run on these machines.
+That node cannot, and the acknowledgments fall by half or more until leaders go back. No rule asked who would be left to lead. [One now does](needed-nodes.md), which narrows it.
 
 ## What was tried
 

@@ -56,3 +56,21 @@ One node could carry all of that load, so these waits show the rule's cost and n
 ## On capped machines
 
 **The question.** Does the collapse of [three capped machines](capped-machines.md) at 72,000 messages a second still happen? Only separate machines have a network that one node can fill.
+
+**The answer.** Yes, in one run of four. No node was called sick beside the slow disk, as three were in eight runs before. But in one run a second machine lost half of its CPU, and its own disk was called slow, with fsyncs of 25 ms.
+The rule leaves that verdict alone, so one node was left to lead. The runs are too few to show a gain, and CM1 stays open.
+
+The machines, the caps and the load are those of that page, with c30556e46. The rows are in the order made, and every message was read back.
+
+| build | a second | cores stolen from each node, of 8 | p99 before, ms | with one disk at 2 s | in the 15 s after |
+|---|---|---|---|---|---|
+| new | 72,000 | 1.2; 1.1; 1.1 | 368 | 271 | 266 |
+| new | 72,000 | 1.0; 1.3; **4.0** | 124 | **4,400** | **9,700,** and 17 s at most |
+| 0.5.0 | 24,000 | 0.6; 0.6; 1.7 | 40 | 77 | 17 |
+| new | 24,000 | 1.7; 0.9; 2.4 | 37 | 122 | 148 |
+| new | 72,000 | 0.3; 1.4; 1.8 | 283 | 228 | 271 |
+| new | 36,000 | 0.6; 0.9; 3.0 | 266 | 139 | 50 |
+| new | 72,000 | 0.7; 1.0; 0.8 | 28 | 689 | 344 |
+
+The lower rates were to find one that stays under 20 ms, for either build. None did. At 24,000 the new build was the slower, on hosts that took more.
+At 36,000 the starved node was called sick four times in 41 s, from the warm-up on. Whether it led anything after the first was not looked at.
