@@ -36,7 +36,7 @@ Five cases in the simulator failed before the rule, with no partition left on th
 | `NeededNodeTest` | Beside a slow disk, a busy node with 1% loss, stalls of 25 ms or a delay of 15 ms keeps its partitions. It gives them up once the other is fit. With 5% or 30% loss, stalls of 400 ms, a frozen disk or little traffic, it gives them up anyway. |
 | `NoisyDiskTest` | A noisy node leads again when one of its two peers falls sick, and one of two does after a drain. |
 
-The simulator has no cap on a whole machine's network. So these tests inject the symptoms, and show who leads, not the collapse. **The three capped machines were not run again.**
+The simulator has no cap on a whole machine's network. So these tests inject the symptoms, and show who leads, not the collapse.
 
 Three real nodes on one machine took 21 MB/s in twelve streams. One disk got 200 ms more, and then a second node 15 ms of delay, which stayed after the disk was healed. Each build ran once, and nothing was lost.
 
@@ -57,7 +57,7 @@ One node could carry all of that load, so these waits show the rule's cost and n
 
 **The question.** Does the collapse of [three capped machines](capped-machines.md) at 72,000 messages a second still happen? Only separate machines have a network that one node can fill.
 
-**The answer.** Yes, in one run of four. No node was called sick beside the slow disk, as three were in eight runs before. But in one run a second machine lost half of its CPU, and its own disk was called slow, with fsyncs of 25 ms.
+**The answer.** Yes, in one run of four. No node was called sick beside the slow disk, as one was in four of nine runs before. But in one run a second machine lost half of its CPU, and its own disk was called slow, with fsyncs of 25 ms.
 The rule leaves that verdict alone, so one node was left to lead. The runs are too few to show a gain, and CM1 stays open.
 
 The machines, the caps and the load are those of that page, with c30556e46. The rows are in the order made, and every message was read back.
