@@ -1,12 +1,12 @@
 # Every promise, and what checks it
 
-A model that wrote none of Keelson's code made this list from the brief and the guides of 0.6.0. [The list of 0.3.0](release-0.3.0-check.md) has the ids, such as G21, that older pages use.
+A model that wrote none of Keelson's code made this list from the first promises, which Keelson was built for, and the guides of 0.6.0. [The list of 0.3.0](release-0.3.0-check.md) has the ids, such as G21, that older pages use.
 
 *The recorder* is `bin/chaos`. It records what clients send and are told while real nodes fail under load, and checks the record. Names in capitals are its checks, and `--plant` shows that they can fail.
 Its cluster is not secured, runs one release, and has a folder for its bucket. Its power cut loses no unsynced page, and no clock jumps. It judges answers and not times: only a client that is stuck for two minutes fails it.
 Where the recorder's column has a dash, only the named tests hold the promise. They were matched by their names, and most run on simulated nodes. [What nothing checks](#what-nothing-checks) is at the end.
 
-## The brief
+## The first promises
 
 | promise | the recorder | otherwise |
 |---|---|---|
