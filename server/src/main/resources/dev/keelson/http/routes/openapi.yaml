@@ -374,7 +374,7 @@ paths:
     patch:
       operationId: setDefaults
       summary: Set some of the defaults; null among `settings` removes one
-      description: They are copied into each stream as it is created, so no stream changes. Below feature level 7 the answer is 409.
+      description: They are copied into each stream as it is created, and when one of its settings is reset, as MirrorMaker keeps doing to its copies. Below feature level 7 the answer is 409.
       x-needs: ALTER_CONFIGS on the cluster
       requestBody:
         content:
