@@ -135,6 +135,8 @@ final class Chaos implements Callable<Integer> {
   private void torment(ChaosCluster cluster) throws InterruptedException {
     cluster.startAll();
     workloads.values().forEach(Workload::start);
+    var operator = new DoubtOperator(cluster, history, workloads.values());
+    operator.start();
     var disasters =
         new Disasters(cluster, history, loss -> workloads.values().forEach(one -> one.lost(loss)));
     var nemesis = new ChaosNemesis(cluster, history, disasters, drawn, seed);
@@ -161,6 +163,7 @@ final class Chaos implements Callable<Integer> {
         history.breach(Promise.PROGRESS, one.getKey() + " cannot be read in the end: " + e);
       }
     }
+    operator.stop();
   }
 
   /** Prints the counts, and returns a few examples for each broken promise. */

@@ -1,6 +1,10 @@
 package dev.keelson.chaos;
 
+import dev.keelson.chaos.TransactionRecord.Outcome;
+import dev.keelson.chaos.TransactionRecord.Part;
+import dev.keelson.chaos.TransactionRecord.Transaction;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -14,12 +18,10 @@ final class TransactionsWorkload implements Workload {
   private final ClientHistory history;
   private final TransactionRecord record = new TransactionRecord();
   private final List<ChaosClient> clients = new ArrayList<>();
-  private final DoubtOperator operator;
 
   TransactionsWorkload(ChaosCluster cluster, ClientHistory history) {
     this.cluster = cluster;
     this.history = history;
-    operator = new DoubtOperator(cluster, history, record);
   }
 
   @Override
@@ -37,7 +39,41 @@ final class TransactionsWorkload implements Workload {
             AssignedConsumer.wandering("ledger-wanderer", cluster, history, record.ledger),
             new HttpReader("ledger-http-reader", cluster, history, record.ledger)));
     clients.forEach(ChaosClient::start);
-    operator.start();
+  }
+
+  @Override
+  public boolean hasSeenCommit(long producerId, Admin admin)
+      throws ExecutionException, InterruptedException {
+    return wasCommitted(admin, producerId, record.ledger, record.written)
+        || wasCommitted(admin, producerId, record.mirror, record.copied);
+  }
+
+  /** Finds the producer's open transaction by where it begins. */
+  private static boolean wasCommitted(
+      Admin admin, long producerId, StreamRecord stream, Collection<Transaction> transactions)
+      throws ExecutionException, InterruptedException {
+    for (var partition : admin.describeProducers(stream.partitions).all().get().entrySet()) {
+      for (var producer : partition.getValue().activeProducers()) {
+        long offset = producer.currentTransactionStartOffset().orElse(Long.MIN_VALUE);
+        int number = partition.getKey().partition();
+        if (producer.producerId() == producerId
+            && transactions.stream()
+                .filter(one -> one.parts().stream().anyMatch(part -> isAt(part, number, offset)))
+                .anyMatch(one -> one.outcome() == Outcome.COMMITTED || wasRead(one, stream))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isAt(Part part, int partition, long offset) {
+    return part.partition() == partition && part.offset() == offset;
+  }
+
+  private static boolean wasRead(Transaction transaction, StreamRecord stream) {
+    var messages = transaction.parts().stream().map(Part::message).toList();
+    return stream.reads.stream().anyMatch(read -> messages.contains(read.message()));
   }
 
   @Override
@@ -58,7 +94,6 @@ final class TransactionsWorkload implements Workload {
     record.mirror.logs.addAll(
         new LastReader(cluster, history, record.mirror.partitions)
             .read(IsolationLevel.READ_COMMITTED));
-    operator.stop();
     try (var admin = Admin.create(Map.of("bootstrap.servers", cluster.bootstrapServers()))) {
       admin
           .listConsumerGroupOffsets(LedgerCopier.GROUP)

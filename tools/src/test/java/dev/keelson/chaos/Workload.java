@@ -1,6 +1,8 @@
 package dev.keelson.chaos;
 
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,6 +24,15 @@ public interface Workload {
    * the nodes have their old addresses. The loss is also in {@link ClientHistory#losses}.
    */
   default void lost(Loss loss) {}
+
+  /**
+   * Whether a client knows that this producer's transaction, which a recovery has left open, was
+   * committed. The {@link DoubtOperator} asks from its own thread, and otherwise aborts it.
+   */
+  default boolean hasSeenCommit(long producerId, Admin admin)
+      throws ExecutionException, InterruptedException {
+    return false;
+  }
 
   /** Tells the clients to begin nothing new, and returns at once. Faults may still be there. */
   void stop();
