@@ -260,6 +260,7 @@ Models found these, as testers.
 - [DE10: First messages to new streams are refused for good](de10-first-messages-refused.md)
 - [DE11: A full room locks out known sessions](de11-full-room-locks-out-known.md)
 - [DE12: Adding partitions reorders a topic](de12-more-partitions-reorder-topic.md)
+- [GO1: A message that is saved after partitions are added is overtaken](go1-late-message-is-overtaken.md)
 - [DE13: A numbered message overtakes a plain one](de13-numbered-overtakes-plain.md)
 - [DE14: An expired command arrives as fresh](de14-expired-command-sent-again.md)
 - [DE15: Retained messages at QoS 2 come twice](de15-retained-qos2-twice.md)

@@ -185,6 +185,49 @@ class MqttDeliveryTest {
   }
 
   @Test
+  void aTopicKeepsItsOrderForASessionThatLeavesAfterPartitionsAreAdded() {
+    assertOrderThroughGrowth(false);
+  }
+
+  @Test
+  @KnownBug(id = "GO1", failsWith = "the commands of")
+  void aTopicKeepsItsOrderThoughAMessageIsOnItsWayAsPartitionsAreAdded() {
+    assertOrderThroughGrowth(true);
+  }
+
+  private void assertOrderThroughGrowth(boolean areSavedLate) {
+    cluster.withTopics(List.of(new Command.NewTopic("doors", 1, 1, TopicSettings.DEFAULT)));
+    SimMqttClient truck = truck(1).subscribe(1, "doors/#");
+    SimMqttClient depot = mqtt.connect(1);
+    SimNode leader = cluster.leaderOf("doors");
+    if (areSavedLate) {
+      leader.disk().freeze();
+    }
+    String unlock = "unlock" + " ".repeat(8_000);
+    for (int key = 1; key <= 20; key++) {
+      depot.send(Packets.publish("doors/" + key, unlock, 1, key));
+    }
+    cluster.runFor(seconds(1));
+    cluster.submit(
+        new Command.AddPartitions(requireNonNull(cluster.metadata().topic("doors")).id(), 2));
+    cluster.runFor(seconds(2));
+    truck.leave();
+    leader.disk().thaw();
+    assertThat(depot.soon()).as("the acknowledgments").hasSize(20);
+    IntStream.rangeClosed(1, 20).forEach(key -> mqtt.publish("doors/" + key, "lock"));
+
+    List<String> taken = truck(3).takeAll().stream().map(String::strip).toList();
+
+    for (int key = 1; key <= 20; key++) {
+      String start = "PUBLISH doors/" + key + " ";
+      assertThat(taken).as("all that came").contains(start + "unlock", start + "lock");
+      assertThat(taken.stream().filter(each -> each.startsWith(start)))
+          .as("the commands of %d", key)
+          .containsExactly(start + "unlock", start + "lock");
+    }
+  }
+
+  @Test
   void aTransactionHoldsBackNoEarlierMessageAfterPartitionsAreAdded() {
     cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
     truck(1).subscribe(1, "doors/#").leave();
