@@ -52,3 +52,17 @@ These rows continue [the table of sizes](../docs/deploying.md#sizing), and are o
 | 350,000 | 24 | 8 | 2g | 110 MB/s, and up to 122 | 4.3 TB | measured likewise. Those volumes then have no room for a dead node's share. |
 | 175,000 | 3 | 10 | 4g | 440 MB/s | 17 TB | CPU and memory measured on one machine, with the data in memory: under 5 cores in use. The disk is worked out. |
 | 350,000 | 3 | 10 | 8g | 880 MB/s | 34 TB | likewise, but **one kind of machine [carried it](lanes-free-running.md) and another [did not](shards.md#results)**. Do not plan on it untried. |
+
+## Loads that have not been run since
+
+**Fan-out.** In an outside checker, 300 stock producers each write to 30 partitions on three nodes, at 60,000 a second in all.
+
+**Archive.** Three nodes take 8,750 messages a second, beside a MinIO with 30 ms added to each request.
+
+    for run in 'none 315' 'working 315' 'stalled 315' 'history 2' 'history 20'; do
+      java -cp "$(bin/build-tests)" dev.keelson.bucket.ArchiveBenchmark /dev/shm $run
+    done
+
+**Repair.** One partition is copied across a 2 ms round trip.
+
+    bin/keelson bench history --under /dev/shm --streams 1 --delay 1 --rate 3000 --fill-rate 80000 --gigabytes 1.5
