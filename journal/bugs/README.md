@@ -121,7 +121,7 @@ The check still raises that false alarm: it counts from when the log was opened,
 | W4 | [A replaced leader with a stuck thread says "nothing new" for good](w4-stuck-thread-says-nothing-new.md) | fixed |
 | W5 | [Group requests that were given up are obeyed later](w5-late-group-requests.md) | fixed |
 | W6 | [A node answers from metadata that it has not confirmed](w6-unconfirmed-metadata.md) | fixed |
-| W7 | [Kafka's tools are told that broken partitions are well](w7-broken-partitions-look-well.md) | fixed |
+| W7 | [Kafka's tools are told that broken partitions are well](w7-broken-partitions-look-well.md) | fixed, but for a partition with a spare |
 | W8 | [A tombstone goes early after restarts](w8-tombstone-goes-early.md) | fixed |
 | W9 | [librdkafka producers die of a gap that is not one](w9-librdkafka-dies.md) | undecidable in part |
 | W10 | [Adding a partition stops devices that name none](w10-added-partition.md) | fixed |

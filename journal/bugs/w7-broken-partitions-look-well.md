@@ -15,4 +15,8 @@ and names no leader when no majority is up.
 It is a report, and not confirmed: a new leader takes up to 2 s to find a replica that lags.
 
 **It came back with spares,** before their release, and the audit's script showed it. A spare and the replica that it had replaced counted as two votes, so with both other voters dead Metadata named a leader.
-Metadata now counts votes by the leader's last report. `UnconfirmedAnswersTest.replicaThatASpareHasReplacedMakesNoMajority`. While such a partition moves, every replica that is up still counts.
+Metadata now counts votes by the leader's last report. `UnconfirmedAnswersTest.replicaThatASpareHasReplacedMakesNoMajority`.
+
+**What is left.** With that fix the script passed once and failed once. By reading, the leader had lived long enough to report the first dead voter as behind. A report does not say which of two replicas that are behind has the vote,
+so the replaced one counts again. So does every replica that is up while the partition moves. The report should name the voters. A guess the other way would tell clients that a working partition has no leader.
+`replacedReplicaMakesNoMajorityThoughADeadVoterIsBehindToo` is expected to fail.

@@ -333,6 +333,19 @@ class UnconfirmedAnswersTest {
     assertThat(scansPartition().errorCode() == Errors.NONE.code()).isEqualTo(hasLeader);
   }
 
+  /** Node 1 was replaced. Leader 2 reported node 4 as behind too, and then died. */
+  @Test
+  @KnownBug(id = "W7", failsWith = "the leader that is named")
+  void replacedReplicaMakesNoMajorityThoughADeadVoterIsBehindToo() {
+    node.lead("scans").end();
+    addSpare();
+    node.cluster.behind.addAll(List.of(1, 4));
+    node.cluster.votingSpares.add(3);
+    node.cluster.down.addAll(List.of(2, 4));
+
+    assertThat(scansPartition().leaderId()).as("the leader that is named").isEqualTo(-1);
+  }
+
   @Test
   void spareMayVoteBeforeItsLeaderHasSaidSo() {
     node.lead("scans").end();
