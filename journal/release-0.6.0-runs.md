@@ -54,6 +54,7 @@ No run lost, changed or repeated a message. Those that **failed** broke limits o
 
 | load | build | p99 before the fault | on its partitions | worst second | longest wait | messages a CPU-second | the host's wait |
 |---|---|---|---|---|---|---|---|
+| no fault | 025a3753a | 5.6, and 6.8 to a consumer | | 7.1 | 21 | 3,519 | 1 |
 | slow disk | 0.5.0 | 5.6 | 7.2 | 8.6 | 17 | 3,768 | 4 |
 | | 2ce0f7a57 | 5.4 | 6.3 | 9.9 | 25 | 3,856 | 1 |
 | | 0.5.0 | 5.6 | 6.6 | 7.6 | 18 | 3,980 | 1 |
@@ -62,9 +63,13 @@ No run lost, changed or repeated a message. Those that **failed** broke limits o
 | | 2ce0f7a57 | 5.8 | 6.6 | 9.5 | 17 | 3,552 | 4 |
 | frozen disk | e235e61b1, **failed** | 71,859 | 16,570 | 76,264 | 76,284 | 4,691 | 4,077 |
 | | e235e61b1 | 6.0 | 6.0 | 10.4 | 21 | 3,909 | 2 |
+| | 025a3753a | 5.8 | 6.0 | 11.8 | 32 | 3,879 | 8 |
 | failover | e235e61b1 | 7.2 | 12.9 | 184 | 239 | 3,034 | 155 |
+| | 025a3753a | 5.9 | 8.2 | 111 | 213 | 3,303 | 2 |
 | power cut, then a cut | e235e61b1 | 6.0 | 6.7 | 128 | 196 | 3,643 | 1 |
+| | 025a3753a | 5.7 | 7.1 | 114 | 186 | 3,549 | 2 |
 | sick node | e235e61b1 | 5.9 | 9.2 | 151 | 283 | 3,391 | 71 |
+| | 025a3753a | 5.9 | 7.5 | 85 | 231 | 3,482 | 2 |
 | slow disk at 300 a second | e235e61b1 | 8.4 | 9.5 | 15.6 | 17 | 393 | 12 |
 
 With a slow disk a message costs about 4% more CPU than in 0.5.0, by the medians, and the ranges overlap. [Earlier pairs](outside-raft.md#the-light-load-beside-050) had 2 to 8%, and two more failures on a busy host. The frozen disk's failed run was a minute behind before its fault began.
@@ -77,9 +82,9 @@ With a slow disk a message costs about 4% more CPU than in 0.5.0, by the medians
 
 The other loads take the majority away, so they must wait. All passed.
 
-| longest wait (the host's wait) | 0.5.0 | e235e61b1 | c30556e46 | 2ce0f7a57 |
+| longest wait (the host's wait) | 0.5.0 | e235e61b1 | c30556e46 | 2ce0f7a57, or as named |
 |---|---|---|---|---|
-| two of three nodes crash, with a limit of 5,000 | 4,617; 4,620; 4,762 (1) | 4,817 (1) | 3,936; 3,817; 4,430 (1) | |
+| two of three nodes crash, with a limit of 5,000 | 4,617; 4,620; 4,762 (1) | 4,817 (1) | 3,936; 3,817; 4,430 (1) | 3,866 on 025a3753a (0) |
 | a node returns with an empty disk, then an old one | | 16,287 (19) | | 15,992 (0) |
 | two slow disks of three, then all lose power | | 3,153 (5) | | 3,534 (14) |
 
