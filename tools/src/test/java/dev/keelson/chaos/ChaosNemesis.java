@@ -139,12 +139,16 @@ final class ChaosNemesis {
       awaitProgress();
     }
     mend();
-    cluster.awaitWhole();
-    wholeSinceNanos = history.nanos();
+    awaitWhole();
     if (Set.of(Fault.SLOW_DISK, Fault.SPIKY_DISK, Fault.FROZEN_DISK).contains(fault)) {
       history.slowDisks.add(new SlowDisk(beganNanos, wholeSinceNanos));
     }
     awaitProgress();
+  }
+
+  void awaitWhole() {
+    cluster.awaitWhole();
+    wholeSinceNanos = history.nanos();
   }
 
   /** Waits until every client has begun and finished something, on each of its streams. */

@@ -9,10 +9,13 @@ final class Grower extends ChaosClient {
   private static final int MAX_PARTITIONS = 16;
   private static final long WAIT_NANOS_PER_PARTITION = Duration.ofSeconds(15).toNanos();
 
+  private final MqttRecord record;
   private int partitions = FIRST_PARTITIONS;
+  private long askedNanos = MqttRecord.NEVER;
 
   Grower(Site site) {
     super("mqtt-grower", site.cluster(), site.history());
+    record = site.record();
   }
 
   @Override
@@ -22,11 +25,14 @@ final class Grower extends ChaosClient {
         && grow(Site.SCANS)
         && grow(Site.PRESENCE)) {
       partitions *= 2;
+      record.growths.add(new MqttRecord.Growth(askedNanos, history.nanos()));
+      askedNanos = MqttRecord.NEVER;
     }
     rest(250);
   }
 
   private boolean grow(String stream) {
+    askedNanos = Math.min(askedNanos, history.nanos());
     String path = "/v1/streams/" + stream + "/partitions";
     String body = "{\"partitions\":" + 2 * partitions + "}";
     return cluster.call(cluster.anyMember(), "PUT", path, body).status() / 100 == 2;
