@@ -71,6 +71,7 @@ No run lost, changed or repeated a message. Those that **failed** broke limits o
 | sick node | e235e61b1 | 5.9 | 9.2 | 151 | 283 | 3,391 | 71 |
 | | 025a3753a | 5.9 | 7.5 | 85 | 231 | 3,482 | 2 |
 | slow disk at 300 a second | e235e61b1 | 8.4 | 9.5 | 15.6 | 17 | 393 | 12 |
+| | 579e0a6cd | 7.7 | 8.5 | 10.8 | 20 | 443 | 0 |
 
 With a slow disk a message costs about 4% more CPU than in 0.5.0, by the medians, and the ranges overlap. [Earlier pairs](outside-raft.md#the-light-load-beside-050) had 2 to 8%, and two more failures on a busy host. The frozen disk's failed run was a minute behind before its fault began.
 
