@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.keelson</groupId>
   <artifactId>keelson</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <name>Keelson</name>
   <description>A durable message streaming service in which a slow disk is a non-event.</description>

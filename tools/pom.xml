@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>dev.keelson</groupId><artifactId>keelson</artifactId><version>0.6.0</version></parent>
+  <parent><groupId>dev.keelson</groupId><artifactId>keelson</artifactId><version>0.7.0-SNAPSHOT</version></parent>
   <artifactId>keelson-tools</artifactId>
   <description>
     Every command but `server`, the benchmark, the demo and local clusters. Its tests run real

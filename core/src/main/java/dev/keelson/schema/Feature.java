@@ -30,7 +30,7 @@ public enum Feature {
   public static final int BASE_LEVEL = 6;
 
   /** The levels of the folders that this build opens. */
-  public static final Range LEVELS = new Range(FIRST_LEVEL, 7);
+  public static final Range LEVELS = new Range(FIRST_LEVEL, 8);
 
   private final int level;
   private final String description;

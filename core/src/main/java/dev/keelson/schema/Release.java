@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  */
 public record Release(String version, Range wireVersions, Range featureLevels) {
   /** docs/formats.md says when to add a version. */
-  public static final Range WIRE_VERSIONS = new Range(6, 7);
+  public static final Range WIRE_VERSIONS = new Range(6, 8);
 
   private static final int FIRST_WIRE_VERSION_THAT_MIGRATES = 7;
   private static final Pattern VERSION = Pattern.compile("[ -~]{1,64}");
