@@ -11,6 +11,7 @@ import static dev.keelson.kafka.ShareRequests.fetchAndAcknowledge;
 import static dev.keelson.kafka.ShareRequests.join;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +28,7 @@ import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,11 +36,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.ShareFetchRequestData;
 import org.apache.kafka.common.message.ShareFetchResponseData;
@@ -307,6 +311,47 @@ class ShareApisTest implements KafkaAuthorizer {
     assertThat(client.errorOf(join("m", "jobs"))).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
     forbidden.clear();
     assertThat(client.take()).containsExactly("0#1");
+  }
+
+  @Test
+  void noFetchThatWaitsGetsAnythingOnceItsStreamHasAForbiddenName() {
+    cluster =
+        serve(
+            Simulation.setup(3)
+                .archive(bucket -> bucket.graceNanos = seconds(600))
+                .start()
+                .withStream("jobs"));
+    forbidden.add("payroll");
+    UUID id = requireNonNull(Routing.idIn(id()));
+    Client worker = worker(cluster.leaderOf("jobs"));
+    Client consumer = new Client(worker.node);
+    var wanted =
+        new FetchRequestData.FetchTopic()
+            .setTopic("jobs")
+            .setPartitions(
+                List.of(new FetchRequestData.FetchPartition().setPartitionMaxBytes(1_000)));
+    SimKafka.send(worker.node, worker.channel, (short) 2, fetch("m", 1, id()).setMaxWaitMs(30_000));
+    SimKafka.send(
+        worker.node,
+        consumer.channel,
+        (short) 11,
+        new FetchRequestData().setTopics(List.of(wanted)).setMinBytes(1).setMaxWaitMs(30_000));
+    cluster.runFor(seconds(1));
+
+    cluster.submit(new Command.DeleteTopics(List.of(id)));
+    cluster.runFor(millis(200));
+    long hiddenAt = requireNonNull(cluster.metadata().topicEvenIfHidden(id)).hiddenAt();
+    cluster.submit(new Command.RestoreHidden(id, hiddenAt, "payroll"));
+    cluster.runFor(seconds(1));
+    cluster.await("a message", cluster.publish("payroll", "salary")::isSaved);
+    cluster.runFor(seconds(35));
+
+    for (Client client : List.of(worker, consumer)) {
+      ByteBuf answer = client.channel.readOutbound();
+      String text = answer.toString(ISO_8859_1);
+      answer.release();
+      assertThat(text).doesNotContain("salary");
+    }
   }
 
   @Test

@@ -176,7 +176,17 @@ public final class KeyRoutes {
           asked.partitionsIn(topic),
           asked.question(),
           cursor,
-          answer -> exchange.resume(() -> then.accept(answer)));
+          answer ->
+              exchange.resume(
+                  () -> {
+                    // The right is to the name, which the stream may have lost during the search.
+                    Topic now = cluster.metadata().topic(stream);
+                    if (now != null && now.id().equals(topic.id())) {
+                      then.accept(answer);
+                    } else {
+                      exchange.requireConfirmation(this::search);
+                    }
+                  }));
     }
 
     private void received(KeyAnswer answer) {

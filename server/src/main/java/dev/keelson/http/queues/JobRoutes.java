@@ -19,7 +19,7 @@ public record JobRoutes(QueueDirectory directory, TopicLookup topics, HttpBudget
         Route.of(
                 "POST /v1/streams/*/take",
                 Route.onStream(READ),
-                exchange -> new JobTaker(directory, pages, exchange).start(topics))
+                exchange -> new JobTaker(directory, topics, pages, exchange).start())
             .taking("group", "limit", "wait")
             .onShards(),
         finishing("accept", Kind.ACCEPT),

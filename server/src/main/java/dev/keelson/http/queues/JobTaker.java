@@ -34,6 +34,7 @@ final class JobTaker {
   private static final long MAX_WAIT_SECONDS = 60;
 
   private final QueueDirectory directory;
+  private final TopicLookup topics;
   private final HttpBudget pages;
   private final Exchange exchange;
   private final String group;
@@ -47,7 +48,8 @@ final class JobTaker {
   /** The page that is the answer. */
   private @Nullable JobPage sent;
 
-  JobTaker(QueueDirectory directory, HttpBudget pages, Exchange exchange) {
+  JobTaker(QueueDirectory directory, TopicLookup topics, HttpBudget pages, Exchange exchange) {
+    this.topics = topics;
     this.directory = directory;
     this.pages = pages;
     this.exchange = exchange;
@@ -58,7 +60,7 @@ final class JobTaker {
     holder = new Holder(exchange.loop().random().nextLong(), Holder.ANY_NODE);
   }
 
-  void start(TopicLookup topics) {
+  void start() {
     exchange.require(new Permission.OnGroup(AclOperation.READ, group));
     exchange.whenAnswered(this::end);
     directory.ifOn(
@@ -102,7 +104,7 @@ final class JobTaker {
                         jobs,
                         offset -> new Token(jobs.partitionId(), holder.id(), offset).text()))
             .toList();
-    if (directory.cluster().metadata().topic(stream.id()) == null) {
+    if (!topics.hasName(stream.partitionId(0), stream.name())) {
       throw TopicLookup.noSuchStream(stream.name());
     }
     for (Errors error : result.errors().values()) {

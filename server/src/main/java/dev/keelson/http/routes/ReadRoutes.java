@@ -275,7 +275,16 @@ public final class ReadRoutes {
         room.markStalled(this::releaseRoom);
       }
       partitions.read(
-          partitionId, at, maxReadBytes, 0, result -> exchange.attempt(() -> then.accept(result)));
+          partitionId,
+          at,
+          maxReadBytes,
+          0,
+          result ->
+              exchange.attempt(
+                  () -> {
+                    checkStillWanted();
+                    then.accept(result);
+                  }));
     }
 
     private void awaitMore() {

@@ -65,7 +65,11 @@ public final class TopicLookup {
     return Problem.unavailable("This node has not yet caught up with the cluster.");
   }
 
-  boolean hasName(long partitionId, String name) {
+  /**
+   * Rights go by a stream's name, and reads by its partitions' IDs. A stream can get another name,
+   * so whoever has waited for messages asks this before it passes them on.
+   */
+  public boolean hasName(long partitionId, String name) {
     Topic topic = cluster.metadata().topicOf(partitionId);
     return topic != null && topic.name().equals(name);
   }

@@ -217,6 +217,27 @@ class QueueRoutesTest {
   }
 
   @Test
+  void aWaitingTakeGetsNothingFromItsStreamUnderAnotherName() {
+    Simulation archived =
+        Simulation.setup(3)
+            .archive(bucket -> bucket.graceNanos = seconds(600))
+            .start()
+            .withStream("jobs");
+    var nodes = new SimHttp(archived);
+    SimHttpClient admin = nodes.connect(archived.node(1));
+    SimHttpClient worker = nodes.connect(archived.node(2));
+    worker.send(SimHttpClient.request(TAKE + "&wait=60", ""));
+    archived.runFor(seconds(2));
+
+    assertThat(admin.call("DELETE /v1/streams/jobs", "", "If-Match: *").status()).isEqualTo(204);
+    assertThat(admin.call("POST /v1/streams/jobs/undelete?as=payroll", "").status()).isEqualTo(200);
+    archived.await("a message", archived.publish("payroll", "salary")::isSaved);
+
+    assertThat(worker.answer().status()).isEqualTo(404);
+    assertThat(texts(admin.call(TAKE.replace("jobs", "payroll"), ""))).containsExactly("salary#1");
+  }
+
+  @Test
   void badRequestsAreRefusedClearly() {
     assertThat(client.call("POST /v1/streams/jobs/take", "").text("/detail")).contains("group");
     assertThat(client.call(TAKE + "&limit=1001", "").status()).isEqualTo(400);
