@@ -207,7 +207,7 @@ final class Listeners {
               core.replicaManager().producerWeight(),
               groups.stateBytes()
                   + transactions.usedBytes()
-                  + (long) (queueHost.fullness() * memory.queueBytes())
+                  + queueHost.usedBytes()
                   + broker.state().usedBytes()
                   + store.heapBytes()
                   + core.cluster().metadata().sizeBytes() * Room.HEAP_PER_BYTE

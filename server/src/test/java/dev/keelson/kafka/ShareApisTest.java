@@ -180,6 +180,23 @@ class ShareApisTest implements KafkaAuthorizer {
     assertThat(new Client(cluster.leaderOf("jobs")).take()).containsExactly("0#1");
   }
 
+  /** What the door keeps shows in when it sends the client to the new leader. */
+  @Test
+  void aSessionKeepsNoNoteOfRenewalsOfJobsThatItWasNeverGiven() {
+    SimNode old = cluster.leaderOf("jobs");
+    Client client = worker(old);
+    publish(1);
+    client.take();
+    assertThat(client.finish(0, 0, ACCEPT)).isEqualTo(Errors.NONE);
+    handOffFrom(old);
+
+    assertThat(client.finish(7, 7, ShareRequests.RENEW)).isEqualTo(Errors.INVALID_RECORD_STATE);
+
+    assertThat(client.fetched(fetch("m", client.epoch++, id())))
+        .extracting(PartitionData::errorCode)
+        .containsExactly(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
   /** Kafka 4.4.0 ends the new session. */
   @Test
   void theEndOfAnOldConnectionLeavesTheMembersNewSessionAlone() {

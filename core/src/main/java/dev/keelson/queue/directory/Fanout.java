@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks about many items, some at a time. No answer may come inside the call that asks for it. */
 public final class Fanout<T, R extends @Nullable Object> {
-  private static final int AT_ONCE = 64;
+  static final int AT_ONCE = 64;
 
   private final List<T> items;
   private final BiConsumer<T, Consumer<R>> ask;

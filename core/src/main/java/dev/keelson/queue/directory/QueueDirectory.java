@@ -16,8 +16,8 @@ import dev.keelson.queue.QueueCounts;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
 import dev.keelson.schema.Feature;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +62,13 @@ public final class QueueDirectory {
   public record Found(long partitionId, boolean isAnswered, @Nullable QueueCounts counts) {}
 
   private static final int MAX_LISTED = 4_096;
+
+  /**
+   * The calls that all openings may have under way. An opening goes on when its workers have gone,
+   * so that impatient ones get a queue too.
+   */
+  private static final int MAX_CALLS_OF_OPENINGS = 2_048;
+
   private static final long NOTE_RETRY_NANOS = Nanos.seconds(10);
 
   private final Loop loop;
@@ -71,7 +78,9 @@ public final class QueueDirectory {
   private final Queues queues;
 
   /** Who awaits each opening, by the stream's ID and the group's name. */
-  private final Map<String, List<Consumer<Errors>>> openings = new HashMap<>();
+  private final Map<String, Set<Consumer<Errors>>> openings = new HashMap<>();
+
+  private int callsOfOpenings;
 
   private record Listed(long sinceVersion, String group, UUID stream) {}
 
@@ -127,24 +136,39 @@ public final class QueueDirectory {
    * added after the group began starts at its first message. Any loop may call.
    *
    * @param startIfUnset see {@link QueueSettings#startMillis}
+   * @return a task that stops waiting for the outcome
    */
-  void open(Ask ask, Topic stream, long startIfUnset, Consumer<Errors> done) {
+  Runnable open(Ask ask, Topic stream, long startIfUnset, Consumer<Errors> done) {
     Consumer<Errors> back = loop.loops().replyHere(done);
+    String key = stream.id() + ask.group;
     loop.execute(
         () -> {
-          String key = stream.id() + ask.group;
-          List<Consumer<Errors>> waiting = openings.computeIfAbsent(key, _ -> new ArrayList<>());
-          waiting.add(back);
-          if (waiting.size() == 1) {
+          Set<Consumer<Errors>> waiting = openings.get(key);
+          if (waiting != null) {
+            waiting.add(back);
+          } else if (callsOfOpenings >= MAX_CALLS_OF_OPENINGS) {
+            back.accept(QueueErrors.TOO_MANY_TAKES);
+          } else {
+            openings.put(key, new LinkedHashSet<>(List.of(back)));
+            int calls = Math.min(stream.partitions(), Fanout.AT_ONCE);
+            callsOfOpenings += calls;
             Consumer<Errors> tellAll =
                 error -> {
-                  openings.remove(key);
-                  waiting.forEach(each -> each.accept(error));
+                  callsOfOpenings -= calls;
+                  Objects.requireNonNull(openings.remove(key)).forEach(each -> each.accept(error));
                 };
             // A stale setting could make the queue skip jobs.
             ifConfirmed(() -> noteAndOpen(ask, stream, startIfUnset, tellAll), tellAll);
           }
         });
+    return () ->
+        loop.execute(
+            () -> {
+              Set<Consumer<Errors>> waiting = openings.get(key);
+              if (waiting != null) {
+                waiting.remove(back);
+              }
+            });
   }
 
   /**

@@ -11,6 +11,8 @@ public final class QueueErrors {
 
   public static final Errors NO_ROOM = Errors.GROUP_MAX_SIZE_REACHED;
 
+  public static final Errors TOO_MANY_TAKES = Errors.THROTTLING_QUOTA_EXCEEDED;
+
   private QueueErrors() {}
 
   public static Errors of(QueueOutcome outcome) {
@@ -23,6 +25,7 @@ public final class QueueErrors {
             case NO_QUEUE, NOT_HELD, RENEWAL_IS_OFF -> Errors.INVALID_RECORD_STATE;
             case MALFORMED -> Errors.INVALID_REQUEST;
             case NO_ROOM -> NO_ROOM;
+            case TOO_MANY_TAKES -> TOO_MANY_TAKES;
             case FEATURE_OFF -> Errors.COORDINATOR_LOAD_IN_PROGRESS; // The leader has yet to hear.
             case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
             case NAME_TOO_LONG -> Errors.INVALID_GROUP_ID;

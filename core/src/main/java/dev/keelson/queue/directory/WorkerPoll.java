@@ -8,6 +8,7 @@ import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
 import dev.keelson.queue.Take;
 import dev.keelson.queue.Taken;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class WorkerPoll implements Queues.Poll {
   /** The partitions whose queues this poll has tried to open, with the outcome. */
   private final Map<Long, Errors> opened = new HashMap<>();
 
+  private final List<Runnable> waysOutOfOpenings = new ArrayList<>(0);
   private long deadlineNanos;
   private Queues.@Nullable Poll poll;
   private boolean isCancelled;
@@ -86,6 +88,7 @@ public final class WorkerPoll implements Queues.Poll {
   @Override
   public void cancel() {
     isCancelled = true;
+    waysOutOfOpenings.forEach(Runnable::run);
     if (poll != null) {
       poll.cancel();
     }
@@ -108,6 +111,7 @@ public final class WorkerPoll implements Queues.Poll {
       Fanout.<Topic, Errors>each(unopened, this::open, hasJobs ? _ -> {} : _ -> takeAgain());
     }
     if (hasJobs) {
+      waysOutOfOpenings.forEach(Runnable::run);
       var ask = new QueueDirectory.Ask(wanted.group(), caller);
       taken.jobs().forEach(each -> directory.keepListed(ask, each.partitionId()));
       done.accept(new Result(taken.jobs(), Map.of()));
@@ -129,17 +133,19 @@ public final class WorkerPoll implements Queues.Poll {
   }
 
   private void open(Topic stream, Consumer<Errors> then) {
-    directory.open(
-        new QueueDirectory.Ask(wanted.group(), caller),
-        stream,
-        startIfUnset,
-        error -> {
-          for (Long id : stream.partitionIds()) {
-            opened.put(id, error);
-            errors.remove(id);
-          }
-          then.accept(error);
-        });
+    Runnable wayOut =
+        directory.open(
+            new QueueDirectory.Ask(wanted.group(), caller),
+            stream,
+            startIfUnset,
+            error -> {
+              for (Long id : stream.partitionIds()) {
+                opened.put(id, error);
+                errors.remove(id);
+              }
+              then.accept(error);
+            });
+    waysOutOfOpenings.add(wayOut);
   }
 
   /** Goes on with the partitions that have not refused. */

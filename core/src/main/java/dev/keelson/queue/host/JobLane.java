@@ -6,6 +6,7 @@ import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.QueueOutcome.Reason;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * watch waits at the leader, and only as many wake as there are jobs for.
  */
 final class JobLane {
+  interface Prober {
+    void onProbed(JobLane lane, QueueReply reply);
+  }
+
   private static final long WATCH_NANOS = Nanos.seconds(5);
   private static final long TIMEOUT_NANOS = Nanos.seconds(2);
   private static final long PATIENCE_NANOS = Nanos.seconds(1);
@@ -24,12 +29,19 @@ final class JobLane {
   private static final long MAX_PAUSE_NANOS = Nanos.millis(250);
   private static final QueueOutcome.Refused NO_LEADER = new QueueOutcome.Refused(Reason.NO_LEADER);
 
+  final String group;
   final long partitionId;
 
   private final Loop loop;
   private final QueueCalls calls;
-  private final String group;
+  private final Consumer<JobLane> onAnswer;
   private final SequencedSet<Runnable> parked = new LinkedHashSet<>();
+
+  /** Those whom the probe that is under way will answer, or null if there is none. */
+  private @Nullable Set<Prober> probers;
+
+  /** Those who came after that probe was sent, and so need a newer answer. */
+  private Set<Prober> nextProbers = new LinkedHashSet<>();
 
   /** The leader's last count, less what has been asked for since. It is only a hint. */
   private long waiting;
@@ -46,9 +58,14 @@ final class JobLane {
   /** By this, a partition that a take names twice counts once. */
   long listedAtTurn;
 
+  /** How many polls have a seat here. */
+  int polls;
+
   long usedAtNanos;
 
-  JobLane(Loop loop, QueueCalls calls, String group, long partitionId) {
+  /** {@code onAnswer} runs whenever a watch or a probe has ended. */
+  JobLane(Loop loop, QueueCalls calls, String group, long partitionId, Consumer<JobLane> onAnswer) {
+    this.onAnswer = onAnswer;
     this.loop = loop;
     this.calls = calls;
     this.group = group;
@@ -69,7 +86,11 @@ final class JobLane {
     return refusal;
   }
 
-  boolean hasParked() {
+  boolean isUnused() {
+    return polls == 0 && !isWatched && probers == null;
+  }
+
+  private boolean hasParked() {
     return !parked.isEmpty();
   }
 
@@ -108,11 +129,30 @@ final class JobLane {
           hear(reply);
           isUnsure |= waiting == 0 && claimed == 0 && refusal == null && parked.isEmpty();
           wake();
+          onAnswer.accept(this);
         });
   }
 
-  /** Asks the leader for its count now. */
-  void probe(Consumer<QueueReply> done) {
+  /** Asks the leader for its count now. One probe is under way at a time, which polls share. */
+  void probe(Prober prober) {
+    nextProbers.add(prober);
+    sendProbeIfWanted();
+  }
+
+  void cancelProbe(Prober prober) {
+    nextProbers.remove(prober);
+    if (probers != null) {
+      probers.remove(prober);
+    }
+  }
+
+  private void sendProbeIfWanted() {
+    if (probers != null || nextProbers.isEmpty()) {
+      return;
+    }
+    Set<Prober> asking = nextProbers;
+    probers = asking;
+    nextProbers = new LinkedHashSet<>();
     calls.call(
         partitionId,
         _ -> new QueueRequest.Watch(group, 0),
@@ -120,8 +160,11 @@ final class JobLane {
         PATIENCE_NANOS,
         reply -> {
           hear(reply);
-          done.accept(reply);
+          probers = null;
+          asking.forEach(prober -> prober.onProbed(this, reply));
           wake();
+          sendProbeIfWanted();
+          onAnswer.accept(this);
         });
   }
 

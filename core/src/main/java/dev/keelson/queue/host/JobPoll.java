@@ -8,6 +8,7 @@ import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.QueueOutcome.Reason;
 import dev.keelson.queue.Take;
 import dev.keelson.queue.Taken;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -16,14 +17,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One {@link Take} under way. It asks for jobs only where a lane says that there are some, and
  * otherwise waits in the lanes. Jobs that it gets and cannot pass on, it gives back.
  */
-final class JobPoll implements Runnable {
+final class JobPoll implements Runnable, JobLane.Prober {
   /** A partition that has not answered by then holds up neither the others nor their jobs. */
   private static final long OVERDUE_NANOS = Nanos.millis(200);
 
@@ -32,8 +32,12 @@ final class JobPoll implements Runnable {
 
   private static final int MAX_BYTES_OF_PARTITION = 1 << 20;
 
+  /** While they are answered in time. So a poll that is cancelled leaves little work behind. */
+  private static final int PROBES_AT_ONCE = 32;
+
   private final Loop loop;
   private final QueueCalls calls;
+  private final JobLanes allLanes;
   private final Take take;
   private final Consumer<Taken> done;
   private final List<Taken.Jobs> jobs = new ArrayList<>(1);
@@ -45,8 +49,10 @@ final class JobPoll implements Runnable {
   /** Those that have been tried since the wait ended. */
   private final Set<JobLane> tried = new HashSet<>();
 
+  /** The lanes whose probes are counted, and have yet to be sent. */
+  private final ArrayDeque<JobLane> toProbe = new ArrayDeque<>();
+
   private List<JobLane> lanes = List.of();
-  private LongSupplier turns = () -> 0;
   private Loop.@Nullable Timer waitTimer;
   private Loop.@Nullable Timer overdueTimer;
   private int count;
@@ -62,17 +68,23 @@ final class JobPoll implements Runnable {
   private boolean isParked;
   private boolean isOver;
 
-  JobPoll(Loop loop, QueueCalls calls, Take take, Consumer<Taken> done) {
+  JobPoll(Loop loop, QueueCalls calls, JobLanes allLanes, Take take, Consumer<Taken> done) {
+    this.allLanes = allLanes;
     this.loop = loop;
     this.calls = calls;
     this.take = take;
     this.done = done;
   }
 
-  /** {@code risingTurns} gives a higher number each time. */
-  void start(List<JobLane> ownLanes, LongSupplier risingTurns) {
-    lanes = ownLanes;
-    turns = risingTurns;
+  void start(List<Long> partitionIds) {
+    List<JobLane> joined = allLanes.join(take.group(), partitionIds);
+    if (joined == null) {
+      var refusal = new QueueOutcome.Refused(Reason.TOO_MANY_TAKES);
+      partitionIds.forEach(id -> refusals.put(id, refusal));
+      answer();
+      return;
+    }
+    lanes = joined;
     if (take.waitNanos() > 0) {
       waitTimer = loop.schedule(take.waitNanos(), this::onTimeUp);
       run();
@@ -113,8 +125,13 @@ final class JobPoll implements Runnable {
       answer();
     } else {
       isParked = true;
-      lanes.forEach(lane -> lane.park(this));
+      // News of any other lane comes as the answer to this poll's own request.
+      lanes.stream().filter(this::isOpen).forEach(lane -> lane.park(this));
     }
+  }
+
+  private boolean isOpen(JobLane lane) {
+    return !taken.contains(lane) && !refusals.containsKey(lane.partitionId);
   }
 
   private void unpark() {
@@ -134,7 +151,7 @@ final class JobPoll implements Runnable {
     }
     var ready = new ArrayList<JobLane>();
     for (JobLane lane : lanes) {
-      if (taken.contains(lane) || refusals.containsKey(lane.partitionId)) {
+      if (!isOpen(lane)) {
         continue;
       }
       if (lane.isUnsure() && !tried.contains(lane)) {
@@ -160,8 +177,7 @@ final class JobPoll implements Runnable {
       hasProbedAll = true;
       // With jobs in hand, a partition that has just failed is not worth the delay.
       lanes.stream()
-          .filter(lane -> !taken.contains(lane) && (count == 0 || lane.refusal() == null))
-          .filter(lane -> !refusals.containsKey(lane.partitionId))
+          .filter(lane -> isOpen(lane) && (count == 0 || lane.refusal() == null))
           .forEach(this::probe);
     }
   }
@@ -169,14 +185,30 @@ final class JobPoll implements Runnable {
   private void probe(JobLane lane) {
     probes++;
     taken.add(lane);
-    awaitAnswers();
-    lane.probe(
-        reply -> {
-          probes--;
-          taken.remove(lane);
-          noteIfMissing(lane, reply);
-          run();
-        });
+    toProbe.add(lane);
+    sendProbes();
+  }
+
+  private void sendProbes() {
+    while (!toProbe.isEmpty() && probes - toProbe.size() < PROBES_AT_ONCE) {
+      awaitAnswers();
+      toProbe.remove().probe(this);
+    }
+  }
+
+  @Override
+  public void onProbed(JobLane lane, QueueReply reply) {
+    if (isOver) {
+      return;
+    }
+    probes--;
+    taken.remove(lane);
+    noteIfMissing(lane, reply);
+    sendProbes();
+    // A run goes through all the lanes, so one for each answer would take quadratic time.
+    if (probes == 0 || isOverdue || lane.waiting() > 0) {
+      run();
+    }
   }
 
   private void lock(JobLane lane, int maxJobs, long maxBytes) {
@@ -185,7 +217,7 @@ final class JobPoll implements Runnable {
     if (isTimeUp) {
       tried.add(lane);
     }
-    lane.askedAtTurn = turns.getAsLong();
+    lane.askedAtTurn = allLanes.nextTurn();
     awaitAnswers();
     lane.lock(
         new QueueRequest.LockJobs(
@@ -215,7 +247,13 @@ final class JobPoll implements Runnable {
         loop.schedule(
             OVERDUE_NANOS,
             () -> {
-              isOverdue = true;
+              if (toProbe.isEmpty()) {
+                isOverdue = true;
+              } else {
+                toProbe.forEach(lane -> lane.probe(this));
+                toProbe.clear();
+                awaitAnswers();
+              }
               run();
             });
   }
@@ -294,6 +332,13 @@ final class JobPoll implements Runnable {
         all.putIfAbsent(lane.partitionId, refusal);
       }
     }
+    if (probes > 0) {
+      lanes.forEach(lane -> lane.cancelProbe(this));
+    }
+    allLanes.leave(lanes);
+    // A lock that is still under way keeps this poll alive.
+    lanes = List.of();
+    toProbe.clear();
     done.accept(new Taken(List.copyOf(jobs), all));
   }
 

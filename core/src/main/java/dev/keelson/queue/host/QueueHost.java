@@ -32,6 +32,7 @@ public final class QueueHost implements Queues {
   private final Loops loops;
   private final Partitions partitions;
   private final QueueRoom room;
+  private final QueueRoom roomForTakes;
   private final PerLoop<QueueShard> shards;
   private final QueueCalls calls;
   private final PerLoop<JobLanes> lanes;
@@ -39,7 +40,8 @@ public final class QueueHost implements Queues {
   /**
    * Only for start-up.
    *
-   * @param roomBytes the heap that all this node's queues may take
+   * @param roomBytes the heap that all this node's queues may take. Its workers' takes may have as
+   *     much again.
    * @param mayRead whether a user may read a stream. Any loop may ask.
    */
   public QueueHost(
@@ -52,9 +54,10 @@ public final class QueueHost implements Queues {
     this.partitions = partitions;
     loops = control.loops();
     room = new QueueRoom(roomBytes);
+    roomForTakes = new QueueRoom(roomBytes);
     shards = loops.each(loop -> new QueueShard(loop, partitions, cluster, room, mayRead));
     calls = new QueueCalls(loops, rpcs, partitions, cluster, shards);
-    lanes = loops.each(loop -> new JobLanes(loop, calls));
+    lanes = loops.each(loop -> new JobLanes(loop, calls, roomForTakes));
     partitions.onLeadership(
         leadership ->
             loops
@@ -77,10 +80,10 @@ public final class QueueHost implements Queues {
     PostedPoll(Take take, Consumer<Taken> done) {
       this.done = done;
       home = loops.shardOf(take.group().hashCode());
-      poll = new JobPoll(home, calls, take, loops.replyHere(this::onAnswer));
+      poll = new JobPoll(home, calls, lanes.of(home), take, loops.replyHere(this::onAnswer));
       List<Long> partitionIds = List.copyOf(take.partitionIds());
-      JobLanes own = lanes.of(home);
-      home.execute(() -> poll.start(own.of(take.group(), partitionIds), own::nextTurn));
+
+      home.execute(() -> poll.start(partitionIds));
     }
 
     private void onAnswer(Taken taken) {
@@ -213,5 +216,10 @@ public final class QueueHost implements Queues {
   @Override
   public double fullness() {
     return room.fullness();
+  }
+
+  /** The heap that queues and takes have now. Any loop may ask. */
+  public long usedBytes() {
+    return room.usedBytes() + roomForTakes.usedBytes();
   }
 }

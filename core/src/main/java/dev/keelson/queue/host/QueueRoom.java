@@ -6,7 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * The heap for the queues that a node leads. A node follows about twice as many as it leads, so
  * each charge covers the followers' copies too. Any loop may call.
  *
- * <p>A full room refuses new queues. Those that exist go on with fewer jobs out at a time.
+ * <p>A full room refuses new queues. Those that exist go on with fewer jobs out at a time. Takes
+ * have a room of their own, see {@link JobLanes}.
  */
 final class QueueRoom {
   /** Every queue may have this many unfinished jobs, since {@link #QUEUE_BYTES} pays for them. */
@@ -35,6 +36,10 @@ final class QueueRoom {
     if (bytes != 0) {
       usedBytes.addAndGet(bytes);
     }
+  }
+
+  long usedBytes() {
+    return usedBytes.get();
   }
 
   boolean isFull() {

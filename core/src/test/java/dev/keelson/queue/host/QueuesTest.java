@@ -305,6 +305,43 @@ class QueuesTest {
   }
 
   @Test
+  void abandonedTakesForNewGroupsLeaveNothingBehind() {
+    var wide =
+        new QueueRig(
+            Simulation.ofNodes(3)
+                .withTopics(List.of(new Command.NewTopic(JOBS, 100, 3, TopicSettings.DEFAULT))));
+    for (int i = 0; i < 200; i++) {
+      var take =
+          new Take("group " + i, wide.newToken(), wide.partitions(), 1, false, 1, seconds(20));
+      wide.nodes.ask(wide.via, (queues, _) -> queues.take(take, _ -> {}).cancel(), false, _ -> {});
+      wide.cluster.runFor(millis(5));
+      assertThat(wide.nodes.on(wide.via).usedBytes()).isLessThan(100 << 10);
+    }
+    assertThat(wide.nodes.on(wide.via).usedBytes()).isZero();
+  }
+
+  @Test
+  void takesBeyondTheirRoomAreRefusedAndThoseOfAWorkingGroupAreNot() {
+    var tight =
+        new QueueRig(Simulation.ofNodes(3).withStream(JOBS), 64 << 10).open(Queues.EARLIEST);
+    List<Queues.Poll> waiting = new ArrayList<>();
+    for (int i = 0; i < 700; i++) {
+      Take take = tight.request(tight.newToken(), 1, seconds(20));
+      tight.nodes.ask(
+          tight.via, (queues, _) -> waiting.add(queues.take(take, _ -> {})), false, _ -> {});
+    }
+    tight.cluster.runFor(seconds(1));
+    var other = new Take("other", tight.newToken(), tight.partitions(), 1, false, 1, 0);
+
+    assertThat(tight.ask(other).refusals())
+        .containsValue(refused(QueueOutcome.Reason.TOO_MANY_TAKES));
+    assertThat(tight.ask(tight.request(tight.newToken(), 1, 0)).refusals()).isEmpty();
+
+    tight.nodes.ask(tight.via, (_, _) -> waiting.forEach(Queues.Poll::cancel), false, _ -> {});
+    assertThat(tight.ask(other).refusals()).containsValue(refused(QueueOutcome.Reason.NO_QUEUE));
+  }
+
+  @Test
   void largeJobsForAnotherNodeAreLockedOnlyAFewAtATime() {
     Simulation roomy = Simulation.setup(3).store(node -> SimDisk.settings(node, 64 << 20)).start();
     rig = new QueueRig(roomy.withStream(JOBS)).open(Queues.EARLIEST);

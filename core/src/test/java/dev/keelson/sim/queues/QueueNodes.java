@@ -54,7 +54,7 @@ public final class QueueNodes {
           List.of(SettingEdit.set(TopicSetting.ERRORS_DEADLETTERQUEUE_GROUP_ENABLE, "true")));
 
   private final Simulation simulation;
-  private final Map<Long, Queues> processes = new HashMap<>();
+  private final Map<Long, QueueHost> processes = new HashMap<>();
 
   public QueueNodes(Simulation simulation, long roomBytes) {
     this.simulation = simulation;
@@ -74,7 +74,7 @@ public final class QueueNodes {
         });
   }
 
-  public Queues on(SimNode node) {
+  public QueueHost on(SimNode node) {
     return requireNonNull(processes.get(node.processId()));
   }
 

@@ -99,7 +99,10 @@ final class JobAcknowledger {
                 .map(token -> new Acknowledgment(token.offset(), token.offset(), kind))
                 .toList(),
             outcome -> {
-              if (outcome.equals(NOT_HELD) && set.size() > 1) {
+              if (exchange.isAbandoned()) {
+                exchange.fail(Problem.clientGone()); // The other sets are not sent.
+                return;
+              } else if (outcome.equals(NOT_HELD) && set.size() > 1) {
                 Fanout.<List<Token>, Boolean>each(
                     set.stream().map(List::of).toList(), this::send, _ -> done.accept(true));
                 return;
@@ -133,7 +136,7 @@ final class JobAcknowledger {
     }
     Reason reason = refused.reason();
     return switch (reason) {
-      case NO_LEADER, FEATURE_OFF -> Problem.unavailable(reason.message());
+      case NO_LEADER, FEATURE_OFF, TOO_MANY_TAKES -> Problem.unavailable(reason.message());
       case DISK_FULL -> new Problem(Problem.Kind.DISK_FULL, reason.message());
       case NOT_HELD, NO_QUEUE ->
           new Problem(

@@ -3,6 +3,7 @@ package dev.keelson.http.queues;
 import dev.keelson.group.state.Caller;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
+import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
 import dev.keelson.queue.directory.QueueErrors;
 import dev.keelson.quota.Quotas;
@@ -28,7 +29,9 @@ final class QueueProblems {
   /** For an error of the directory that has changed nothing. */
   static Problem of(Errors error) {
     String lasting = QueueErrors.explain(error);
-    if (lasting == null) {
+    if (error == QueueErrors.TOO_MANY_TAKES) {
+      return Problem.unavailable(QueueOutcome.Reason.TOO_MANY_TAKES.message());
+    } else if (lasting == null) {
       return Problem.unavailable(
           "The group's coordinator, the controller or a partition's leader cannot answer now.");
     }

@@ -1,7 +1,8 @@
 package dev.keelson.kafka.share;
 
-import dev.keelson.queue.Acknowledgment;
 import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -18,16 +19,25 @@ final class HeldJobs {
     byFirstOffset.put(firstOffset, new Range(firstOffset, lastOffset, untilNanos));
   }
 
-  /** {@code untilNanos} is for a renewal. */
-  void apply(Acknowledgment done, long untilNanos) {
-    if (done.kind() == Acknowledgment.Kind.RENEW) {
-      add(done.firstOffset(), done.lastOffset(), untilNanos);
-    } else {
-      remove(done.firstOffset(), done.lastOffset());
+  /** Extends the locks of those of these jobs that are here. A client can name any offsets. */
+  void renew(long firstOffset, long lastOffset, long untilNanos) {
+    long fromOffset = Objects.requireNonNullElse(byFirstOffset.floorKey(firstOffset), firstOffset);
+    for (Range known :
+        List.copyOf(byFirstOffset.subMap(fromOffset, true, lastOffset, true).values())) {
+      if (known.lastOffset >= firstOffset) {
+        add(
+            Math.max(firstOffset, known.firstOffset),
+            Math.min(lastOffset, known.lastOffset),
+            untilNanos);
+      }
     }
   }
 
-  private void remove(long firstOffset, long lastOffset) {
+  int ranges() {
+    return byFirstOffset.size();
+  }
+
+  void remove(long firstOffset, long lastOffset) {
     for (var found = byFirstOffset.floorEntry(lastOffset);
         found != null && found.getValue().lastOffset >= firstOffset;
         found = byFirstOffset.floorEntry(lastOffset)) {

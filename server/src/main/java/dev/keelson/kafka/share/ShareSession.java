@@ -8,6 +8,7 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.window.Holder;
+import dev.keelson.queue.Acknowledgment;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
 import dev.keelson.queue.Taken;
@@ -32,6 +33,7 @@ final class ShareSession {
 
   private static final int OWN_BYTES = 2048;
   private static final int PARTITION_BYTES = 256;
+  private static final int RANGE_BYTES = 112;
 
   /** A partition's ID, or else why the client cannot use it. */
   record Resolved(long partitionId, Errors error) {}
@@ -103,6 +105,9 @@ final class ShareSession {
   private void recharge() {
     long bytes =
         isClosed ? 0 : OWN_BYTES + (long) PARTITION_BYTES * (partitions.size() + held.size());
+    for (HeldJobs own : held.values()) {
+      bytes += (long) RANGE_BYTES * own.ranges();
+    }
     if (bytes != chargedBytes) {
       shared.room().charge(bytes - chargedBytes);
       chargedBytes = bytes;
@@ -155,7 +160,12 @@ final class ShareSession {
       Map<SharePartition, Acknowledgments> all,
       Consumer<Map<SharePartition, Refusal>> done) {
     Map<SharePartition, Refusal> results = new TreeMap<>();
-    var parts = new Countdown(() -> done.accept(results));
+    var parts =
+        new Countdown(
+            () -> {
+              recharge();
+              done.accept(results);
+            });
     all.forEach(
         (partition, some) -> {
           Resolved resolved = resolve(call, partition);
@@ -165,7 +175,7 @@ final class ShareSession {
             results.put(partition, refusalOf(QueueOutcome.Reason.MALFORMED));
           } else {
             // Before the outcome, since the client sends no acknowledgment twice.
-            noteSent(resolved.partitionId, some);
+            noteFinished(resolved.partitionId, some);
             parts.begin();
             queues.acknowledge(
                 group,
@@ -173,6 +183,9 @@ final class ShareSession {
                 holder,
                 some.ranges(),
                 outcome -> {
+                  if (!(outcome instanceof QueueOutcome.Refused)) {
+                    noteRenewed(resolved.partitionId, some);
+                  }
                   results.put(partition, refusalOf(outcome));
                   call.attempt(parts::end);
                 });
@@ -181,11 +194,22 @@ final class ShareSession {
     parts.seal();
   }
 
-  private void noteSent(long partitionId, Acknowledgments sent) {
+  private void noteFinished(long partitionId, Acknowledgments sent) {
     HeldJobs own = held.get(partitionId);
-    if (own != null) {
-      long untilNanos = loop.nanos() + Nanos.millis(lockMillis());
-      sent.ranges().forEach(range -> own.apply(range, untilNanos));
+    for (Acknowledgment range : sent.ranges()) {
+      if (own != null && range.kind() != Acknowledgment.Kind.RENEW) {
+        own.remove(range.firstOffset(), range.lastOffset());
+      }
+    }
+  }
+
+  private void noteRenewed(long partitionId, Acknowledgments sent) {
+    HeldJobs own = held.get(partitionId);
+    for (Acknowledgment range : sent.ranges()) {
+      if (own != null && range.kind() == Acknowledgment.Kind.RENEW) {
+        own.renew(
+            range.firstOffset(), range.lastOffset(), loop.nanos() + Nanos.millis(lockMillis()));
+      }
     }
   }
 

@@ -115,7 +115,7 @@ public record Memory(long totalBytes) {
     return Math.max(MIN_PRODUCERS, roomBytes / PRODUCER_BYTES);
   }
 
-  /** Heap: the windows and locks of queues. */
+  /** Heap: once for the windows and locks of queues, and once for the takes that are under way. */
   public long queueBytes() {
     return totalBytes / 32;
   }
