@@ -1,5 +1,7 @@
 package dev.keelson.kafka;
 
+import static dev.keelson.kafka.KafkaRequests.values;
+import java.util.Arrays;
 import static dev.keelson.kafka.KafkaRequests.fetch;
 import static dev.keelson.kafka.KafkaRequests.listOffsets;
 import static dev.keelson.loop.Nanos.millis;
@@ -212,6 +214,99 @@ class GatewayTest {
     }
 
     assertThat(read[0]).isEqualTo(300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6, 12, 40})
+  void consumerKeepsUpWithFarLeadersBesideItsGatewaysOwnPartition(int oneWayMillis) {
+    cluster.network().setLatency(millis(oneWayMillis), 0);
+    var near = new Client(1);
+    long[] saved = new long[PARTITIONS];
+    for (int i = 0; i < 1_000; i++) {
+      cluster.after(millis(10 * i), () -> publishToEach(saved));
+    }
+
+    for (long endNanos = cluster.nanos() + seconds(10); cluster.nanos() < endNanos; ) {
+      take(near.fetchOnce(500));
+    }
+
+    assertThat(Arrays.stream(offsets).boxed()).allMatch(read -> read > 650);
+  }
+
+  private void publishToEach(long[] sent) {
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      var request = KafkaRequests.produce("scans", KafkaRequests.batch("" + sent[partition]++));
+      request.topicData().iterator().next().partitionData().getFirst().setIndex(partition);
+      kafkajs.send(7, request.setAcks((short) 0));
+    }
+  }
+
+  @Test
+  void consumersOfLargeMessagesWaitForABusyLeaderWithNoError() {
+    for (int i = 0; i < 6; i++) {
+      publish(0, "x".repeat(900_000));
+    }
+    cluster.node(1).host().setBytesPerSecond(20_000_000);
+    List<Client> crowd = IntStream.range(0, 24).mapToObj(_ -> new Client(4)).toList();
+
+    crowd.forEach(each -> each.send(11, fetch("scans", 0).setMaxWaitMs(20_000)));
+
+    for (Client each : crowd) {
+      assertThat(each.fetched()).extracting(PartitionData::errorCode).containsOnly((short) 0);
+    }
+  }
+
+  @Test
+  void consumerThatPausesAndResumesShutsNoOtherOut() {
+    cluster.withTopics(List.of(new NewTopic("wide", 300, 3, TopicSettings.DEFAULT, List.of())));
+    listeners.put(cluster.node(4), SimKafka.listenerOn(cluster.node(4), 1 << 20));
+    var pausing = new Client(4);
+
+    for (int i = 0; i < 20; i++) {
+      pausing.send(11, fetch("wide", new long[300]).setMaxWaitMs(20));
+      pausing.fetched();
+      pausing.fetchOnce(20);
+    }
+
+    assertServesNewConsumer();
+  }
+
+  @Test
+  void consumersThatComeAndGoShutNoOtherOut() {
+    cluster.withTopics(List.of(new NewTopic("wide", 300, 3, TopicSettings.DEFAULT, List.of())));
+    listeners.put(cluster.node(4), SimKafka.listenerOn(cluster.node(4), 1 << 20));
+
+    for (int i = 0; i < 20; i++) {
+      var brief = new Client(4);
+      brief.send(11, fetch("wide", new long[300]).setMaxWaitMs(20));
+      brief.fetched();
+      cluster.node(4).loop().execute(brief.channel::close);
+    }
+
+    assertServesNewConsumer();
+  }
+
+  private void assertServesNewConsumer() {
+    publish("wide", 7, "new");
+    var other = new Client(4);
+    other.send(11, fetch("wide", new long[8]));
+    assertThat(other.fetched().stream().flatMap(part -> values(part.records()).stream()))
+        .containsExactly("new");
+  }
+
+  @Test
+  void resumedPartitionIsWokenByThePollFromBeforeItsPause() {
+    assertThat(read(20)).isEmpty();
+    kafkajs.send(11, fetch("scans", 0).setMaxWaitMs(20));
+    kafkajs.fetched();
+    kafkajs.send(11, fetch("scans", offsets));
+    cluster.runFor(seconds(1));
+
+    publish(2, "new");
+    long savedAtNanos = cluster.nanos();
+
+    assertThat(take(kafkajs.fetched())).containsExactly("new");
+    assertThat(cluster.nanos() - savedAtNanos).isLessThan(millis(10));
   }
 
   /** Java 2.3 has kafkajs's handshake and version, and discards a first answer that lacks any. */

@@ -34,6 +34,10 @@ public final class SimKafka {
   private SimKafka() {}
 
   public static KafkaListener listenerOn(SimNode node) {
+    return listenerOn(node, 48 << 20);
+  }
+
+  static KafkaListener listenerOn(SimNode node, long limitBytes) {
     return new KafkaListener(
         node.loop(),
         node.core().partitions(),
@@ -46,7 +50,7 @@ public final class SimKafka {
             Runnable::run),
         BrokerSettings.DEFAULT,
         new DataFolder("/data", 0, () -> 0, done -> done.accept(List.of())),
-        48 << 20,
+        limitBytes,
         MemoryAccount.unlimited(),
         MemoryAccount.unlimited(),
         Runnable::run,

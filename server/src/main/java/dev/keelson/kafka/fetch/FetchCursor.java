@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Consumers take the high watermark for the end of the partition. So a fetch is given one only
  * if a ReadIndex round that began after the fetch arrived has confirmed the leader. Kafka has no
  * way to say that it is not known, so until then the partition is left out, or gets an error.
+ * Saved batches stay true, so what has been read is <i>held</i> for the next fetch that is
+ * confirmed.
  *
  * <p>Batches with no records are passed over: see {@link EmptyRange}.
  */
@@ -58,9 +60,6 @@ final class FetchCursor {
 
   /** Every idle partition of a gateway's client has such a read waiting, so it is small. */
   private static final int AWAITED_BYTES = 16 << 10;
-
-  /** The heap that such a read takes. It cannot be called off, and so may outlive its cursor. */
-  private static final int LONG_POLL_HEAP_BYTES = 512;
 
   final Key key;
 
@@ -230,8 +229,8 @@ final class FetchCursor {
   }
 
   /**
-   * Lets go of what may not be sent: what is unconfirmed, or has been deleted or forbidden since it
-   * was read. A visit reads it again, or gives the error.
+   * Lets go of what may not be sent: what has been deleted or forbidden since it was read, or has
+   * no confirmation in sight. A visit reads it again, or gives the error.
    */
   void unstageIfWithdrawn(Call call) {
     if (reader == null) {
@@ -239,7 +238,10 @@ final class FetchCursor {
     } else if (!isConfirmed()) {
       confirmedFor = UNCONFIRMED;
       endOffset = -1;
-      unstageBatches();
+      poll.revisit(this);
+      if (isRoundOverdue()) {
+        unstageBatches();
+      }
     } else if (hasStaged()
         && (reader.startOffset() > Math.max(stagedOffset, startWhenStaged) || !mayRead(call))) {
       unstage();
@@ -249,6 +251,30 @@ final class FetchCursor {
   /** Whether the client can be moved on, if only by an empty batch. */
   boolean hasStaged() {
     return nextOffset > stagedOffset;
+  }
+
+  /** Whether it has staged batches that may go in the answer to the fetch in progress. */
+  boolean hasReady() {
+    return hasStaged() && isConfirmed();
+  }
+
+  /** The size of the staged batches that await a confirmation. */
+  int heldBytes() {
+    return isConfirmed() ? 0 : stagedBytes;
+  }
+
+  /** Whether a visit could at most read ahead, since the reader's round has yet to end. */
+  boolean awaitsRound() {
+    return !isConfirmed() && reader != null && roundDueNanos != NO_ROUND && !reader.isOver();
+  }
+
+  /** Whether its reads take time, and so should be made before the round that lets them go. */
+  boolean mayReadAhead() {
+    return (cold || reader instanceof ForwardedReader) && startOffset >= 0 && !isRoundOverdue();
+  }
+
+  private boolean isRoundOverdue() {
+    return roundDueNanos <= context.loop().nanos() - MAX_ROUND_NANOS;
   }
 
   /** The size of the staged batches that have records. */
@@ -335,6 +361,9 @@ final class FetchCursor {
       poll.revisit(this);
     }
     if (!isConfirmed()) {
+      if (mayReadAhead() && poll.hasRoomToHold()) {
+        readAhead(serving, roomBytes);
+      }
       return;
     }
     long readable = serving.endOffset(poll.isolation());
@@ -355,15 +384,13 @@ final class FetchCursor {
     if (nextOffset >= endOffset && nextOffset <= serving.endOffset()) {
       unservedSinceNanos = SERVED;
       cold = false;
-      if (serving instanceof ForwardedReader forwarded && !forwarded.isAwaitingMore()) {
-        awaitMore(forwarded);
-      }
+      awaitMore(serving);
     } else if (mustRebuildTable(call)) {
       fail(Errors.OFFSET_OUT_OF_RANGE);
     } else if (hasStagedEnough()) {
       poll.revisit(this);
     } else {
-      int bytes = Math.clamp(maxBytes - (long) stagedBytes, 1, roomBytes);
+      int bytes = bytesToRead(roomBytes);
       long from = nextOffset;
       if (!borrow(serving, bytes)) {
         read(serving, bytes);
@@ -374,30 +401,50 @@ final class FetchCursor {
     }
   }
 
+  private int bytesToRead(int roomBytes) {
+    return Math.clamp(maxBytes - (long) stagedBytes, 1, roomBytes);
+  }
+
+  /** An offset that may be out of range is left for a visit that is confirmed. */
+  private void readAhead(PartitionReader serving, int roomBytes) {
+    if (nextOffset < serving.startOffset() || nextOffset > serving.endOffset()) {
+      return;
+    } else if (nextOffset >= serving.endOffset(poll.isolation())) {
+      awaitMore(serving);
+    } else if (!hasStagedEnough()) {
+      read(serving, bytesToRead(roomBytes));
+    }
+  }
+
+  /** A forwarded reader runs no watcher. With no room for a long poll, each fetch asks again. */
+  private void awaitMore(PartitionReader serving) {
+    if (serving instanceof ForwardedReader forwarded
+        && !poll.forwarded()
+            .await(this, forwarded, nextOffset, Math.min(maxBytes, AWAITED_BYTES), poll.isolation())) {
+      poll.revisit(this);
+    }
+  }
+
   /** What the long poll brings is staged if there is room. Otherwise a visit reads it again. */
-  private void awaitMore(ForwardedReader forwarded) {
-    long offset = nextOffset;
-    context.heap().charge(LONG_POLL_HEAP_BYTES);
-    forwarded.awaitMore(
-        offset,
-        Math.min(maxBytes, AWAITED_BYTES),
-        poll.isolation(),
-        result -> {
-          context.heap().charge(-LONG_POLL_HEAP_BYTES);
-          if (!forwarded.equals(reader)) {
-            return;
-          }
-          if (result instanceof ReadResult.Batches read
-              && !read.batches().isEmpty()
-              && sizeOf(read.batches()) <= LongPoll.ANSWER_BYTES
-              && !reading
-              && !hasStagedEnough()
-              && !context.responseBudget().isWanted()) {
-            accept(offset, read);
-          }
-          poll.revisit(this);
-          poll.onReadEnded();
-        });
+  void onMore(ForwardedReader polled, long offset, ReadResult result) {
+    if (closed) {
+      return;
+    }
+    boolean isWanted =
+        switch (result) {
+          case ReadResult.Batches read ->
+              !read.batches().isEmpty()
+                  && sizeOf(read.batches()) <= LongPoll.ANSWER_BYTES
+                  && !hasStagedEnough()
+                  && !context.responseBudget().isWanted();
+          case ReadResult.OutOfRange _ -> true;
+          case ReadResult.Unavailable _ -> false;
+        };
+    if (isWanted && !reading && polled.equals(reader)) {
+      accept(offset, result);
+    }
+    poll.revisit(this);
+    poll.onReadEnded();
   }
 
   /**
@@ -415,7 +462,7 @@ final class FetchCursor {
    */
   private boolean hasStagedEnough() {
     long leftBytes = maxBytes - (long) stagedBytes;
-    if (cold && poll.fillsAnswer()) {
+    if (cold && (poll.fillsAnswer() || !isConfirmed())) {
       return stagedBytes > 0 && leftBytes <= maxBytes / 8;
     } else if (cold && stagedBytes >= LongPoll.MAX_MIN_BYTES) {
       return leftBytes < LongPoll.ANSWER_BYTES;
@@ -782,6 +829,8 @@ final class FetchCursor {
       }
       case ReadResult.OutOfRange _ -> fail(Errors.OFFSET_OUT_OF_RANGE);
       case ReadResult.Unavailable _ when readsAtFollower -> leaveFollower();
+      // The leader is busy, or has changed. An error would only make the client's group rebalance.
+      case ReadResult.Unavailable _ when reader instanceof ForwardedReader -> poll.revisit(this);
       case ReadResult.Unavailable _ -> holdOrFail(Errors.NOT_LEADER_OR_FOLLOWER);
     }
   }

@@ -39,6 +39,9 @@ final class FetchRounds {
   private long firstConfirmedNanos = NEVER;
   private long waitsForSlowAfterNanos;
 
+  /** Only such a fetch puts the next one off, or quicker rounds could do so for ever. */
+  private boolean waitsForSlow;
+
   FetchRounds(Loop loop) {
     this.loop = loop;
   }
@@ -50,6 +53,7 @@ final class FetchRounds {
     waitedNanos = 0;
     isWaiting = false;
     firstConfirmedNanos = NEVER;
+    waitsForSlow = loop.nanos() >= waitsForSlowAfterNanos;
   }
 
   long ticket() {
@@ -63,7 +67,7 @@ final class FetchRounds {
   /** Whether the fetch will wait for a round that is expected to end then. */
   boolean await(long roundDueNanos) {
     boolean isSlow = roundDueNanos - loop.nanos() > QUICK_NANOS;
-    boolean isPutOff = isWaiting || (isSlow && loop.nanos() < waitsForSlowAfterNanos);
+    boolean isPutOff = isWaiting || (isSlow && !waitsForSlow);
     if ((mayOmit && isPutOff) || roundDueNanos + slackNanos() <= loop.nanos()) {
       return false;
     }
@@ -106,7 +110,8 @@ final class FetchRounds {
   void endWait() {
     waitedNanos += isWaiting ? loop.nanos() - waitingSinceNanos : 0;
     long lostNanos = loop.nanos() - Math.max(waitingSinceNanos, firstConfirmedNanos);
-    if (isWaiting && lostNanos > QUICK_NANOS) {
+    if (waitsForSlow && isWaiting && lostNanos > QUICK_NANOS) {
+      waitsForSlow = false;
       waitsForSlowAfterNanos = loop.nanos() + FREE_TIME_PER_TIME_LOST * lostNanos;
     }
     isWaiting = false;

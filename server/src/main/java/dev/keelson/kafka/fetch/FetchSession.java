@@ -16,9 +16,12 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions that one connection consumes, which each fetch replaces or amends (KIP-227). */
-final class FetchSession {
+final class FetchSession implements ForwardedPolls.Room {
   /** The heap that a cursor takes, with a topic's name of up to {@link #NAME_CHARS_PER_CURSOR}. */
   private static final int CURSOR_BYTES = 250;
+
+  /** The heap that a long poll at another node takes, in cursors. It may keep a closed one. */
+  private static final int POLL_WEIGHT = 3;
 
   private static final int NAME_CHARS_PER_CURSOR = 64;
   private static final int MOST_CURSORS = 250_000;
@@ -57,7 +60,7 @@ final class FetchSession {
       FetchContext context, String user, @Nullable Map<String, Long> weightsByUser) {
     this.weightsByUser = weightsByUser;
     this.context = context;
-    this.poll = new LongPoll(context, user);
+    this.poll = new LongPoll(context, user, new ForwardedPolls(this));
     this.cursors = new CursorTable(context.loop().random().nextLong());
   }
 
@@ -182,11 +185,34 @@ final class FetchSession {
     cursors.add(cursor);
     weight += weightOf(key);
     charge(Math.max(0, weight - chargedWeight));
+    chargedWeight = Math.max(chargedWeight, weight);
     return cursor;
   }
 
+  /** A consumer can do without its polls, so they leave two fifths of the room to cursors. */
+  @Override
+  public boolean tryChargePoll() {
+    boolean fits = freeWeight() > 2 * mostWeight() / 5;
+    if (fits) {
+      charge(POLL_WEIGHT);
+    }
+    return fits;
+  }
+
+  @Override
+  public void releasePoll() {
+    charge(-POLL_WEIGHT);
+  }
+
+  private long mostWeight() {
+    return Math.min(MOST_CURSORS, context.heap().limitBytes() / CURSOR_BYTES);
+  }
+
+  private long freeWeight() {
+    return mostWeight() - context.heap().usedBytes() / CURSOR_BYTES;
+  }
+
   private void charge(int moreWeight) {
-    chargedWeight += moreWeight;
     context.heap().charge((long) CURSOR_BYTES * moreWeight);
     if (weightsByUser != null) {
       weightsByUser.compute(
@@ -208,14 +234,12 @@ final class FetchSession {
 
   private boolean hasRoomFor(Call call, FetchCursor.Key key) {
     int wanted = weight + weightOf(key);
-    long held = context.heap().usedBytes() / CURSOR_BYTES;
-    long most = Math.min(MOST_CURSORS, context.heap().limitBytes() / CURSOR_BYTES);
-    long free = most - held;
+    long free = freeWeight();
     if (wanted <= Math.max(chargedWeight, TINY_SESSION_CURSORS)) {
       return true;
     } else if (weightsByUser == null) {
       // The last fifth is kept for small sessions.
-      return free > most / 5 || (free > 0 && wanted <= SMALL_SESSION_CURSORS);
+      return free > mostWeight() / 5 || (free > 0 && wanted <= SMALL_SESSION_CURSORS);
     }
     // A user's share shrinks with what is free, so some is always left for the next user.
     long own = weightsByUser.getOrDefault(poll.user(), 0L);
@@ -240,6 +264,7 @@ final class FetchSession {
     poll.close();
     cursors.toList().forEach(this::forget);
     charge(-chargedWeight);
+    chargedWeight = 0;
     poll.dropClosedCursors();
   }
 }

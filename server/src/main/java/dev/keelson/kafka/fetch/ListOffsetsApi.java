@@ -1,5 +1,7 @@
 package dev.keelson.kafka.fetch;
 
+import dev.keelson.kafka.routing.ForwardedReader;
+import dev.keelson.loop.Nanos;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
@@ -42,6 +44,11 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
 
   /** A search by time holds a whole batch in memory, and may have to read the disk for it. */
   private static final int MAX_SEARCHES = 2;
+
+  /** For how long, and how often, a forwarded search is tried again. */
+  private static final long PATIENCE_NANOS = Nanos.seconds(10);
+
+  private static final long BEFORE_RETRY_NANOS = Nanos.millis(50);
 
   /** The answer to these is that there is no such offset. */
   private static final Set<Long> ABOUT_TIERED_STORAGE =
@@ -102,6 +109,7 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
     private final ListOffsetsResponseData response = new ListOffsetsResponseData();
     private final Countdown confirmations = new Countdown(this::proceed);
     private final Deque<Search> searches = new ArrayDeque<>();
+    private final long patientUntilNanos = loop.nanos() + PATIENCE_NANOS;
 
     Listing(Call call, boolean readsCommitted) {
       this.readsCommitted = readsCommitted;
@@ -228,7 +236,16 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
     }
 
     private void examine(Search search, ReadResult result) {
-      if (!(result instanceof ReadResult.Batches read)) {
+      if (result instanceof ReadResult.Unavailable
+          && search.reader() instanceof ForwardedReader
+          && loop.nanos() < patientUntilNanos) {
+        // The leader may only be busy. The turn goes to others meanwhile.
+        searches.addFirst(search);
+        searching--;
+        loop.schedule(BEFORE_RETRY_NANOS, this::proceed);
+        loop.atCycleEnd(ListOffsetsApi.this::startSearches);
+        return;
+      } else if (!(result instanceof ReadResult.Batches read)) {
         search.answer().setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
       } else if (!read.batches().isEmpty() && mayShow(search, read.batches().getFirst())) {
         findRecord(search, RecordBatches.copy(read.batches().getFirst()), read.startOffset());

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.fetch;
 
+import java.util.Deque;
 import static dev.keelson.kafka.fetch.DiskWait.UNCLAIMED_NANOS;
 
 import dev.keelson.kafka.budget.Alarm;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Serves a session's fetches, one after another. A fetch visits only the cursors to which something
  * has happened, in turn, so that none is starved. A read that must wait for the disk holds up the
  * rest only as {@link DiskWait} allows, and otherwise its batches go in a later answer. A consumer
- * that replays has its next batches read while it works on the last.
+ * that replays has its next batches read while it works on the last. Batches whose partition is
+ * not confirmed for this fetch are held for a later one, and take no room from the rest.
  *
  * <p>It belongs to its connection's loop. Only {@link #onChanged} is called from elsewhere.
  */
@@ -40,6 +42,9 @@ final class LongPoll {
 
   /** A replay starts no further read while it has this many answers' worth staged. */
   private static final int READ_AHEAD_ANSWERS = 4;
+
+  /** No read is begun for an unconfirmed partition while this much is held. */
+  private static final int MAX_HELD_BYTES = REPLAY_ANSWER_BYTES;
 
   /** No fetch waits for more than this. */
   static final int MAX_MIN_BYTES = ANSWER_BYTES / 4;
@@ -71,7 +76,12 @@ final class LongPoll {
   private final FetchContext context;
   private final String user;
   private final Loop loop;
-  private final Queue<FetchCursor> toVisit = new ArrayDeque<>();
+  private final Deque<FetchCursor> toVisit = new ArrayDeque<>();
+
+  /** During a pass, the cursors that could not use their turn, and so keep their place in line. */
+  private final Deque<FetchCursor> passedOver = new ArrayDeque<>(0);
+
+  private final ForwardedPolls forwarded;
   private final Alarm deadline;
   private final Alarm pace;
   private final Runnable serve = this::serve;
@@ -97,6 +107,9 @@ final class LongPoll {
   private long notBeforeNanos;
   private int stagedBytes;
 
+  /** The part of that which awaits a confirmation. Each pass counts it afresh. */
+  private int heldBytes;
+
   private final WaitingReads diskReads = new WaitingReads();
   private final FetchRounds rounds;
   private final DiskWait diskWait;
@@ -111,7 +124,8 @@ final class LongPoll {
 
   private boolean awaitsMetadata;
 
-  LongPoll(FetchContext context, String user) {
+  LongPoll(FetchContext context, String user, ForwardedPolls forwarded) {
+    this.forwarded = forwarded;
     this.user = user;
     this.context = context;
     this.loop = context.loop();
@@ -244,16 +258,16 @@ final class LongPoll {
 
   private void answerOrWait(Fetch current) {
     long dueNanos =
-        !diskReads.isEmpty() && stagedBytes == 0
+        !diskReads.isEmpty() && readyBytes() == 0
             ? Math.max(deadlineNanos, current.startNanos() + DiskWait.USUAL_LIMIT_NANOS)
             : deadlineNanos;
     // When memory is wanted, no fetch may sit on what it has read while it waits for more.
     boolean enough =
-        stagedBytes
+        readyBytes()
                 >= Math.min(
                     current.minBytes(), context.responseBudget().isWanted() ? 1 : roomBytes())
-            && (stagedBytes > 0 || diskReads.isEmpty());
-    if (awaitsRounds() || (readsOn && stagedBytes == 0)) {
+            && (readyBytes() > 0 || diskReads.isEmpty());
+    if (awaitsRounds() || (readsOn && readyBytes() == 0)) {
       return;
     } else if (!urgent && diskWait.waits()) {
       deadline.ringBy(diskWait.untilNanos());
@@ -261,8 +275,23 @@ final class LongPoll {
       answer();
     } else {
       deadline.ringBy(
-          stagedBytes == 0 ? dueNanos : Math.min(dueNanos, loop.nanos() + UNCLAIMED_NANOS));
+          readyBytes() == 0 ? dueNanos : Math.min(dueNanos, loop.nanos() + UNCLAIMED_NANOS));
     }
+  }
+
+  private int readyBytes() {
+    return stagedBytes - heldBytes;
+  }
+
+  private void countHeld() {
+    heldBytes = 0;
+    for (int i = 0; i < toReport.size(); i++) {
+      heldBytes += toReport.get(i).heldBytes();
+    }
+  }
+
+  boolean hasRoomToHold() {
+    return heldBytes < MAX_HELD_BYTES && context.responseBudget().hasRoomToSpare();
   }
 
   private void confirmListed(Fetch current) {
@@ -294,24 +323,36 @@ final class LongPoll {
     if (diskWait.hasRead() && diskWait.fillsAnswer()) {
       mostBytes = Math.max(mostBytes, Math.min(current.maxBytes(), REPLAY_ANSWER_BYTES));
     }
-    int roomBytes = Math.min(stagedBytes + passBytes, mostBytes);
+    countHeld();
+    int roomBytes = Math.min(readyBytes() + passBytes, mostBytes);
     int largeReads = ahead ? LARGE_READS_AHEAD : LARGE_DISK_READS;
-    for (int left = toVisit.size(); left > 0 && stagedBytes < roomBytes; left--) {
+    for (int left = toVisit.size(); left > 0 && readyBytes() < roomBytes; left--) {
       if (context.responseBudget().isFull()) {
         awaitMetadata();
-        return;
+        break;
       }
       FetchCursor cursor = toVisit.remove();
-      cursor.unmarkForVisit();
       int reads = diskReads.isEmpty() ? 0 : diskReads.countAt(cursor.readingNode());
-      if (reads < largeReads && diskReads.hasRoomForLarge()) {
-        cursor.visit(call, roomBytes - stagedBytes);
+      if (cursor.awaitsRound() && !(cursor.mayReadAhead() && hasRoomToHold())) {
+        passedOver.push(cursor);
+      } else if (reads < largeReads && diskReads.hasRoomForLarge()) {
+        visit(cursor, call, roomBytes - readyBytes());
       } else if (reads < MAX_DISK_READS && !cursor.isCold()) {
-        cursor.visit(call, Math.min(roomBytes - stagedBytes, SMALL_ANSWER_BYTES));
+        visit(cursor, call, Math.min(roomBytes - readyBytes(), SMALL_ANSWER_BYTES));
       } else {
-        revisit(cursor);
+        passedOver.push(cursor);
       }
     }
+    while (!passedOver.isEmpty()) {
+      toVisit.addFirst(passedOver.pop());
+    }
+  }
+
+  private void visit(FetchCursor cursor, Call call, int roomBytes) {
+    cursor.unmarkForVisit();
+    heldBytes -= cursor.heldBytes();
+    cursor.visit(call, roomBytes);
+    heldBytes += cursor.heldBytes();
   }
 
   private void answer() {
@@ -326,9 +367,9 @@ final class LongPoll {
     if (near.isHere() && current.listed() != null && context.partitions().isCutOff()) {
       listed.forEach(FetchCursor::sendToLeader); // This node is about to hang up.
     }
-    keepForReport(FetchCursor::hasAnswer);
-    if (current.mayOmit() && current.listed() != null) {
-      listed.removeIf(cursor -> !cursor.hasAnswer());
+    keepForReport(cursor -> cursor.hasAnswer() || cursor.hasStaged());
+    if (current.mayOmit() && !listed.stream().allMatch(FetchCursor::hasAnswer)) {
+      listed = listed.stream().filter(FetchCursor::hasAnswer).toList();
     }
     boolean replays =
         chooseBatches(
@@ -362,7 +403,7 @@ final class LongPoll {
     boolean replays = false;
     for (FetchCursor cursor : toReport) {
       // The first batches go whatever their size, or a consumer could be stuck behind a large one.
-      if (cursor.hasStaged() && (bytes == 0 || bytes + cursor.stagedBytes() <= maxBytes)) {
+      if (cursor.hasReady() && (bytes == 0 || bytes + cursor.stagedBytes() <= maxBytes)) {
         bytes += cursor.stagedBytes();
         replays |= cursor.isCold();
         cursor.send(form);
@@ -501,6 +542,10 @@ final class LongPoll {
 
   FetchRounds rounds() {
     return rounds;
+  }
+
+  ForwardedPolls forwarded() {
+    return forwarded;
   }
 
   NearReplicas near() {

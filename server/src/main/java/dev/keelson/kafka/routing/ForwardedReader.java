@@ -30,7 +30,6 @@ public final class ForwardedReader implements PartitionReader {
   private long stableOffset;
   private long endOffset;
   private long confirmedTicket = -1;
-  private boolean isAwaitingMore;
   private boolean isStableOffsetKnown;
   private boolean isOver;
 
@@ -82,22 +81,9 @@ public final class ForwardedReader implements PartitionReader {
     readOrWait(offset, maxBytes, 0, isolation, done);
   }
 
-  public boolean isAwaitingMore() {
-    return isAwaitingMore;
-  }
-
-  /** Reads once there is something at {@code offset}. Only one such call may be under way. */
+  /** Reads once there is something at {@code offset}. */
   public void awaitMore(long offset, int maxBytes, Isolation isolation, Consumer<ReadResult> done) {
-    isAwaitingMore = true;
-    readOrWait(
-        offset,
-        maxBytes,
-        LONG_POLL_NANOS,
-        isolation,
-        result -> {
-          isAwaitingMore = false;
-          done.accept(result);
-        });
+    readOrWait(offset, maxBytes, LONG_POLL_NANOS, isolation, done);
   }
 
   /** A failure is answered after a pause, since the caller will try again. */
