@@ -182,6 +182,15 @@ public final class ServerCommand implements Callable<Integer> {
           "The size of such a topic, and of one that a Kafka client creates without giving a size (default: ${DEFAULT-VALUE}).")
   int defaultPartitions = BrokerSettings.DEFAULT.defaultPartitions();
 
+  // This saves each commit of Java and kafka-python one retry.backoff.ms. It is off since a program
+  // that does not flush could then lose messages. See
+  // journal/bugs/j1-java-commits-ahead-of-its-messages.md.
+  @Option(
+      names = "--producers-flush-before-commit",
+      description =
+          "Promise that every Java and kafka-python producer calls flush() right before it commits a transaction. Their commits are then not made to repeat, which saves retry.backoff.ms. A producer that breaks the promise can lose its last messages.")
+  boolean producersFlush;
+
   @Option(
       names = "--consumer-session-timeout",
       paramLabel = "SECONDS",
@@ -315,7 +324,7 @@ public final class ServerCommand implements Callable<Integer> {
             /* growsController= */ true,
             /* makesSpares= */ true,
             Release.ofThisBuild(Version.current()).limitedTo(maxFeatureLevel)),
-        new BrokerSettings(autoCreateTopics, defaultPartitions),
+        new BrokerSettings(autoCreateTopics, defaultPartitions, !producersFlush),
         new MqttSettings(topicMap(), autoCreateTopics ? defaultPartitions : 0),
         memory(),
         restartWaitSeconds == null ? RestartWait.NO_LIMIT : Nanos.seconds(restartWaitSeconds),

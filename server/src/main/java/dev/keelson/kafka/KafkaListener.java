@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.kafka.produce.SplitSends;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.group.Groups;
@@ -73,6 +74,7 @@ public final class KafkaListener implements ApiRegistry {
 
   private final Partitions partitions;
   private final Cluster cluster;
+  private final BrokerSettings settings;
   private final MetadataWaiters metadataWaiters;
   private final Routing routing;
 
@@ -115,6 +117,7 @@ public final class KafkaListener implements ApiRegistry {
     }
     this.partitions = partitions;
     this.cluster = cluster;
+    this.settings = settings;
 
     this.metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     this.routing = new Routing(loop, partitions, cluster, metadataWaiters);
@@ -183,6 +186,7 @@ public final class KafkaListener implements ApiRegistry {
         cluster,
         metadataWaiters,
         producerIds,
+        settings.repeatsCommits(),
         matcher);
   }
 
@@ -229,6 +233,11 @@ public final class KafkaListener implements ApiRegistry {
   /** For a node that is about to stop: sends producers to their leaders, instead of forwarding. */
   public void redirectProducers() {
     produce.redirect();
+  }
+
+  /** For a node that began to stop then: whether a client could lose a part of a send if it went. */
+  public boolean awaitsPartOfSend(long stopNanos) {
+    return connections.anyClient(client -> SplitSends.mayBeComing(client, stopNanos));
   }
 
   /**

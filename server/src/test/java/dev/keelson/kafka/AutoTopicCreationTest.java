@@ -16,7 +16,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class AutoTopicCreationTest {
-  private TestKafkaListener node = new TestKafkaListener(48 << 20, new BrokerSettings(true, 6));
+  private TestKafkaListener node = new TestKafkaListener(48 << 20, new BrokerSettings(true, 6, true));
 
   private Errors askFor(String name, boolean allowCreation) {
     TestKafkaListener.Wire client = node.connect();
@@ -80,7 +80,7 @@ class AutoTopicCreationTest {
 
   @Test
   void nothingIsCreatedWhenItIsTurnedOff() {
-    node = new TestKafkaListener(48 << 20, new BrokerSettings(false, 1));
+    node = new TestKafkaListener(48 << 20, new BrokerSettings(false, 1, true));
 
     assertThat(askFor("typo", true)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
     assertThat(node.cluster.commands).isEmpty();

@@ -1,5 +1,11 @@
 package dev.keelson.kafka;
 
+import static java.util.Objects.requireNonNull;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.keelson.kafka.routing.Routing;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.ApiKeys;
+import dev.keelson.kafka.configs.BrokerSettings;
 import static dev.keelson.kafka.KafkaRequests.values;
 import java.util.Arrays;
 import static dev.keelson.kafka.KafkaRequests.fetch;
@@ -259,7 +265,7 @@ class GatewayTest {
   @Test
   void consumerThatPausesAndResumesShutsNoOtherOut() {
     cluster.withTopics(List.of(new NewTopic("wide", 300, 3, TopicSettings.DEFAULT, List.of())));
-    listeners.put(cluster.node(4), SimKafka.listenerOn(cluster.node(4), 1 << 20));
+    listeners.put(cluster.node(4), SimKafka.listenerOn(cluster.node(4), 1 << 20, BrokerSettings.DEFAULT));
     var pausing = new Client(4);
 
     for (int i = 0; i < 20; i++) {
@@ -274,7 +280,7 @@ class GatewayTest {
   @Test
   void consumersThatComeAndGoShutNoOtherOut() {
     cluster.withTopics(List.of(new NewTopic("wide", 300, 3, TopicSettings.DEFAULT, List.of())));
-    listeners.put(cluster.node(4), SimKafka.listenerOn(cluster.node(4), 1 << 20));
+    listeners.put(cluster.node(4), SimKafka.listenerOn(cluster.node(4), 1 << 20, BrokerSettings.DEFAULT));
 
     for (int i = 0; i < 20; i++) {
       var brief = new Client(4);
@@ -360,6 +366,52 @@ class GatewayTest {
     assertThat(kafkajs.fetchOnce(500))
         .extracting(PartitionData::errorCode)
         .contains(Errors.OFFSET_OUT_OF_RANGE.code());
+  }
+
+  /** The client learns its gateway on one connection, and may send any version on another. */
+  @ParameterizedTest
+  @CsvSource({"PRODUCE, 3, 13", "FETCH, 4, 18", "LIST_OFFSETS, 1, 11", "DELETE_RECORDS, 0, 2"})
+  void gatewayServesEveryVersionForEveryPartition(ApiKeys api, int oldest, int newest) {
+    int gateway = kafkajs.leaders().getFirst();
+    var offered = kafkajs.ask(2, new ApiVersionsRequestData(), new ApiVersionsResponseData());
+    assertThat(offered.apiKeys().find(api.id).maxVersion()).isEqualTo((short) newest);
+    IntStream.range(0, PARTITIONS).forEach(partition -> publish(partition, "a"));
+    SimNode node = cluster.node(gateway);
+
+    for (int version = oldest; version <= newest; version++) {
+      for (int partition = 0; partition < PARTITIONS; partition++) {
+        var connection = new Client(gateway).channel;
+        var answer = SimKafka.ask(node, connection, (short) version, about(api, partition));
+
+        assertThat(answer.errorCounts().keySet())
+            .as("version %d, partition %d", version, partition)
+            .containsOnly(Errors.NONE);
+        if (answer.data() instanceof FetchResponseData fetched) {
+          assertThat(values(fetched.responses().getFirst().partitions().getFirst().records()))
+              .containsExactly("a");
+        }
+      }
+    }
+  }
+
+  private ApiMessage about(ApiKeys api, int partition) {
+    Uuid id = Routing.idOf(requireNonNull(cluster.metadata().topic("scans")));
+    if (api == ApiKeys.PRODUCE) {
+      var request = KafkaRequests.produce("scans", KafkaRequests.batch("b"));
+      request.topicData().iterator().next().setTopicId(id).partitionData().getFirst().setIndex(partition);
+      return request;
+    } else if (api == ApiKeys.FETCH) {
+      var request = fetch("scans", 0);
+      request.topics().getFirst().setTopicId(id).partitions().getFirst().setPartition(partition);
+      return request;
+    } else if (api == ApiKeys.LIST_OFFSETS) {
+      var request = listOffsets("scans", 1_000);
+      request.topics().getFirst().partitions().getFirst().setPartitionIndex(partition);
+      return request;
+    }
+    var asked = new DeleteRecordsPartition().setPartitionIndex(partition).setOffset(1);
+    return new DeleteRecordsRequestData()
+        .setTopics(List.of(new DeleteRecordsTopic().setName("scans").setPartitions(List.of(asked))));
   }
 
   private long offsetAt(long time) {

@@ -78,14 +78,55 @@ class MovingProducersTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void sickOrStoppingNodeSendsIdempotentProducersOn(boolean isSick) {
+    Wire kafkajs = settledKafkajs();
+    becomeUnfit(isSick);
+
+    assertThat(publish(kafkajs, 7)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
+    assertThat(publish(node.connect(), 8)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
+    assertThat(publish(connect("librdkafka"), 7)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
+  }
+
+  /** The rest of such a send may have gone to the next gateway, which a retry would then skip. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void kafkajsIsNotSentAwayWhileItsSendMayBeSplitBetweenGateways(boolean isSick) {
+    Wire kafkajs = node.connect();
+    becomeUnfit(isSick);
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(publish(kafkajs, 7)).as("soon after it connected, or was sent away").isEqualTo(NONE);
+      node.runMillis(10_000);
+      assertThat(publish(kafkajs, 7)).isEqualTo(NONE);
+      node.runMillis(1_000);
+      assertThat(publish(kafkajs, 7)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
+    }
+  }
+
+  @Test
+  void stoppingNodeAwaitsOnlyAKafkajsThatWasConnectingAsItBegan() {
+    settledKafkajs();
+    long stopNanos = node.loop.nanos();
+    connect(JAVA);
+    assertThat(node.listener.awaitsPartOfSend(stopNanos)).isFalse();
+
+    Wire kafkajs = node.connect();
+    assertThat(node.listener.awaitsPartOfSend(stopNanos)).isTrue();
+
+    kafkajs.hangUp();
+    assertThat(node.listener.awaitsPartOfSend(stopNanos)).isFalse();
+  }
+
+  private Wire settledKafkajs() {
+    Wire kafkajs = node.connect();
+    node.runMillis(11_000);
+    return kafkajs;
+  }
+
+  private void becomeUnfit(boolean isSick) {
     node.memoryPartitions.sick = isSick;
     if (!isSick) {
       node.listener.redirectProducers();
     }
-
-    assertThat(publish(node.connect(), 7)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
-    assertThat(publish(node.connect(), 8)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
-    assertThat(publish(connect("librdkafka"), 7)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
   }
 
   /** Its retry would drop this node's share if another node had answered a share of the send. */
@@ -106,13 +147,14 @@ class MovingProducersTest {
   @CsvSource({"here, scans, 2", "scans, here, 0"})
   void stoppingNodeTakesAllOfARequestOfKafkajsOrNone(String first, String second, int taken) {
     node.lead("here");
+    Wire kafkajs = settledKafkajs();
     node.listener.redirectProducers();
     ProduceRequestData request = produce(first, idempotent());
     request
         .topicData()
         .add(produce(second, idempotent()).topicData().iterator().next().duplicate());
 
-    node.connect().send(7, request);
+    kafkajs.send(7, request);
 
     assertThat(node.memoryPartitions.publishes).hasSize(taken);
   }

@@ -105,10 +105,12 @@ class ProduceTest {
         new Change.Placed(before.movedTo(List.of(2, 1, 3), 9).withOrigin(before.replicas())));
     node.connect().send(9, produce("scans", idempotent));
     node.connect().send(12, produce("scans", batch("no producer id")));
-    var answer =
-        only(node.connect().ask(12, produce("scans", idempotent), ProduceResponseData.class));
+    node.connect().send(12, produce("scans", idempotent)); // It may have been told of a gateway.
+    var named = node.connect();
+    named.ask(3, new ApiVersionsRequestData().setClientSoftwareName("librdkafka"), ApiVersionsResponseData.class);
+    var answer = only(named.ask(12, produce("scans", idempotent), ProduceResponseData.class));
 
-    assertThat(node.memoryPartitions.publishes).hasSize(3);
+    assertThat(node.memoryPartitions.publishes).hasSize(4);
     assertThat(answer.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     assertThat(answer.currentLeader().leaderId()).isEqualTo(2);
   }

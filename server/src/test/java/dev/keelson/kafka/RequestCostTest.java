@@ -163,7 +163,7 @@ class RequestCostTest {
               core.partitions(),
               core.cluster(),
               new FrontDoor(loop, core.partitions(), core.cluster(), loop, loop),
-              new BrokerSettings(false, 1),
+              new BrokerSettings(false, 1, true),
               new DataFolder(
                   "/data",
                   0,

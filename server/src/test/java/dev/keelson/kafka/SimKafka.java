@@ -34,10 +34,10 @@ public final class SimKafka {
   private SimKafka() {}
 
   public static KafkaListener listenerOn(SimNode node) {
-    return listenerOn(node, 48 << 20);
+    return listenerOn(node, 48 << 20, BrokerSettings.DEFAULT);
   }
 
-  static KafkaListener listenerOn(SimNode node, long limitBytes) {
+  static KafkaListener listenerOn(SimNode node, long limitBytes, BrokerSettings settings) {
     return new KafkaListener(
         node.loop(),
         node.core().partitions(),
@@ -48,7 +48,7 @@ public final class SimKafka {
             node.core().cluster(),
             Runnable::run,
             Runnable::run),
-        BrokerSettings.DEFAULT,
+        settings,
         new DataFolder("/data", 0, () -> 0, done -> done.accept(List.of())),
         limitBytes,
         MemoryAccount.unlimited(),

@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static dev.keelson.loop.Nanos.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +31,7 @@ final class SimKafkaConsumer {
   record Delivery(String value, int node, long atNanos) {}
 
   private static final short VERSION = 12;
+  private static final int HANDSHAKE_ID = 0;
 
   final List<Delivery> deliveries = new ArrayList<>();
   int moves;
@@ -75,6 +77,8 @@ final class SimKafkaConsumer {
   private EmbeddedChannel open(KafkaListener listener) {
     var opened = new EmbeddedChannel(new Ear());
     node.loop().execute(() -> listener.serve(opened));
+    // With no handshake it could be kafkajs, which is served by any node and is sent nowhere.
+    deliver(opened, TestKafkaListener.frame(new ApiVersionsRequestData(), 0, HANDSHAKE_ID));
     return opened;
   }
 
@@ -83,15 +87,18 @@ final class SimKafkaConsumer {
     byte[] frame =
         TestKafkaListener.frame(
             request.setSessionId(sessionId).setSessionEpoch(sessionEpoch++), VERSION, 1);
-    EmbeddedChannel to = channel;
     endAtFetch = cluster.history.of(cluster.partitionOf(stream)).answers.endOffset();
+    deliver(channel, frame);
+    awaitsAnswer = true;
+  }
+
+  private void deliver(EmbeddedChannel to, byte[] frame) {
     node.loop()
         .execute(
             () ->
                 to.pipeline()
                     .fireChannelRead(Unpooled.wrappedBuffer(frame))
                     .fireChannelReadComplete());
-    awaitsAnswer = true;
   }
 
   /** The consumer takes no time of its own, which would count as the node's. */
@@ -114,6 +121,10 @@ final class SimKafkaConsumer {
       return;
     }
     ByteBuf frame = channel.readOutbound();
+    if (frame != null && frame.getInt(Integer.BYTES) == HANDSHAKE_ID) {
+      frame.release();
+      frame = channel.readOutbound();
+    }
     awaitsAnswer = frame == null && channel.isOpen();
     if (frame != null) {
       var in = new ByteBufferAccessor(ByteBuffer.wrap(ByteBufUtil.getBytes(frame.skipBytes(4))));

@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.kafka.configs.BrokerSettings;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.record.CraftedBatches.resealed;
@@ -79,6 +80,9 @@ class TransactionApisTest {
   private int sequence;
   private boolean hasRuleByKey;
 
+  /** Most of these tests are of what becomes of a commit once its client has repeated it. */
+  private BrokerSettings settings = new BrokerSettings(true, 1, false);
+
   TransactionApisTest() {
     use(Simulation.setup(3).racks(3).start());
   }
@@ -111,6 +115,69 @@ class TransactionApisTest {
         .doesNotContain("aborted", "open");
     assertThat(List.of(all, committed))
         .allMatch(each -> each.highWatermark() == 5 && each.lastStableOffset() == 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "apache-kafka-java, 3, 5, true",
+    "apache-kafka-java, 3, 3, true",
+    "kafka-python, 3, 3, true",
+    "'', -1, 2, true", // kafka-python, on a connection after its first.
+    "'', 2, 1, true", // Java 2.0 to 2.3.
+    "'', 1, 0, true", // Java 0.11 to 1.1.
+    "librdkafka, 3, 1, false",
+    "sarama, 3, 2, false",
+    "'', -1, 1, false" // kafkajs.
+  })
+  void aClientWhoseCommitCanOvertakeItsMessagesMustRepeatEach(
+      String software, int handshake, int version, boolean repeats) {
+    connectAs(software, handshake);
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(addPartition(1)).containsExactly(Errors.NONE);
+      produce(9, "first");
+      if (repeats) {
+        assertThat(client.errorsOf(version, ending(true))).containsExactly(Errors.CONCURRENT_TRANSACTIONS);
+      }
+      produce(9, "last");
+      end(version, true);
+    }
+
+    assertThat(KafkaRequests.values(client.fetch(IsolationLevel.READ_COMMITTED).records()))
+        .filteredOn("last"::equals)
+        .hasSize(3);
+  }
+
+  @Test
+  void kafkajsNeedNotRepeatACommitOnTheConnectionOfItsHandshake() {
+    connectAs("", 2);
+    addPartition(1);
+    produce(7, "one");
+
+    assertThat(client.findCoordinator()).isEqualTo(client.node.id());
+    assertThat(client.errorsOf(1, ending(true))).containsExactly(Errors.NONE);
+  }
+
+  @Test
+  void aRefusalInOneTransactionDoesNotExcuseTheNextOnesCommit() {
+    connectAs("apache-kafka-java", 3);
+    addPartition(1);
+    assertThat(client.errorsOf(3, ending(true))).containsExactly(Errors.CONCURRENT_TRANSACTIONS);
+    var other = new Client(client.node);
+    other.introduce("librdkafka", "2.0.2");
+    assertThat(other.errorsOf(3, ending(true))).containsExactly(Errors.NONE);
+
+    addPartition(1);
+
+    assertThat(client.errorsOf(3, ending(true))).containsExactly(Errors.CONCURRENT_TRANSACTIONS);
+  }
+
+  private void connectAs(String software, int handshake) {
+    settings = BrokerSettings.DEFAULT;
+    client = new Client(client.node);
+    if (handshake >= 0) {
+      client.ask(handshake, new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion(software.isEmpty() ? "" : "1.0"));
+    }
   }
 
   @Test
@@ -1396,7 +1463,7 @@ class TransactionApisTest {
 
     Client(SimNode node) {
       this.node = node;
-      listener = SimKafka.listenerOn(node);
+      listener = SimKafka.listenerOn(node, 48 << 20, settings);
       Groups groups = nodes.groupsOn(node);
       GroupApis.register(
           listener,

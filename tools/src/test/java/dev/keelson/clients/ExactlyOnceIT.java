@@ -3,7 +3,6 @@ package dev.keelson.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.KnownBug;
 import dev.keelson.local.LocalCluster;
 import java.lang.reflect.Field;
 import java.net.URI;
@@ -150,7 +149,6 @@ class ExactlyOnceIT {
   }
 
   @Test
-  @KnownBug(id = "J1", failsWith = "what was sent before the commit")
   void javasCommitHasAMessageThatWasSentJustBeforeIt() throws Exception {
     commitWhileTheSenderIsHeld("unflushed", KafkaProducer::commitTransaction);
   }

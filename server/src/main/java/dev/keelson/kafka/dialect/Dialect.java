@@ -1,5 +1,7 @@
 package dev.keelson.kafka.dialect;
 
+import static dev.keelson.kafka.dialect.Quirk.COMMITS_AHEAD;
+import static dev.keelson.kafka.dialect.Quirk.MAY_HAVE_GATEWAY;
 import static dev.keelson.kafka.dialect.Quirk.ASKS_UNTIL_LEADER_ANSWERS;
 import static dev.keelson.kafka.dialect.Quirk.CHANGES_METADATA_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.CLOSES_AT_TIMEOUT;
@@ -33,8 +35,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
  * The one table of clients' brands. All other code asks for a {@link Quirk}, and not for a brand.
  */
 public final class Dialect {
-  /** Nothing is assumed of a client that gives no name. */
-  public static final Dialect UNNAMED = new Dialect("");
+  /** A connection that has given no name, and could be kafkajs's. */
+  public static final Dialect UNNAMED = new Dialect("", MAY_HAVE_GATEWAY);
 
   /** A client that gives no name, and whose handshake shows that it is not kafkajs. */
   private static final Dialect OTHER_UNNAMED = new Dialect("");
@@ -47,11 +49,8 @@ public final class Dialect {
           Quirk.SENDS_NOTHING_BY_MISTAKE,
           TAKES_PARTIAL_FETCH);
 
-  /** A client of Kafka 2.0 asks for metadata as kafkajs does, and so must be served as it is. */
-  private static final Dialect OF_KAFKA_2_0 = new Dialect("", Quirk.NEEDS_ONE_LEADER);
-
   /** kafka-python names itself only on its first connection. */
-  private static final Dialect OF_KAFKA_PYTHON = new Dialect("", CLOSES_AT_TIMEOUT);
+  private static final Dialect OF_KAFKA_PYTHON = new Dialect("", CLOSES_AT_TIMEOUT, COMMITS_AHEAD);
 
   private static final int HANDSHAKE_OF_KAFKAJS = 2;
 
@@ -71,6 +70,7 @@ public final class Dialect {
       List.of(
           new Dialect(
               JAVA,
+              COMMITS_AHEAD,
               CLOSES_AT_TIMEOUT,
               KNOWS_UNKNOWN_OFFSET,
               FOLLOWS_HINT_AT_ONCE,
@@ -96,6 +96,7 @@ public final class Dialect {
               FETCHES_OFFSETS_ONCE),
           new Dialect(
               "kafka-python.*",
+              COMMITS_AHEAD,
               CLOSES_AT_TIMEOUT,
               SKIPS_HANDSHAKE,
               Quirk.REPEATS_FIRST_REQUEST,
@@ -146,22 +147,27 @@ public final class Dialect {
   public Dialect shownBy(ApiKeys api, int version) {
     if (!equals(UNNAMED)) {
       return this;
-    } else if (api == ApiKeys.FETCH && version == 8) {
-      return OF_KAFKA_2_0;
-    } else if (api == ApiKeys.PRODUCE && version == 8) {
+    } else if ((api == ApiKeys.PRODUCE && version == 8)
+        || (api == ApiKeys.END_TXN && version == 2)) {
       return OF_KAFKA_PYTHON;
     }
     int versionOfKafkajs =
         switch (api) {
           case PRODUCE -> 7;
           case FETCH -> 11;
-          case LIST_OFFSETS -> 3;
           case METADATA -> 6;
-          case DELETE_RECORDS -> 1;
           case FIND_COORDINATOR -> 2;
           default -> -1;
         };
     return version == versionOfKafkajs ? KAFKAJS : this;
+  }
+
+  /**
+   * Whether these versions of a nameless ApiVersions and of EndTxn are those of Java before 2.4.
+   * kafkajs has the same as Java 2.0.
+   */
+  public static boolean fitsOldJava(int handshakeVersion, int endTxnVersion) {
+    return handshakeVersion <= HANDSHAKE_OF_KAFKAJS && endTxnVersion == handshakeVersion - 1;
   }
 
   private static Dialect named(String softwareName) {

@@ -10,6 +10,18 @@ public enum Quirk {
    */
   NEEDS_ONE_LEADER,
 
+  /**
+   * It may have been told of a gateway, on this connection or another. So it is served for any
+   * leader, whatever the version of its request. This is asked of the connection.
+   */
+  MAY_HAVE_GATEWAY,
+
+  /**
+   * Its commit can overtake its last messages, unless the program flushes first. It looks for them
+   * again before it repeats the commit.
+   */
+  COMMITS_AHEAD,
+
   /** It gives a failed request's sequence numbers to its next send. */
   REUSES_NUMBERS,
 

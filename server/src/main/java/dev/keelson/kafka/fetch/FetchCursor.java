@@ -3,7 +3,6 @@ package dev.keelson.kafka.fetch;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.ReservationPool.Reservation;
-import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.ForwardedReader;
 import dev.keelson.kafka.routing.Routing;
@@ -563,8 +562,7 @@ final class FetchCursor {
     if (partitionId >= 0) {
       confirmation = null;
       boolean forwards =
-          clientEpoch < 0
-              && call.shows(Quirk.NEEDS_ONE_LEADER)
+          Routing.mayHaveGateway(call, clientEpoch)
               && !context.routing().isUnfitAsGateway();
       route(partitionId, forwards);
     } else {

@@ -93,7 +93,7 @@ final class FetchSession implements ForwardedPolls.Room {
     if (request.isolation() != poll.isolation()) {
       cursors.toList().forEach(FetchCursor::unwatch);
     }
-    if (call.shows(Quirk.NEEDS_ONE_LEADER) && context.routing().isUnfitAsGateway()) {
+    if (call.client().has(Quirk.MAY_HAVE_GATEWAY) && context.routing().isUnfitAsGateway()) {
       cursors.toList().forEach(FetchCursor::stopForwarding);
     }
     poll.begin(call, request, id, full ? listed : null);

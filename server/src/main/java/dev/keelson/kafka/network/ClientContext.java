@@ -31,6 +31,8 @@ public final class ClientContext {
   private volatile String user = ANONYMOUS;
   private volatile Dialect dialect = Dialect.UNNAMED;
   private volatile long handshakeNanos = Long.MIN_VALUE;
+  private volatile int namelessHandshakeVersion = -1;
+  private volatile long connectedNanos;
   private volatile Use use = Use.UNKNOWN;
   private @Nullable Runnable onClose;
 
@@ -73,6 +75,20 @@ public final class ClientContext {
 
   public void signIn(String user) {
     this.user = user;
+  }
+
+  /** When the client was last let in: it connected, or signed in. */
+  public long connectedNanos() {
+    return connectedNanos;
+  }
+
+  public void noteConnected(long nowNanos) {
+    connectedNanos = nowNanos;
+  }
+
+  /** The version of its ApiVersions, or -1 if it has sent none, or has given a name. */
+  public int namelessHandshakeVersion() {
+    return namelessHandshakeVersion;
   }
 
   /** The client's IP address. No name is looked up. */
@@ -220,6 +236,7 @@ public final class ClientContext {
   /** A client awaits the answer to its first ApiVersions before it sends anything else. */
   void introduce(int version, String softwareName, String softwareVersion, long nowNanos) {
     handshakeNanos = hasAskedForVersions() ? handshakeNanos : nowNanos;
+    namelessHandshakeVersion = softwareName.isEmpty() ? version : -1;
     dialect = Dialect.of(version, softwareName, softwareVersion);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.network;
 
+import java.util.function.Predicate;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.kafka.budget.ReadSizes;
 import dev.keelson.kafka.budget.RequestBudget;
@@ -139,6 +140,10 @@ public final class Connections {
     heap.resumeThoseThatFit();
     heap.evictHeaviest(open);
     responseBudget.evict();
+  }
+
+  public boolean anyClient(Predicate<ClientContext> test) {
+    return open.stream().map(KafkaConnection::client).anyMatch(test);
   }
 
   public int count() {

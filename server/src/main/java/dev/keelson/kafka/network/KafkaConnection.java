@@ -122,6 +122,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     allocator = channel.alloc();
     isEncrypted = channel.pipeline().get(SslHandler.class) != null;
     client = new ClientContext(channel);
+    client.noteConnected(shared.control.nanos());
     probe = new ClientProbe(channel);
     session = shared.door.connect(true);
 

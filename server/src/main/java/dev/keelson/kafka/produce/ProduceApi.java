@@ -506,9 +506,14 @@ public final class ProduceApi implements Api<ProduceRequest> {
         if (stray != null) {
           return stray;
         }
-        // kafkajs retries its whole request, so a part that was stored would be stored again.
-        if (goesElsewhere == null || !call.shows(Quirk.NEEDS_ONE_LEADER)) {
+        if (!call.shows(Quirk.NEEDS_ONE_LEADER)) {
           goesElsewhere = refusing || shouldGoElsewhere(header());
+        } else if (goesElsewhere == null) {
+          // kafkajs retries its whole request, so a part that was stored would be stored again.
+          goesElsewhere =
+              refusing
+                  || (shouldGoElsewhere(header())
+                      && SplitSends.tryToSendAway(call.client(), loop.nanos()));
         }
         return goesElsewhere ? Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER) : null;
       }
@@ -527,6 +532,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
             && (redirecting
                 || partitions.isSick()
                 || (call.version() >= FIRST_VERSION_WITH_HINTS
+                    && !call.client().has(Quirk.MAY_HAVE_GATEWAY)
                     && (routing.hasMovedForTraffic(partitionId()) || mover.tryMove(call.client()))
                     && !routing.standsInForLeader(partitionId())));
       }

@@ -174,6 +174,11 @@ public final class Routing {
     return gateways.choose(call.client().host() + " " + call.clientId(), liveNodes());
   }
 
+  /** A client that knows a leader epoch has been told of the true leaders. */
+  public static boolean mayHaveGateway(Call call, int clientEpoch) {
+    return clientEpoch < 0 && call.client().has(Quirk.MAY_HAVE_GATEWAY);
+  }
+
   /** Whether the clients whose gateway this is should be sent to look for another. */
   public boolean isUnfitAsGateway() {
     return partitions.isSick() || cluster.fitnessOf(cluster.self()) == Fitness.LEAVING;
@@ -273,10 +278,10 @@ public final class Routing {
         refuse);
   }
 
-  /** As {@link #confirmLeader}. But a client that needs one leader is answered for any leader. */
+  /** As {@link #confirmLeader}. But a client with a gateway is answered for any leader. */
   public void confirmReader(
       Call call, Question question, Consumer<PartitionReader> answer, Consumer<Errors> refuse) {
-    if (call.shows(Quirk.NEEDS_ONE_LEADER)) {
+    if (mayHaveGateway(call, question.clientEpoch())) {
       confirm(call, question, this::confirmAnywhere, answer, refuse);
     } else {
       confirmLeader(call, question, leadership -> answer.accept(leadership.reader()), refuse);

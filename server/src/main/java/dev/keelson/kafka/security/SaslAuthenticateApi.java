@@ -43,6 +43,7 @@ record SaslAuthenticateApi(Accounts accounts) implements Api<SaslAuthenticateReq
       case null -> call.reply(response);
       case SignIn.Admitted(Identity identity) -> {
         if (SaslSession.of(call.client()).signIn(call.client(), identity)) {
+          call.client().noteConnected(call.loop().nanos());
           call.reply(response.setSessionLifetimeMs(sessionMillisOf(identity)));
         } else {
           refuse(call, "A connection cannot change its user.");

@@ -17,8 +17,10 @@ import org.apache.kafka.common.requests.EndTxnRequest;
 /**
  * Commits or aborts a transaction. An abort is answered once it is saved, and a commit once its
  * markers are too, or have been awaited for long.
+ *
+ * @param repeatsCommits see {@link CommitRepeats}
  */
-record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
+record EndTxnApi(TransactionRelay relay, boolean repeatsCommits) implements Api<EndTxnRequestData> {
   @Override
   public Signature<EndTxnRequestData> signature() {
     return new Signature<>(ApiKeys.END_TXN, 0, 5, EndTxnRequestData::new);
@@ -26,12 +28,22 @@ record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
 
   @Override
   public void handle(Call call, EndTxnRequestData request) {
-    ask(call, request, TransactionRelay.originOf(call));
+    if (repeatsCommits
+        && request.committed()
+        && TransactionRelay.refusalOf(call, request.transactionalId()) == Errors.NONE
+        && CommitRepeats.of(call).wantsRepeat(call, holderOf(request))) {
+      answer(call, TransactionReply.of(Errors.CONCURRENT_TRANSACTIONS));
+    } else {
+      ask(call, request, TransactionRelay.originOf(call));
+    }
+  }
+
+  private static Holder holderOf(EndTxnRequestData request) {
+    return new Holder(request.transactionalId(), request.producerId(), request.producerEpoch());
   }
 
   private void ask(Call call, EndTxnRequestData request, Origin origin) {
-    var holder =
-        new Holder(request.transactionalId(), request.producerId(), request.producerEpoch());
+    Holder holder = holderOf(request);
     boolean raisesEpoch = call.version() > EndTxnRequest.LAST_STABLE_VERSION_BEFORE_TRANSACTION_V2;
     relay.send(
         call,

@@ -19,12 +19,13 @@ public final class TransactionApis {
       Cluster cluster,
       MetadataWaiters waiters,
       InitProducerIdApi plain,
+      boolean repeatsCommits,
       Executor matcher) {
     plain.passTransactionalTo(new InitTransactionsApi(relay)::handle);
     registry.register(new AddPartitionsToTxnApi(relay, cluster, waiters));
     registry.register(new AddOffsetsToTxnApi(relay));
     registry.register(new TxnOffsetCommitApi(relay, groups, cluster, waiters));
-    registry.register(new EndTxnApi(relay));
+    registry.register(new EndTxnApi(relay, repeatsCommits));
     registry.register(new DescribeTransactionsApi(relay, cluster));
     registry.register(new ListTransactionsApi(relay, matcher));
     registry.register(new WriteTxnMarkersApi(relay));

@@ -40,6 +40,7 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
       TransactionRequest.Describe question,
       Consumer<TransactionReply> done) {
     call.holdLaterRequests();
+    CommitRepeats.of(call).onLookUp();
     transactions.ask(
         question,
         reply ->
@@ -81,6 +82,7 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
   /** Unless there is a {@code refusal}. A connection has one such request under way at a time. */
   void send(
       Call call, Errors refusal, TransactionRequest request, Consumer<TransactionReply> done) {
+    CommitRepeats.of(call).onOtherRequest();
     if (refusal != Errors.NONE) {
       done.accept(TransactionReply.of(refusal));
     } else {
