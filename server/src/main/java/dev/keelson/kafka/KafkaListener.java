@@ -1,6 +1,5 @@
 package dev.keelson.kafka;
 
-import dev.keelson.kafka.produce.SplitSends;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.group.Groups;
@@ -32,6 +31,7 @@ import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.kafka.produce.InitProducerIdApi;
 import dev.keelson.kafka.produce.ProduceApi;
+import dev.keelson.kafka.produce.SplitSends;
 import dev.keelson.kafka.replicas.AlterReassignmentsApi;
 import dev.keelson.kafka.replicas.AlterReplicaLogDirsApi;
 import dev.keelson.kafka.replicas.DataFolder;
@@ -235,7 +235,9 @@ public final class KafkaListener implements ApiRegistry {
     produce.redirect();
   }
 
-  /** For a node that began to stop then: whether a client could lose a part of a send if it went. */
+  /**
+   * For a node that began to stop then: whether a client could lose a part of a send if it went.
+   */
   public boolean awaitsPartOfSend(long stopNanos) {
     return connections.anyClient(client -> SplitSends.mayBeComing(client, stopNanos));
   }

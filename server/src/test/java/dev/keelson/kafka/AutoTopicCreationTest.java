@@ -16,7 +16,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class AutoTopicCreationTest {
-  private TestKafkaListener node = new TestKafkaListener(48 << 20, new BrokerSettings(true, 6, true));
+  private TestKafkaListener node =
+      new TestKafkaListener(48 << 20, new BrokerSettings(true, 6, true));
 
   private Errors askFor(String name, boolean allowCreation) {
     TestKafkaListener.Wire client = node.connect();

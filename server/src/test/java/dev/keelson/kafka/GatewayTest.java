@@ -1,21 +1,17 @@
 package dev.keelson.kafka;
 
-import static java.util.Objects.requireNonNull;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.keelson.kafka.routing.Routing;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.protocol.ApiKeys;
-import dev.keelson.kafka.configs.BrokerSettings;
-import static dev.keelson.kafka.KafkaRequests.values;
-import java.util.Arrays;
 import static dev.keelson.kafka.KafkaRequests.fetch;
 import static dev.keelson.kafka.KafkaRequests.listOffsets;
+import static dev.keelson.kafka.KafkaRequests.values;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.kafka.configs.BrokerSettings;
+import dev.keelson.kafka.routing.Routing;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.buffer.ByteBuf;
@@ -24,11 +20,13 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -43,11 +41,13 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** kafkajs is told that one node leads every partition. Node 4 holds none of them. */
@@ -265,7 +265,8 @@ class GatewayTest {
   @Test
   void consumerThatPausesAndResumesShutsNoOtherOut() {
     cluster.withTopics(List.of(new NewTopic("wide", 300, 3, TopicSettings.DEFAULT, List.of())));
-    listeners.put(cluster.node(4), SimKafka.listenerOn(cluster.node(4), 1 << 20, BrokerSettings.DEFAULT));
+    listeners.put(
+        cluster.node(4), SimKafka.listenerOn(cluster.node(4), 1 << 20, BrokerSettings.DEFAULT));
     var pausing = new Client(4);
 
     for (int i = 0; i < 20; i++) {
@@ -280,7 +281,8 @@ class GatewayTest {
   @Test
   void consumersThatComeAndGoShutNoOtherOut() {
     cluster.withTopics(List.of(new NewTopic("wide", 300, 3, TopicSettings.DEFAULT, List.of())));
-    listeners.put(cluster.node(4), SimKafka.listenerOn(cluster.node(4), 1 << 20, BrokerSettings.DEFAULT));
+    listeners.put(
+        cluster.node(4), SimKafka.listenerOn(cluster.node(4), 1 << 20, BrokerSettings.DEFAULT));
 
     for (int i = 0; i < 20; i++) {
       var brief = new Client(4);
@@ -398,7 +400,14 @@ class GatewayTest {
     Uuid id = Routing.idOf(requireNonNull(cluster.metadata().topic("scans")));
     if (api == ApiKeys.PRODUCE) {
       var request = KafkaRequests.produce("scans", KafkaRequests.batch("b"));
-      request.topicData().iterator().next().setTopicId(id).partitionData().getFirst().setIndex(partition);
+      request
+          .topicData()
+          .iterator()
+          .next()
+          .setTopicId(id)
+          .partitionData()
+          .getFirst()
+          .setIndex(partition);
       return request;
     } else if (api == ApiKeys.FETCH) {
       var request = fetch("scans", 0);
@@ -411,7 +420,8 @@ class GatewayTest {
     }
     var asked = new DeleteRecordsPartition().setPartitionIndex(partition).setOffset(1);
     return new DeleteRecordsRequestData()
-        .setTopics(List.of(new DeleteRecordsTopic().setName("scans").setPartitions(List.of(asked))));
+        .setTopics(
+            List.of(new DeleteRecordsTopic().setName("scans").setPartitions(List.of(asked))));
   }
 
   private long offsetAt(long time) {

@@ -94,7 +94,9 @@ class MovingProducersTest {
     becomeUnfit(isSick);
 
     for (int round = 0; round < 2; round++) {
-      assertThat(publish(kafkajs, 7)).as("soon after it connected, or was sent away").isEqualTo(NONE);
+      assertThat(publish(kafkajs, 7))
+          .as("soon after it connected, or was sent away")
+          .isEqualTo(NONE);
       node.runMillis(10_000);
       assertThat(publish(kafkajs, 7)).isEqualTo(NONE);
       node.runMillis(1_000);

@@ -107,7 +107,10 @@ class ProduceTest {
     node.connect().send(12, produce("scans", batch("no producer id")));
     node.connect().send(12, produce("scans", idempotent)); // It may have been told of a gateway.
     var named = node.connect();
-    named.ask(3, new ApiVersionsRequestData().setClientSoftwareName("librdkafka"), ApiVersionsResponseData.class);
+    named.ask(
+        3,
+        new ApiVersionsRequestData().setClientSoftwareName("librdkafka"),
+        ApiVersionsResponseData.class);
     var answer = only(named.ask(12, produce("scans", idempotent), ProduceResponseData.class));
 
     assertThat(node.memoryPartitions.publishes).hasSize(4);

@@ -1,6 +1,5 @@
 package dev.keelson.kafka;
 
-import dev.keelson.kafka.configs.BrokerSettings;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.record.CraftedBatches.resealed;
@@ -11,6 +10,7 @@ import dev.keelson.access.Rights;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.Groups;
+import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
@@ -137,7 +137,8 @@ class TransactionApisTest {
       assertThat(addPartition(1)).containsExactly(Errors.NONE);
       produce(9, "first");
       if (repeats) {
-        assertThat(client.errorsOf(version, ending(true))).containsExactly(Errors.CONCURRENT_TRANSACTIONS);
+        assertThat(client.errorsOf(version, ending(true)))
+            .containsExactly(Errors.CONCURRENT_TRANSACTIONS);
       }
       produce(9, "last");
       end(version, true);
@@ -176,7 +177,11 @@ class TransactionApisTest {
     settings = BrokerSettings.DEFAULT;
     client = new Client(client.node);
     if (handshake >= 0) {
-      client.ask(handshake, new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion(software.isEmpty() ? "" : "1.0"));
+      client.ask(
+          handshake,
+          new ApiVersionsRequestData()
+              .setClientSoftwareName(software)
+              .setClientSoftwareVersion(software.isEmpty() ? "" : "1.0"));
     }
   }
 

@@ -1,15 +1,15 @@
 package dev.keelson.kafka.dialect;
 
-import static dev.keelson.kafka.dialect.Quirk.COMMITS_AHEAD;
-import static dev.keelson.kafka.dialect.Quirk.MAY_HAVE_GATEWAY;
 import static dev.keelson.kafka.dialect.Quirk.ASKS_UNTIL_LEADER_ANSWERS;
 import static dev.keelson.kafka.dialect.Quirk.CHANGES_METADATA_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.CLOSES_AT_TIMEOUT;
+import static dev.keelson.kafka.dialect.Quirk.COMMITS_AHEAD;
 import static dev.keelson.kafka.dialect.Quirk.FETCHES_OFFSETS_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FOLLOWS_HINT_AT_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.INSISTS_ON_OLDEST_BATCH;
 import static dev.keelson.kafka.dialect.Quirk.KNOWS_UNKNOWN_OFFSET;
 import static dev.keelson.kafka.dialect.Quirk.LEAVES_BOOTSTRAP_CONNECTION;
+import static dev.keelson.kafka.dialect.Quirk.MAY_HAVE_GATEWAY;
 import static dev.keelson.kafka.dialect.Quirk.MERGES_GROUP_LISTS;
 import static dev.keelson.kafka.dialect.Quirk.MISREADS_EMPTY_BATCH;
 import static dev.keelson.kafka.dialect.Quirk.NAMES_MEMBER_WITHOUT_JOINING;

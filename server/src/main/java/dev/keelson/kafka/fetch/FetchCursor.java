@@ -27,9 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Consumers take the high watermark for the end of the partition. So a fetch is given one only
  * if a ReadIndex round that began after the fetch arrived has confirmed the leader. Kafka has no
- * way to say that it is not known, so until then the partition is left out, or gets an error.
- * Saved batches stay true, so what has been read is <i>held</i> for the next fetch that is
- * confirmed.
+ * way to say that it is not known, so until then the partition is left out, or gets an error. Saved
+ * batches stay true, so what has been read is <i>held</i> for the next fetch that is confirmed.
  *
  * <p>Batches with no records are passed over: see {@link EmptyRange}.
  */
@@ -419,7 +418,8 @@ final class FetchCursor {
   private void awaitMore(PartitionReader serving) {
     if (serving instanceof ForwardedReader forwarded
         && !poll.forwarded()
-            .await(this, forwarded, nextOffset, Math.min(maxBytes, AWAITED_BYTES), poll.isolation())) {
+            .await(
+                this, forwarded, nextOffset, Math.min(maxBytes, AWAITED_BYTES), poll.isolation())) {
       poll.revisit(this);
     }
   }
@@ -562,8 +562,7 @@ final class FetchCursor {
     if (partitionId >= 0) {
       confirmation = null;
       boolean forwards =
-          Routing.mayHaveGateway(call, clientEpoch)
-              && !context.routing().isUnfitAsGateway();
+          Routing.mayHaveGateway(call, clientEpoch) && !context.routing().isUnfitAsGateway();
       route(partitionId, forwards);
     } else {
       confirmation = confirmation == null ? context.routing().confirmMetadata() : confirmation;

@@ -1,6 +1,7 @@
 package dev.keelson.kafka.fetch;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.keelson.kafka.routing.ForwardedReader;
 import dev.keelson.partition.PartitionReader.Isolation;
 import java.util.HashMap;

@@ -1,13 +1,13 @@
 package dev.keelson.kafka.fetch;
 
-import dev.keelson.kafka.routing.ForwardedReader;
-import dev.keelson.loop.Nanos;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
+import dev.keelson.kafka.routing.ForwardedReader;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.BatchValidator;

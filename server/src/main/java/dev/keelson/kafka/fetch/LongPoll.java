@@ -1,6 +1,5 @@
 package dev.keelson.kafka.fetch;
 
-import java.util.Deque;
 import static dev.keelson.kafka.fetch.DiskWait.UNCLAIMED_NANOS;
 
 import dev.keelson.kafka.budget.Alarm;
@@ -13,6 +12,7 @@ import dev.keelson.partition.PartitionReader.Isolation;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Serves a session's fetches, one after another. A fetch visits only the cursors to which something
  * has happened, in turn, so that none is starved. A read that must wait for the disk holds up the
  * rest only as {@link DiskWait} allows, and otherwise its batches go in a later answer. A consumer
- * that replays has its next batches read while it works on the last. Batches whose partition is
- * not confirmed for this fetch are held for a later one, and take no room from the rest.
+ * that replays has its next batches read while it works on the last. Batches whose partition is not
+ * confirmed for this fetch are held for a later one, and take no room from the rest.
  *
  * <p>It belongs to its connection's loop. Only {@link #onChanged} is called from elsewhere.
  */

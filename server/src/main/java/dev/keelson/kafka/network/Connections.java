@@ -1,6 +1,5 @@
 package dev.keelson.kafka.network;
 
-import java.util.function.Predicate;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.kafka.budget.ReadSizes;
 import dev.keelson.kafka.budget.RequestBudget;
@@ -20,6 +19,7 @@ import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A listener's connections, and what they share. The set belongs to the control loop, and any loop
