@@ -30,6 +30,9 @@ record ControlledShutdown(
    */
   private static final long NOTICE_NANOS = Nanos.seconds(1);
 
+  /** The notice is this much longer while kafkajs may be about to send a part that it would drop. */
+  private static final long PART_OF_SEND_NANOS = Nanos.seconds(5);
+
   private static final long ANSWER_NANOS = Nanos.seconds(2);
   private static final long CHECKPOINT_NANOS = Nanos.seconds(3);
   private static final long POLL_NANOS = Nanos.millis(1);
@@ -37,6 +40,7 @@ record ControlledShutdown(
   static final long MAX_NANOS =
       ReplicaManager.LEAVE_WITHIN_NANOS
           + NOTICE_NANOS
+          + PART_OF_SEND_NANOS
           + ANSWER_NANOS
           + Links.STOP_WITHIN_NANOS
           + CHECKPOINT_NANOS;
@@ -45,19 +49,26 @@ record ControlledShutdown(
   void begin(Runnable exit) {
     LOG.info("Stopping: handing off partitions");
     listeners.redirectClients();
-    core.replicaManager().leave(() -> giveNotice(exit));
+    long stopNanos = loop.nanos();
+    core.replicaManager().leave(() -> giveNotice(stopNanos, exit));
   }
 
-  private void giveNotice(Runnable exit) {
+  private void giveNotice(long stopNanos, Runnable exit) {
     core.replicaManager().describeReplicas(ControlledShutdown::warnOfKept);
     ports.stopListening();
     listeners.stopKeepingAlive();
     loop.schedule(
         NOTICE_NANOS,
-        () -> {
-          listeners.refusePublishes();
-          awaitAnswers(loop.nanos() + ANSWER_NANOS, exit);
-        });
+        () -> endNotice(stopNanos, loop.nanos() + PART_OF_SEND_NANOS, exit));
+  }
+
+  private void endNotice(long stopNanos, long deadlineNanos, Runnable exit) {
+    if (loop.nanos() < deadlineNanos && listeners.awaitsPartOfSend(stopNanos)) {
+      loop.schedule(NOTICE_NANOS / 10, () -> endNotice(stopNanos, deadlineNanos, exit));
+    } else {
+      listeners.refusePublishes();
+      awaitAnswers(loop.nanos() + ANSWER_NANOS, exit);
+    }
   }
 
   private static void warnOfKept(ReplicaManager.Description description) {

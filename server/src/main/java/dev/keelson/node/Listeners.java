@@ -445,6 +445,10 @@ final class Listeners {
     kafka.redirectProducers();
   }
 
+  boolean awaitsPartOfSend(long stopNanos) {
+    return kafka.awaitsPartOfSend(stopNanos);
+  }
+
   void stopKeepingAlive() {
     http.stopKeepingAlive();
   }
