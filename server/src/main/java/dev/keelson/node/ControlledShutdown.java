@@ -30,7 +30,9 @@ record ControlledShutdown(
    */
   private static final long NOTICE_NANOS = Nanos.seconds(1);
 
-  /** The notice is this much longer while kafkajs may be about to send a part that it would drop. */
+  /**
+   * The notice is this much longer while kafkajs may be about to send a part that it would drop.
+   */
   private static final long PART_OF_SEND_NANOS = Nanos.seconds(5);
 
   private static final long ANSWER_NANOS = Nanos.seconds(2);
@@ -58,8 +60,7 @@ record ControlledShutdown(
     ports.stopListening();
     listeners.stopKeepingAlive();
     loop.schedule(
-        NOTICE_NANOS,
-        () -> endNotice(stopNanos, loop.nanos() + PART_OF_SEND_NANOS, exit));
+        NOTICE_NANOS, () -> endNotice(stopNanos, loop.nanos() + PART_OF_SEND_NANOS, exit));
   }
 
   private void endNotice(long stopNanos, long deadlineNanos, Runnable exit) {
