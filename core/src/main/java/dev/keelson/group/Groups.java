@@ -64,6 +64,9 @@ public final class Groups {
   /** Created on first use. It has the name that Kafka's tools know, but a format of its own. */
   public static final String TOPIC = Topic.GROUPS;
 
+  /** The state epoch of a queue's start that replaces the one which its coordinator has noted. */
+  public static final int MOVED_START = 1;
+
   private static final Caller NO_CALLER = new Caller("", "");
   private static final short RESET_VERSION = 8;
   private static final int SHORT_ANSWER_BYTES = 8 << 10;

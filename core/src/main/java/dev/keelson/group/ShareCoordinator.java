@@ -12,6 +12,7 @@ import dev.keelson.group.state.MergedOffsets;
 import dev.keelson.group.state.TopicIds;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +33,10 @@ import org.apache.kafka.common.message.DeleteShareGroupStateResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestTopic;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseGroup;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponsePartition;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseTopic;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.InitializeShareGroupStateRequestData;
@@ -161,7 +164,9 @@ final class ShareCoordinator {
       }
       case ShareGroupDescribeRequestData _ ->
           reply.answer(new ShareGroupDescribeResponseData().setGroups(List.of(group.describe())));
-      default -> reply.answer(listStreams(id));
+      case DescribeShareGroupOffsetsRequestData asked ->
+          reply.answer(listStreams(id, asked.groups().getFirst().topics()));
+      default -> reply.refuse(Errors.INVALID_REQUEST);
     }
   }
 
@@ -244,8 +249,9 @@ final class ShareCoordinator {
   }
 
   /**
-   * Notes one stream, and takes the given starts for those of its partitions that are undecided.
-   * The answer has each partition's start as its only text, which is negative if still undecided.
+   * Notes one stream, and takes the given starts for those of its partitions that are undecided or
+   * moved. The answer has each partition's start as its only text, which is negative if still
+   * undecided.
    */
   private void open(InitializeShareGroupStateRequestData open, GroupReply<ApiMessage> reply) {
     String id = open.groupId();
@@ -255,7 +261,8 @@ final class ShareCoordinator {
       return;
     }
     for (var given : open.topics().getFirst().partitions()) {
-      if (startIn(id, topic, given.partition()) == UNDECIDED) {
+      if (given.stateEpoch() == Groups.MOVED_START
+          || startIn(id, topic, given.partition()) == UNDECIDED) {
         putStart(id, topic, given.partition(), Math.max(0, given.startOffset()));
       }
     }
@@ -340,15 +347,27 @@ final class ShareCoordinator {
         .filter(Objects::nonNull);
   }
 
-  private DescribeShareGroupOffsetsResponseData listStreams(String id) {
-    var topics =
-        streamsOf(id)
-            .map(
-                topic ->
-                    new DescribeShareGroupOffsetsResponseTopic()
-                        .setTopicName(topic.name())
-                        .setTopicId(TopicIds.idOf(topic)))
-            .toList();
+  /** Those that are {@code named} come with their starts. */
+  private DescribeShareGroupOffsetsResponseData listStreams(
+      String id, @Nullable List<DescribeShareGroupOffsetsRequestTopic> named) {
+    List<DescribeShareGroupOffsetsResponseTopic> topics = new ArrayList<>();
+    for (Topic topic : streamsOf(id).toList()) {
+      var shown =
+          new DescribeShareGroupOffsetsResponseTopic()
+              .setTopicName(topic.name())
+              .setTopicId(TopicIds.idOf(topic));
+      if (named != null && named.stream().anyMatch(each -> each.topicName().equals(topic.name()))) {
+        for (int number = 0; number < topic.partitions(); number++) {
+          shown
+              .partitions()
+              .add(
+                  new DescribeShareGroupOffsetsResponsePartition()
+                      .setPartitionIndex(number)
+                      .setStartOffset(startIn(id, topic, number)));
+        }
+      }
+      topics.add(shown);
+    }
     return new DescribeShareGroupOffsetsResponseData()
         .setGroups(
             List.of(new DescribeShareGroupOffsetsResponseGroup().setGroupId(id).setTopics(topics)));

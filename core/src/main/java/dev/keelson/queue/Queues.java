@@ -56,7 +56,10 @@ public interface Queues {
    */
   void findStart(long partitionId, long fromMillis, Consumer<OptionalLong> done);
 
-  /** As {@link #moveStart}, but it does nothing if the group has a queue in the partition. */
+  /**
+   * Gives the group a queue, unless it has one. Jobs from {@code offset} on that have expired are
+   * counted.
+   */
   void open(String group, long partitionId, long offset, Consumer<QueueOutcome> done);
 
   /**

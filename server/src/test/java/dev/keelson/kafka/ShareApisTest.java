@@ -23,6 +23,7 @@ import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.MemoryAccount;
+import dev.keelson.queue.Queues;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
@@ -60,6 +61,7 @@ import org.junit.jupiter.api.Test;
 /** Share groups through Kafka's requests, on simulated nodes. */
 class ShareApisTest implements KafkaAuthorizer {
   private final Map<SimNode, KafkaListener> listeners = new HashMap<>();
+  private final Map<SimNode, Queues> hosts = new HashMap<>();
   private final Set<String> forbidden = new HashSet<>();
   private Simulation cluster = serve(Simulation.ofNodes(3).withStream("jobs"));
 
@@ -386,6 +388,22 @@ class ShareApisTest implements KafkaAuthorizer {
     assertThat(late.take()).containsExactly("1#1", "2#1");
   }
 
+  /**
+   * The queue is deleted behind its coordinator's back, as if a restore or a recovery had lacked
+   * it.
+   */
+  @Test
+  void aQueueThatIsLostAfterAResetOpensWhereTheResetSaid() {
+    publish(3);
+    SimNode leader = cluster.leaderOf("jobs");
+    assertThat(new Client(leader).errorOf(ShareRequests.reset("jobs", 1))).isEqualTo(Errors.NONE);
+    Queues queues = requireNonNull(hosts.get(leader));
+    leader.loop().execute(() -> queues.delete(GROUP, partitionId(0), _ -> {}));
+    cluster.runFor(seconds(1));
+
+    assertThat(new Client(leader).take()).containsExactly("1#1", "2#1");
+  }
+
   /** Like HTTP's workers, this one is no member, so the coordinator hears nothing of it. */
   @Test
   void aResetThatMayBeOlderThanAWorkersProgressIsRefusedUntilItIsRepeated() {
@@ -545,8 +563,10 @@ class ShareApisTest implements KafkaAuthorizer {
     nodes.onEachProcess(
         node -> {
           KafkaListener listener = SimKafka.listenerOn(node);
-          SimKafka.serveGroups(
-              listener, node, node.loop(), SimGroups.on(node, MemoryAccount.unlimited()));
+          hosts.put(
+              node,
+              SimKafka.serveGroups(
+                  listener, node, node.loop(), SimGroups.on(node, MemoryAccount.unlimited())));
           listener.authorizeWith(this);
           listeners.put(node, listener);
         });

@@ -58,7 +58,8 @@ public final class SimKafka {
   }
 
   /** Adds the calls for groups, queues and transactions to a listener that runs on {@code loop}. */
-  public static void serveGroups(KafkaListener listener, SimNode node, Loop loop, Groups groups) {
+  public static QueueHost serveGroups(
+      KafkaListener listener, SimNode node, Loop loop, Groups groups) {
     Core core = node.core();
     var transactions =
         new Transactions(loop, core::rpcOf, core.partitions(), core.cluster(), groups, 1 << 20);
@@ -76,6 +77,7 @@ public final class SimKafka {
             loop, core::rpcOf, core.partitions(), core.cluster(), 16 << 20, (_, _) -> true);
     var door = new FrontDoor(loop, core.partitions(), core.cluster(), Runnable::run, Runnable::run);
     listener.serveQueues(groups, new QueueDirectory(loop, core.cluster(), door, groups, host));
+    return host;
   }
 
   /** Sends one request about users or rules, as a client that may do anything. */

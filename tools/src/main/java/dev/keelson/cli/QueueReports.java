@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.keelson.cli.common.TextTable;
+import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.client.ApiException;
 import dev.keelson.http.queues.QueueView;
@@ -95,6 +96,10 @@ final class QueueReports {
     }
     var settings = new TextTable("SETTING", "VALUE");
     queue.settings().forEach((key, value) -> settings.add(key, value.isEmpty() ? "-" : value));
+    String start = QueueSetting.SHARE_AUTO_OFFSET_RESET.key();
+    if (!queue.settings().containsKey(start)) {
+      settings.add(start, "not set: earliest if the first worker uses HTTP, latest if Kafka");
+    }
     return summary + "\n\n" + (queue.partitions().isEmpty() ? "" : partitions + "\n\n") + settings;
   }
 

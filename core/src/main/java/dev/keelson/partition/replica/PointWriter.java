@@ -279,7 +279,10 @@ final class PointWriter implements CutMember {
 
   private boolean isCurrent(Extent now) {
     return written == null
-        ? now.endOffset == 0 && now.sealedAt == 0 && !archive.client().wasUsedByCopy()
+        ? now.endOffset == 0
+            && now.sealedAt == 0
+            && now.queueChanges == 0
+            && !archive.client().wasUsedByCopy()
         : now.equals(written.extent);
   }
 

@@ -1,5 +1,7 @@
 package dev.keelson.queue.directory;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.QueueSetting;
@@ -35,6 +37,7 @@ import org.apache.kafka.common.message.DeleteShareGroupStateRequestData;
 import org.apache.kafka.common.message.DeleteShareGroupStateRequestData.DeleteStateData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestTopic;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData;
 import org.apache.kafka.common.message.InitializeShareGroupStateRequestData;
 import org.apache.kafka.common.message.InitializeShareGroupStateRequestData.InitializeStateData;
@@ -97,6 +100,7 @@ public final class QueueDirectory {
           var ask = new Ask(group, caller, requester);
           streamsOf(ask, streams -> delete(ask, streams, done), done);
         });
+    new MissingQueues(loop, cluster, queues, this::openMissing).start();
   }
 
   /** Any loop may call. */
@@ -230,6 +234,72 @@ public final class QueueDirectory {
         done);
   }
 
+  /**
+   * Opens the queues that a group lacks in a stream, where its coordinator has their starts. It
+   * decides no start, and begins no group. A deletion forgets the starts before it deletes a queue,
+   * so they are asked for only after the queues have been looked for.
+   */
+  void openMissing(String group, Topic stream, Consumer<Boolean> isComplete) {
+    count(
+        group,
+        stream.partitionIds(),
+        found -> {
+          boolean areAllAnswered = found.stream().allMatch(Found::isAnswered);
+          List<Long> missing =
+              found.stream()
+                  .filter(each -> each.isAnswered && each.counts == null)
+                  .map(Found::partitionId)
+                  .toList();
+          if (missing.isEmpty()) {
+            isComplete.accept(areAllAnswered);
+            return;
+          }
+          Consumer<Errors> done =
+              error -> isComplete.accept(areAllAnswered && error == Errors.NONE);
+          startsOf(
+              new Ask(group, new Caller("", "", "")),
+              stream,
+              starts ->
+                  changeEach(
+                      missing.stream().filter(starts::containsKey).toList(),
+                      (id, opened) ->
+                          queues.open(group, id, Objects.requireNonNull(starts.get(id)), opened),
+                      done),
+              done);
+        });
+  }
+
+  /** The starts that are decided, by partition ID. */
+  private void startsOf(
+      Ask ask, Topic stream, Consumer<Map<Long, Long>> done, Consumer<Errors> refused) {
+    var asked =
+        new DescribeShareGroupOffsetsRequestGroup()
+            .setGroupId(ask.group)
+            .setTopics(
+                List.of(new DescribeShareGroupOffsetsRequestTopic().setTopicName(stream.name())));
+    Consumer<DescribeShareGroupOffsetsResponseData> listed =
+        response -> {
+          var starts =
+              response.groups().getFirst().topics().stream()
+                  .filter(each -> each.topicId().equals(TopicIds.idOf(stream)))
+                  .flatMap(each -> each.partitions().stream())
+                  .toList();
+          if (starts.size() != stream.partitions()) {
+            refused.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+          } else {
+            done.accept(
+                starts.stream()
+                    .filter(each -> each.startOffset() >= 0)
+                    .collect(
+                        toMap(
+                            each -> stream.partitionId(each.partitionIndex()),
+                            each -> each.startOffset())));
+          }
+        };
+    var request = new DescribeShareGroupOffsetsRequestData().setGroups(List.of(asked));
+    ifAnyGroup(() -> call(ask, request, 0, listed, refused), refused);
+  }
+
   /** See {@link Queues#findStart}. */
   private long startOf(Ask ask, long startIfUnset) {
     boolean isSet =
@@ -273,6 +343,15 @@ public final class QueueDirectory {
       var start = new InitializeShareGroupStateRequestData.PartitionData().setPartition(number);
       noting.partitions().add(start.setStartOffset(starts.get(number)));
     }
+    note(ask, stream, noting, done, refused);
+  }
+
+  private void note(
+      Ask ask,
+      Topic stream,
+      InitializeStateData noting,
+      Consumer<List<Long>> done,
+      Consumer<Errors> refused) {
     var request =
         new InitializeShareGroupStateRequestData().setGroupId(ask.group).setTopics(List.of(noting));
     Consumer<InitializeShareGroupStateResponseData> noted =
@@ -367,9 +446,48 @@ public final class QueueDirectory {
                 ids,
                 (id, moved) ->
                     queues.moveStart(ask.group, id, Objects.requireNonNull(offsets.get(id)), moved),
-                done);
+                error -> {
+                  if (error == Errors.NONE) {
+                    count(ask.group, ids, found -> noteMoved(ask, streams, found, done));
+                  } else {
+                    done.accept(error);
+                  }
+                });
     Runnable note = () -> call(ask, request, 0, _ -> ifIdle(ask, ids, move, done), done);
     ifOn(() -> groups.prepare(note), done);
+  }
+
+  /** A queue that a restore or a recovery loses is opened again where the coordinator says. */
+  private void noteMoved(Ask ask, List<Topic> streams, List<Found> moved, Consumer<Errors> done) {
+    Map<Long, Long> starts = new HashMap<>();
+    for (Found each : moved) {
+      if (each.counts == null) {
+        done.accept(Errors.REQUEST_TIMED_OUT);
+        return;
+      }
+      starts.put(each.partitionId, each.counts.startOffset());
+    }
+    Fanout.<Topic, Errors>each(
+        streams,
+        (stream, noted) -> {
+          var noting = new InitializeStateData().setTopicId(TopicIds.idOf(stream));
+          for (int number = 0; number < stream.partitions(); number++) {
+            Long offset = starts.get(stream.partitionId(number));
+            if (offset != null) {
+              var start =
+                  new InitializeShareGroupStateRequestData.PartitionData().setPartition(number);
+              noting
+                  .partitions()
+                  .add(start.setStartOffset(offset).setStateEpoch(Groups.MOVED_START));
+            }
+          }
+          note(ask, stream, noting, _ -> noted.accept(Errors.NONE), noted);
+        },
+        errors ->
+            done.accept(
+                errors.stream().allMatch(Errors.NONE::equals)
+                    ? Errors.NONE
+                    : Errors.REQUEST_TIMED_OUT));
   }
 
   /** Deletes the queues in these streams, of a group that has no workers. */

@@ -2,6 +2,7 @@ package dev.keelson.queue.host;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -269,13 +270,24 @@ final class LedQueue {
         if (window == null && (shared.room.isFull() || !shared.hasRoomForAnother.getAsBoolean())) {
           return Reason.NO_ROOM;
         } else if (window == null || replaces) {
-          long start = Math.clamp(offset, leadership.startOffset(), leadership.endOffset());
-          editor.edit(new WindowEdit.Start(start));
+          // An opening may come long after its start was decided. What has expired since is
+          // counted.
+          long lowest = replaces ? leadership.startOffset() : firstOffset();
+          editor.edit(new WindowEdit.Start(Math.clamp(offset, lowest, leadership.endOffset())));
+          rulesFor(Objects.requireNonNull(editor.window())).expire();
         }
       }
       case QueueRequest.Delete() -> editor.edit(new WindowEdit.Delete());
     }
     return null;
+  }
+
+  /** Lower offsets were those of earlier streams with this one's name. */
+  private long firstOffset() {
+    Placement placement = shared.cluster.metadata().placement(leadership.partitionId());
+    return placement == null
+        ? leadership.startOffset()
+        : Math.min(placement.recovery().firstOffset(), leadership.startOffset());
   }
 
   /** Without a wait, "none" is said only after a ReadIndex. */

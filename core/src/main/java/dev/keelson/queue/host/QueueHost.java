@@ -124,12 +124,7 @@ public final class QueueHost implements Queues {
 
   @Override
   public void findStart(long partitionId, long fromMillis, Consumer<OptionalLong> done) {
-    Consumer<OptionalLong> reply = loops.replyHere(done);
-    if (fromMillis == EARLIEST) {
-      reply.accept(OptionalLong.of(0));
-    } else {
-      findStart(partitionId, fromMillis, FIND_START_NANOS, reply);
-    }
+    findStart(partitionId, fromMillis, FIND_START_NANOS, loops.replyHere(done));
   }
 
   private void findStart(
@@ -146,7 +141,7 @@ public final class QueueHost implements Queues {
                 FIND_AGAIN_NANOS, () -> findStart(partitionId, fromMillis, stillLeftNanos, done));
           }
         };
-    if (fromMillis != LATEST) {
+    if (fromMillis >= 0) {
       partitions.findByTime(partitionId, fromMillis, orAgain);
       return;
     }
@@ -159,7 +154,8 @@ public final class QueueHost implements Queues {
         result ->
             orAgain.accept(
                 result instanceof ReadResult.OutOfRange range
-                    ? OptionalLong.of(range.endOffset())
+                    ? OptionalLong.of(
+                        fromMillis == LATEST ? range.endOffset() : range.startOffset())
                     : OptionalLong.empty()));
   }
 

@@ -176,6 +176,19 @@ class QueueCrossingsTest {
   }
 
   @Test
+  void aRestoreHasTheQueueOfAPartitionThatHasHadNoMessage() {
+    rig = with(Simulation.setup(3).archive(true).start());
+    rig.cluster.runFor(seconds(10));
+
+    Simulation next = Simulation.setup(3).startInPlaceOf(rig.cluster);
+    next.restore();
+    rig = new QueueRig(next.awaitReady());
+    rig.publish("a");
+
+    assertThat(texts(rig.take(5))).containsExactly("a");
+  }
+
+  @Test
   void afterARecoveryTheQueueIsAsItsSurvivorHadIt() {
     rig.publish("a", "b");
     rig.sayOfAll(ACCEPT, rig.take(1));

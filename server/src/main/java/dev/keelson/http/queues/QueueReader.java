@@ -80,7 +80,10 @@ record QueueReader(QueueDirectory directory, Exchange exchange) {
     Map<String, String> given = QueueSettings.givenFor(directory.cluster().metadata(), group);
     Map<String, String> all = new LinkedHashMap<>();
     for (QueueSetting setting : QueueSetting.values()) {
-      all.put(setting.key(), given.getOrDefault(setting.key(), setting.defaultText()));
+      // This one's default depends on the protocol of the group's first worker.
+      if (setting != QueueSetting.SHARE_AUTO_OFFSET_RESET || given.containsKey(setting.key())) {
+        all.put(setting.key(), given.getOrDefault(setting.key(), setting.defaultText()));
+      }
     }
     return all;
   }

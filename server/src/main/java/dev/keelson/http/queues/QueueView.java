@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param members the Kafka clients. HTTP's workers do not join.
  * @param jobs null if a leader did not answer
- * @param settings all of them, by Kafka's names
+ * @param settings all of them, by Kafka's names, but {@code share.auto.offset.reset} only if it is
+ *     set
  */
 public record QueueView(
     String name,

@@ -808,7 +808,7 @@ paths:
                   - *queue
                   - properties:
                       etag: {type: string}
-                      settings: {type: object, additionalProperties: {type: string}}
+                      settings: {type: object, additionalProperties: {type: string}, description: It has share.auto.offset.reset only if that is set.}
                       partitions:
                         type: array
                         items:

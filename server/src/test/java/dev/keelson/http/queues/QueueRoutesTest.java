@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
@@ -265,7 +264,6 @@ class QueueRoutesTest {
   }
 
   @Test
-  @KnownBug(id = "QU3", failsWith = "the jobs that wait")
   void anAddedPartitionsJobsAreCountedBeforeAWorkerTakes() {
     client.call(TAKE + "&wait=0", "");
     cluster.submit(
@@ -276,6 +274,29 @@ class QueueRoutesTest {
     cluster.runFor(seconds(5));
 
     assertThat(client.get(QUEUE).text("/jobs/waiting")).as("the jobs that wait").isEqualTo("1");
+  }
+
+  @Test
+  void jobsThatExpireBeforeTheirQueueOpensAreCountedButNotThoseFromBeforeTheGroup() {
+    publish("before", "the group");
+    cluster.trimBefore(cluster.partitionOf("jobs"), 2);
+    client.call(TAKE + "&wait=0", "");
+    cluster.submit(
+        new Command.AddPartitions(requireNonNull(cluster.metadata().topic("jobs")).id(), 2));
+    assertThat(client.call("POST /v1/streams/jobs/messages?partition=1", "a").status())
+        .isEqualTo(200);
+    cluster.trimBefore(requireNonNull(cluster.metadata().topic("jobs")).partitionId(1), 1);
+    cluster.runFor(seconds(5));
+
+    assertThat(client.get(QUEUE).text("/jobs/expired")).isEqualTo("1");
+  }
+
+  @Test
+  void aStartThatIsNotSetIsNotShownAsLatest() {
+    client.call(TAKE + "&wait=0", "");
+    assertThat(client.get(QUEUE).json().path("settings").has("share.auto.offset.reset")).isFalse();
+    set("share.auto.offset.reset", "latest");
+    assertThat(client.get(QUEUE).text("/settings/share.auto.offset.reset")).isEqualTo("latest");
   }
 
   @Test

@@ -65,6 +65,8 @@ export function queuesPage() {
   };
 }
 
+const UNSET = { 'share.auto.offset.reset': 'not set: earliest if the first worker uses HTTP, latest if Kafka' };
+
 export function queuePage(name) {
   const path = `/v1/queues/${encodeURIComponent(name)}`;
   const queue = new Resource();
@@ -83,7 +85,7 @@ export function queuePage(name) {
       value.partitions.length
         ? limit.view(value.partitions, rows => table('job-rows', PARTITION_COLUMNS, rows))
         : empty('No worker has asked for a job yet.')),
-    panel('queue-settings', heading('Settings'), table('queue-setting-rows', SETTING_COLUMNS, Object.entries(value.settings))),
+    panel('queue-settings', heading('Settings'), table('queue-setting-rows', SETTING_COLUMNS, Object.entries({ ...UNSET, ...value.settings }))),
   ];
 
   return {
