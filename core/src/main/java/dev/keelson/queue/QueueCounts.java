@@ -13,6 +13,7 @@ package dev.keelson.queue;
  * @param oldestMillis the timestamp of the oldest unfinished job's batch, or -1
  * @param idleNanos for how long, at least, no worker has got or acknowledged a job
  * @param obstacle why the dying jobs wait, in words for an operator, or empty
+ * @param progress a number that rises with each job that is finished, in whatever order
  */
 public record QueueCounts(
     String group,
@@ -26,7 +27,8 @@ public record QueueCounts(
     long expired,
     long oldestMillis,
     long idleNanos,
-    String obstacle) {
+    String obstacle,
+    long progress) {
   /** 0 if no job is unfinished. */
   public long oldestAgeMillis(long nowMillis) {
     return oldestMillis < 0 ? 0 : Math.max(0, nowMillis - oldestMillis);

@@ -83,4 +83,7 @@ public interface Queues {
 
   /** The share of this node's room for queues that is in use. From 1 on, new ones are refused. */
   double fullness();
+
+  /** How many dead letters this node has saved without the copies that they should have had. */
+  long lettersWithoutCopies();
 }

@@ -19,6 +19,10 @@ public record QueueMetrics(Loop loop, Cluster cluster, Queues queues) {
   private record Named(Topic stream, QueueCounts counts) {}
 
   public void register(Metrics metrics) {
+    metrics.counter(
+        "queue_letters_without_copies_total",
+        "Dead letters whose jobs could not be copied. A header says why.",
+        queues::lettersWithoutCopies);
     add(metrics, "waiting_jobs", "Jobs that are to be delivered.", QueueCounts::waiting);
     add(metrics, "held_jobs", "Jobs that workers have locked.", QueueCounts::held);
     add(metrics, "dying_jobs", "Jobs whose dead letters are not yet stored.", QueueCounts::dying);

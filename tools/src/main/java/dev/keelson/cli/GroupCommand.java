@@ -227,7 +227,8 @@ final class GroupCommand {
     ObjectNode body = JsonNodeFactory.instance.objectNode();
     ObjectNode edits = body.putObject("settings");
     settings.forEach((key, value) -> edits.put(key, value.isEmpty() ? null : value));
-    api.client().send("PATCH", QueueReports.path(name), body);
+    ApiClient client = api.client();
+    client.change("PATCH", QueueReports.path(name), QueueReports.tagOf(client, name), body);
     api.print(body, "Changed " + Words.count(settings.size(), "setting") + " of " + name + ".");
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.keelson.cli.common.TextTable;
 import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.http.client.ApiClient;
@@ -38,6 +39,18 @@ final class QueueReports {
         return null;
       }
       throw e;
+    }
+  }
+
+  /**
+   * It is missing if the group does not exist yet, or cannot be described, as by a user who may
+   * only set it.
+   */
+  static JsonNode tagOf(ApiClient client, String group) throws IOException {
+    try {
+      return client.tagOf(path(group));
+    } catch (ApiException _) {
+      return MissingNode.getInstance();
     }
   }
 

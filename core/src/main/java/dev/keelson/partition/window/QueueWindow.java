@@ -1,10 +1,14 @@
 package dev.keelson.partition.window;
 
+import dev.keelson.partition.window.WindowEdit.Receipt;
 import dev.keelson.partition.window.WindowEdit.Run;
 import dev.keelson.partition.window.WindowEdit.State;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueueWindow {
   /** By their first offsets. None is finished, and no two overlap. */
   private final TreeMap<Long, Run> runs = new TreeMap<>();
+
+  /** By their jobs' first offsets, the oldest first. */
+  private final Map<Long, Receipt> receipts = new LinkedHashMap<>();
 
   private long nextOffset;
   private long available;
@@ -44,7 +51,9 @@ public final class QueueWindow {
         window.expired += count.expired();
       }
       case Run run when window != null -> window.put(run);
-      case WindowEdit.Count _, Run _ -> {}
+      case Receipt receipt when window != null -> window.keep(receipt);
+      case WindowEdit.DropReceipt(long first) when window != null -> window.receipts.remove(first);
+      case WindowEdit.Count _, Run _, Receipt _, WindowEdit.DropReceipt _ -> {}
     }
     return window;
   }
@@ -58,6 +67,10 @@ public final class QueueWindow {
       add(run);
     }
     nextOffset = Math.max(nextOffset, run.end());
+  }
+
+  private void keep(Receipt receipt) {
+    receipts.put(receipt.jobs().first(), receipt);
   }
 
   private void clear(long from, long to) {
@@ -94,6 +107,13 @@ public final class QueueWindow {
   /** The partition has lost its messages from this offset on, and others may take their place. */
   public void cutAt(long offset) {
     clear(offset, Long.MAX_VALUE);
+    receipts.keySet().removeIf(first -> first >= offset);
+    receipts.replaceAll(
+        (first, each) ->
+            new Receipt(
+                each.jobs().between(first, Math.min(offset, each.jobs().end())),
+                each.partitionId(),
+                each.lastOffset()));
     nextOffset = Math.min(nextOffset, offset);
   }
 
@@ -165,17 +185,29 @@ public final class QueueWindow {
     return expired;
   }
 
+  /** A view, with the oldest first. */
+  public Collection<Receipt> receipts() {
+    return Collections.unmodifiableCollection(receipts.values());
+  }
+
   public QueueWindow copy() {
     var copy = new QueueWindow(nextOffset);
     copy.dead = dead;
     copy.expired = expired;
     runs.values().forEach(copy::add);
+    copy.receipts.putAll(receipts);
     return copy;
   }
 
   public Encoder write(Encoder out) {
     out.number(nextOffset).number(dead).number(expired);
-    return out.list(runs.values(), run -> run.writeFields(out)).end();
+    return out.list(runs.values(), run -> run.writeFields(out))
+        .tagged(
+            1,
+            List.copyOf(receipts.values()),
+            List.<Receipt>of(),
+            all -> out.list(all, each -> each.writeFields(out)))
+        .end();
   }
 
   public static QueueWindow read(Decoder in) {
@@ -183,6 +215,8 @@ public final class QueueWindow {
     window.dead = in.number();
     window.expired = in.number();
     in.list(() -> Run.readFields(in)).forEach(window::put);
+    in.tagged(1, () -> in.list(() -> Receipt.readFields(in)), List.<Receipt>of())
+        .forEach(window::keep);
     return in.end(window);
   }
 }

@@ -15,6 +15,26 @@ public sealed interface WindowEdit {
   /** Adds to the counts of jobs that nobody has accepted. */
   record Count(long dead, long expired) implements WindowEdit {}
 
+  /**
+   * Says where the letters of some jobs that were given up are, so that they can be written again
+   * if that partition loses them.
+   *
+   * @param jobs as they were when they were dying
+   * @param lastOffset that of the last letter in their batch
+   */
+  record Receipt(Run jobs, long partitionId, long lastOffset) implements WindowEdit {
+    Encoder writeFields(Encoder out) {
+      return jobs.writeFields(out).number(partitionId).number(lastOffset);
+    }
+
+    static Receipt readFields(Decoder in) {
+      return new Receipt(Run.readFields(in), in.number(), in.number());
+    }
+  }
+
+  /** Forgets the receipt for the jobs that begin at this offset. */
+  record DropReceipt(long first) implements WindowEdit {}
+
   /** The ordinal is stored. */
   enum State {
     AVAILABLE,
@@ -102,6 +122,8 @@ public sealed interface WindowEdit {
       case Start(long offset) -> out.number(1).number(offset);
       case Delete() -> out.number(2);
       case Count(long dead, long expired) -> out.number(3).number(dead).number(expired);
+      case Receipt receipt -> receipt.writeFields(out.number(4));
+      case DropReceipt(long first) -> out.number(5).number(first);
     };
   }
 
@@ -112,6 +134,8 @@ public sealed interface WindowEdit {
       case 1 -> new Start(in.number());
       case 2 -> new Delete();
       case 3 -> new Count(in.number(), in.number());
+      case 4 -> Receipt.readFields(in);
+      case 5 -> new DropReceipt(in.number());
       default -> throw new TooNewException("edit of a queue " + kind);
     };
   }

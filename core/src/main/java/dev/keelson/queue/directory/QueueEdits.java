@@ -59,4 +59,10 @@ public final class QueueEdits {
     return Optional.ofNullable(command.settings().get(LETTERS_STREAM))
         .filter(name -> !name.isEmpty());
   }
+
+  /** Whether the group's dead jobs would have no letters from now on. */
+  public static boolean endsLetters(Command.AlterQueueSettings command) {
+    return command.removed().contains(LETTERS_STREAM)
+        || "".equals(command.settings().get(LETTERS_STREAM));
+  }
 }

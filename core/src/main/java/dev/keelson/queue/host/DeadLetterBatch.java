@@ -26,7 +26,24 @@ final class DeadLetterBatch {
   static final int USUAL_BYTES = 256 << 10;
 
   /** More than a letter's framing and its headers' names and numbers take. */
-  private static final int LETTER_BYTES = 320;
+  private static final int LETTER_BYTES = 400;
+
+  /** With its letter's headers, a longer job would fit in no batch. */
+  private static final int MAX_JOB_BYTES = Partitions.MAX_BATCH_BYTES - (4 << 10);
+
+  /** Why a letter lacks the copy of its job that it should have. */
+  enum Omission {
+    EXPIRED("Retention has deleted the job."),
+    COMPACTED("Compaction has removed the job."),
+    TOO_LONG("The job is too long for any letter."),
+    UNREADABLE("The job cannot be unpacked.");
+
+    private final String message;
+
+    Omission(String message) {
+      this.message = message;
+    }
+  }
 
   private final String group;
   private final String stream;
@@ -34,6 +51,13 @@ final class DeadLetterBatch {
   private final TopicSettings target;
   private final long nowMillis;
   private final List<SimpleRecord> letters = new ArrayList<>();
+  private final Map<Long, RecordReader.Fields> copies = new HashMap<>();
+  private final Map<Long, Omission> omissions = new HashMap<>();
+
+  /** The ends of the batches that could not be read to their end, by their first offsets. */
+  private final TreeMap<Long, Long> broken = new TreeMap<>();
+
+  private int withoutCopies;
 
   DeadLetterBatch(
       String group, String stream, int partition, TopicSettings target, long nowMillis) {
@@ -49,31 +73,50 @@ final class DeadLetterBatch {
   }
 
   /**
-   * Adds letters for one job at least, and returns the offset after the last. A letter has its
-   * job's key and value if these batches have the job, and the target would take a message so long.
+   * Adds letters, and returns the offset after the last. It adds none only if the first job is
+   * longer than the target takes at present.
+   *
+   * @param ifAbsent why a job is not in the batches, or null if letters are to have no copies
    */
-  long fill(List<Run> runs, List<ByteBuffer> batches) {
-    var copies = new HashMap<Long, RecordReader.Fields>();
-    long copiedBelow = copy(runs, batches, copies);
+  long fill(List<Run> runs, List<ByteBuffer> batches, @Nullable Omission ifAbsent) {
+    long copiedBelow = copy(runs, batches);
     int maxBytes = Math.min(USUAL_BYTES, target.maxMessageBytes());
     long bytes = 0;
     for (Run run : runs) {
       for (long offset = run.first(); offset < run.end(); offset++) {
         RecordReader.Fields job = copies.get(offset);
-        bytes += LETTER_BYTES + 3L * group.length() + stream.length();
-        bytes += job == null ? 0 : sizeOf(job.key()) + sizeOf(job.value());
-        if (!letters.isEmpty() && (bytes > maxBytes || offset >= copiedBelow)) {
+        int jobBytes = job == null ? 0 : sizeOf(job.key()) + sizeOf(job.value());
+        bytes += LETTER_BYTES + 3L * group.length() + stream.length() + jobBytes;
+        if (jobBytes > target.maxMessageBytes()
+            || (!letters.isEmpty() && (bytes > maxBytes || offset >= copiedBelow))) {
           return offset;
         }
+        Omission omission = job == null ? omissionOf(offset, ifAbsent) : null;
+        withoutCopies += omission == null ? 0 : 1;
         letters.add(
             new SimpleRecord(
                 nowMillis,
                 job == null ? null : job.key(),
                 job == null ? null : job.value(),
-                headersOf(run, offset)));
+                headersOf(run, offset, omission)));
       }
     }
     return runs.getLast().end();
+  }
+
+  private @Nullable Omission omissionOf(long offset, @Nullable Omission ifAbsent) {
+    Map.Entry<Long, Long> batch = broken.floorEntry(offset);
+    return omissions.getOrDefault(
+        offset, batch != null && offset < batch.getValue() ? Omission.UNREADABLE : ifAbsent);
+  }
+
+  int count() {
+    return letters.size();
+  }
+
+  /** How many of the letters have an {@link Omission}. */
+  int withoutCopies() {
+    return withoutCopies;
   }
 
   private static int sizeOf(@Nullable ByteBuffer field) {
@@ -81,10 +124,9 @@ final class DeadLetterBatch {
   }
 
   /** Returns the offset at which it stopped, for having unpacked enough. */
-  private long copy(List<Run> runs, List<ByteBuffer> batches, Map<Long, RecordReader.Fields> into) {
+  private long copy(List<Run> runs, List<ByteBuffer> batches) {
     var ends = new TreeMap<Long, Long>();
     runs.forEach(run -> ends.put(run.first(), run.end()));
-    int maxRecordBytes = Math.min(target.maxMessageBytes(), Partitions.MAX_BATCH_BYTES - (4 << 10));
     long bytes = 0;
     for (ByteBuffer batch : batches) {
       try (RecordReader records = RecordReader.ofStored(batch)) {
@@ -93,36 +135,46 @@ final class DeadLetterBatch {
           Map.Entry<Long, Long> run = ends.floorEntry(offset);
           if (bytes > USUAL_BYTES || offset >= runs.getLast().end()) {
             return offset;
-          } else if (run != null
-              && offset < run.getValue()
-              && records.recordBytes() <= maxRecordBytes) {
-            bytes += records.recordBytes();
-            RecordReader.Fields fields = records.fieldsUnlessTooMany();
-            if (fields != null) {
-              into.put(offset, fields);
-            }
+          } else if (run == null || offset >= run.getValue()) {
+            continue;
+          }
+          if (records.recordBytes() > MAX_JOB_BYTES) {
+            omissions.put(offset, Omission.TOO_LONG);
+            continue;
+          }
+          bytes += records.recordBytes();
+          RecordReader.Fields fields = records.fieldsUnlessTooMany();
+          if (fields == null) {
+            omissions.put(offset, Omission.UNREADABLE);
+          } else {
+            copies.put(offset, fields);
           }
         }
       } catch (IOException _) {
-        // The rest of this batch can never be read, so its letters have only their headers.
+        broken.put(RecordBatches.view(batch).baseOffset(), RecordBatches.offsetAfter(batch));
       }
     }
     return Long.MAX_VALUE;
   }
 
-  private Header[] headersOf(Run run, long offset) {
-    return new Header[] {
-      header("topic", stream),
-      header("partition", partition),
-      header("offset", offset),
-      header("group", group),
-      header("delivery.count", run.deliveries()),
-      header(
-          "message",
-          run.state() == State.REJECTED
-              ? "Offset rejected by client."
-              : "Offset delivery count exceeded the threshold.")
-    };
+  private Header[] headersOf(Run run, long offset, @Nullable Omission omission) {
+    var headers =
+        new ArrayList<>(
+            List.of(
+                header("topic", stream),
+                header("partition", partition),
+                header("offset", offset),
+                header("group", group),
+                header("delivery.count", run.deliveries()),
+                header(
+                    "message",
+                    run.state() == State.REJECTED
+                        ? "Offset rejected by client."
+                        : "Offset delivery count exceeded the threshold.")));
+    if (omission != null) {
+      headers.add(header("copy.omitted", omission.message));
+    }
+    return headers.toArray(Header[]::new);
   }
 
   private static Header header(String name, Object value) {

@@ -1,6 +1,7 @@
 package dev.keelson.queue.host;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -13,8 +14,13 @@ import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.window.QueueWindow;
 import dev.keelson.partition.window.WindowEdit;
 import dev.keelson.partition.window.WindowEdit.Run;
+import dev.keelson.queue.host.DeadLetterBatch.Omission;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +28,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives up a queue's dying jobs, a round at a time. A round waits until their dying has committed,
  * stores their letters, and only then finishes them. After a change of leader it is made again, so
- * a letter may be stored twice.
+ * a letter may be stored twice. A job whose own letter cannot be written now is postponed, and
+ * holds up no other.
  */
 final class DeadLetters {
   /** Workers cause letters without the right to write, so the stream must have asked for them. */
   private static final TopicSetting CONSENT = TopicSetting.ERRORS_DEADLETTERQUEUE_GROUP_ENABLE;
 
   private static final long RETRY_NANOS = Nanos.millis(500);
+
+  /** Each attempt reads its job, so the more are postponed, the longer they wait. */
+  private static final long PAUSE_PER_POSTPONED_NANOS = Nanos.millis(100);
+
   private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(2);
+
+  /**
+   * What all of a node's queues share. Any loop may use it.
+   *
+   * @param mayRead whether a user may read a stream
+   * @param withoutCopies counts the letters that should have had their jobs, and could not
+   */
+  record Desk(BiPredicate<String, String> mayRead, LongAdder withoutCopies) {}
+
+  /** {@code partitionId} is -1 if the group has no letters. */
+  private record Stored(Round round, long partitionId, long lastOffset) {}
 
   /** These jobs of that window. A window whose start has been moved is another object. */
   private record Round(QueueWindow window, List<Run> runs) {
@@ -48,22 +70,33 @@ final class DeadLetters {
   private final LeaderHandle leadership;
   private final Partitions partitions;
   private final Cluster cluster;
-  private final BiPredicate<String, String> mayRead;
+  private final Desk desk;
+  private final LetterReceipts receipts;
   private final WindowEditor editor;
   private final Runnable onStored;
+
+  /**
+   * The ends of ranges of postponed jobs, by their first offsets. Each is at the front of what its
+   * run had left.
+   */
+  private final Map<Long, Long> postponed = new HashMap<>();
+
+  private long postponedUntilNanos;
+  private String whyPostponed = "";
   private boolean isBusy;
   private long retryAtNanos;
-  private @Nullable Round stored;
+  private @Nullable Stored stored;
   private String obstacle = "";
 
-  /** {@code onStored} asks for a call of {@link #finishStored}. */
+  /** {@code onStored} asks for calls of {@link #finishStored} and {@link #review}. */
   DeadLetters(
       String group,
       Loop loop,
       LeaderHandle leadership,
       Partitions partitions,
       Cluster cluster,
-      BiPredicate<String, String> mayRead,
+      Desk desk,
+      LetterReceipts receipts,
       WindowEditor editor,
       Runnable onStored) {
     this.group = group;
@@ -71,14 +104,15 @@ final class DeadLetters {
     this.leadership = leadership;
     this.partitions = partitions;
     this.cluster = cluster;
-    this.mayRead = mayRead;
+    this.desk = desk;
+    this.receipts = receipts;
     this.editor = editor;
     this.onStored = onStored;
   }
 
-  /** Why the last round failed, or empty. */
+  /** Why letters wait, or empty. */
   String obstacle() {
-    return obstacle;
+    return obstacle.isEmpty() ? whyPostponed : obstacle;
   }
 
   /** Begins a round if one is due. No edit may be waiting to be appended. */
@@ -87,8 +121,12 @@ final class DeadLetters {
     if (isBusy || window == null || window.dying() == 0 || loop.nanos() < retryAtNanos) {
       return;
     }
+    var round = new Round(window, dueIn(window));
+    if (round.runs.isEmpty()) {
+      retryAtNanos = loop.nanos() + PAUSE_PER_POSTPONED_NANOS;
+      return;
+    }
     isBusy = true;
-    var round = new Round(window, window.runsThat(run -> run.state().isDying()));
     editor.confirm(
         isSaved -> {
           if (!isSaved) {
@@ -99,6 +137,23 @@ final class DeadLetters {
             read(round, settings());
           }
         });
+  }
+
+  private List<Run> dueIn(QueueWindow window) {
+    if (loop.nanos() >= postponedUntilNanos) {
+      postponed.clear();
+    }
+    var due = new ArrayList<Run>();
+    for (Run run : window.runsThat(each -> each.state().isDying())) {
+      long from = run.first();
+      for (Long end; (end = postponed.get(from)) != null; ) {
+        from = end;
+      }
+      if (from < run.end()) {
+        due.add(run.between(from, run.end()));
+      }
+    }
+    return due;
   }
 
   private QueueSettings settings() {
@@ -116,10 +171,13 @@ final class DeadLetters {
             Math.max(Nanos.millis(2), waitedNanos / 2),
             () -> awaitSettings(round, isConfirmed, sinceNanos));
       }
-    } else if (settings().deadLetterTopic().isEmpty()) {
-      succeed(round);
-    } else {
+    } else if (!settings().deadLetterTopic().isEmpty()) {
       read(round, settings());
+    } else if (PausedCleanup.isOn(cluster.metadata())) {
+      fail(
+          "a recovery or a restore may have lost the name of its dead-letter stream. Set it again, or else run `keelson recover --resume-cleanup`");
+    } else {
+      succeed(new Stored(round, -1, -1));
     }
   }
 
@@ -127,9 +185,9 @@ final class DeadLetters {
     long first = round.runs.getFirst().first();
     long start = leadership.startOffset();
     if (!settings.copiesRecord()) {
-      store(round, settings, List.of());
+      store(round, settings, List.of(), null);
     } else if (first < start) {
-      store(round.below(start), settings, List.of()); // Retention has deleted them.
+      store(round.below(start), settings, List.of(), Omission.EXPIRED);
     } else {
       leadership.read(
           first,
@@ -137,15 +195,21 @@ final class DeadLetters {
           result -> {
             if (result instanceof ReadResult.Batches found && !found.batches().isEmpty()) {
               long end = DeadLetterBatch.endOf(found.batches());
-              store(round.below(end), settings, found.batches());
+              store(round.below(end), settings, found.batches(), Omission.COMPACTED);
             } else {
-              fail("the job at offset " + first + " cannot be read now");
+              postpone(
+                  first,
+                  round.runs.getFirst().end(),
+                  "the job at offset "
+                      + first
+                      + " cannot be read now. If it is lost, turn copies off");
             }
           });
     }
   }
 
-  private void store(Round round, QueueSettings settings, List<ByteBuffer> batches) {
+  private void store(
+      Round round, QueueSettings settings, List<ByteBuffer> batches, @Nullable Omission ifAbsent) {
     String name = settings.deadLetterTopic();
     Topic source = cluster.metadata().topicOf(leadership.partitionId());
     Topic target = cluster.metadata().topic(name);
@@ -161,7 +225,8 @@ final class DeadLetters {
     if (objection != null) {
       fail(stream + " " + objection);
       return;
-    } else if (settings.copiesRecord() && !mayRead.test(settings.lettersUser(), source.name())) {
+    } else if (settings.copiesRecord()
+        && !desk.mayRead.test(settings.lettersUser(), source.name())) {
       fail(
           "they were set by %s, who may not read %s. Set them again as a user who may"
               .formatted(settings.lettersUser(), source.name()));
@@ -171,14 +236,22 @@ final class DeadLetters {
     var letters =
         new DeadLetterBatch(
             group, source.name(), partition, target.settings(), partitions.clock().latestMillis());
-    long end = letters.fill(round.runs, batches);
+    long end = letters.fill(round.runs, batches, ifAbsent);
+    int count = letters.count();
+    int withoutCopies = letters.withoutCopies();
+    if (count == 0) {
+      postpone(end, end + 1, "a job is too long for " + stream + ". Raise its max.message.bytes");
+      return;
+    }
+    long targetId = target.partitionId(partition % target.partitions());
     partitions.publish(
-        target.partitionId(partition % target.partitions()),
+        targetId,
         Partitions.NO_PRODUCER,
         letters.build(),
         outcome -> {
-          if (outcome instanceof Outcome.Saved) {
-            succeed(round.below(end));
+          if (outcome instanceof Outcome.Saved saved) {
+            desk.withoutCopies.add(withoutCopies);
+            succeed(new Stored(round.below(end), targetId, saved.offset() + count - 1));
           } else if (outcome.equals(new Outcome.Refused(Outcome.Reason.DISK_FULL))) {
             fail(stream + " has full disks");
           } else {
@@ -206,23 +279,37 @@ final class DeadLetters {
     retryAtNanos = loop.nanos() + RETRY_NANOS;
   }
 
-  private void succeed(Round round) {
+  private void postpone(long first, long end, String why) {
+    postponed.put(first, end);
+    postponedUntilNanos = loop.nanos() + RETRY_NANOS + postponed.size() * PAUSE_PER_POSTPONED_NANOS;
+    whyPostponed = why;
     obstacle = "";
-    stored = round;
+    isBusy = false;
+    onStored.run();
+  }
+
+  private void succeed(Stored letters) {
+    obstacle = "";
+    whyPostponed = postponed.isEmpty() ? "" : whyPostponed;
+    stored = letters;
     onStored.run();
   }
 
   /** Finishes the jobs whose letters have been stored. Only while edits may be made. */
   void finishStored() {
-    Round round = stored;
-    if (round == null) {
+    Stored letters = stored;
+    if (letters == null) {
       return;
     }
+    Round round = letters.round;
     stored = null;
     isBusy = false;
     if (round.window.equals(editor.window())) {
       round.runs.forEach(run -> editor.edit(Run.finished(run.first(), run.end())));
       editor.edit(new WindowEdit.Count(round.runs.stream().mapToLong(Run::count).sum(), 0));
+      if (letters.partitionId >= 0) {
+        receipts.keep(round.runs, letters.partitionId, letters.lastOffset);
+      }
     }
   }
 }

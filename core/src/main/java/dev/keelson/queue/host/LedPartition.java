@@ -10,7 +10,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +27,9 @@ final class LedPartition {
       Partitions partitions,
       Cluster cluster,
       QueueRoom room,
-      BiPredicate<String, String> mayRead) {
+      DeadLetters.Desk desk) {
     this.leadership = leadership;
-    shared =
-        new LedQueue.Shared(loop, leadership, partitions, cluster, room, mayRead, this::hasRoom);
+    shared = new LedQueue.Shared(loop, leadership, partitions, cluster, room, desk, this::hasRoom);
     leadership
         .queues()
         .copyWindows()

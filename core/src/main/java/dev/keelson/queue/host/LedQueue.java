@@ -22,7 +22,6 @@ import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,6 @@ final class LedQueue {
   /**
    * What a partition's queues share.
    *
-   * @param mayRead whether a user may read a stream
    * @param hasRoomForAnother whether the partition may have one more queue
    */
   record Shared(
@@ -44,7 +42,7 @@ final class LedQueue {
       Partitions partitions,
       Cluster cluster,
       QueueRoom room,
-      BiPredicate<String, String> mayRead,
+      DeadLetters.Desk desk,
       BooleanSupplier hasRoomForAnother) {}
 
   /** A take waits this long for the disk or the bucket. Then its poll tries other partitions. */
@@ -68,6 +66,7 @@ final class LedQueue {
   private final LeaderHandle leadership;
   private final WindowEditor editor;
   private final JobPicker picker;
+  private final LetterReceipts receipts;
   private final DeadLetters deadLetters;
   private final Runnable decide = this::decide;
   private final List<Asked> inbox = new ArrayList<>();
@@ -96,6 +95,7 @@ final class LedQueue {
     workedAtNanos = loop.nanos();
     editor = new WindowEditor(group, leadership, window);
     picker = new JobPicker(leadership.reader(), shared.room, this::decideSoon);
+    receipts = new LetterReceipts(shared.cluster, shared.room, editor);
     deadLetters =
         new DeadLetters(
             group,
@@ -103,7 +103,8 @@ final class LedQueue {
             leadership,
             shared.partitions,
             shared.cluster,
-            shared.mayRead,
+            shared.desk,
+            receipts,
             editor,
             this::decideSoon);
 
@@ -209,6 +210,7 @@ final class LedQueue {
       if (areLocksDue) {
         areLocksDue = false;
         rules.endLocks();
+        receipts.review(window);
       }
       rules.expire();
     }
@@ -338,7 +340,9 @@ final class LedQueue {
         || editor.isInDoubt()
         || picker.sizeBytes() > 0
         || (window != null
-            && (window.unfinished() > 0 || window.startOffset() < leadership.startOffset()))) {
+            && (window.unfinished() > 0
+                || receipts.isReviewDue(window)
+                || window.startOffset() < leadership.startOffset()))) {
       decideSoon();
     }
   }
@@ -397,15 +401,14 @@ final class LedQueue {
             window.expired(),
             waiting + window.unfinished() == 0 ? -1 : oldestMillis,
             loop.nanos() - workedAtNanos,
-            window.dying() == 0 ? "" : deadLetters.obstacle()));
+            window.dying() == 0 ? "" : deadLetters.obstacle(),
+            window.nextOffset() - window.unfinished()));
   }
 
   private void charge() {
     QueueWindow window = editor.window();
     long bytes =
-        window == null || leadership.isOver()
-            ? 0
-            : QueueRoom.bytesFor(window.unfinished()) + picker.sizeBytes();
+        window == null || leadership.isOver() ? 0 : QueueRoom.bytesFor(window) + picker.sizeBytes();
     shared.room.charge(bytes - chargedBytes);
     chargedBytes = bytes;
   }

@@ -18,6 +18,7 @@ import dev.keelson.queue.Take;
 import dev.keelson.queue.Taken;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,6 +36,7 @@ public final class QueueHost implements Queues {
   private final QueueRoom roomForTakes;
   private final PerLoop<QueueShard> shards;
   private final QueueCalls calls;
+  private final LongAdder lettersWithoutCopies = new LongAdder();
   private final PerLoop<JobLanes> lanes;
 
   /**
@@ -55,7 +57,8 @@ public final class QueueHost implements Queues {
     loops = control.loops();
     room = new QueueRoom(roomBytes);
     roomForTakes = new QueueRoom(roomBytes);
-    shards = loops.each(loop -> new QueueShard(loop, partitions, cluster, room, mayRead));
+    var desk = new DeadLetters.Desk(mayRead, lettersWithoutCopies);
+    shards = loops.each(loop -> new QueueShard(loop, partitions, cluster, room, desk));
     calls = new QueueCalls(loops, rpcs, partitions, cluster, shards);
     lanes = loops.each(loop -> new JobLanes(loop, calls, roomForTakes));
     partitions.onLeadership(
@@ -212,6 +215,11 @@ public final class QueueHost implements Queues {
   @Override
   public double fullness() {
     return room.fullness();
+  }
+
+  @Override
+  public long lettersWithoutCopies() {
+    return lettersWithoutCopies.sum();
   }
 
   /** The heap that queues and takes have now. Any loop may ask. */

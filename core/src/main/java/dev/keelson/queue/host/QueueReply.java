@@ -86,7 +86,8 @@ sealed interface QueueReply {
     out.text(counts.group()).number(counts.partitionId()).number(counts.leaderEpoch());
     out.number(counts.startOffset()).number(counts.waiting()).number(counts.held());
     out.number(counts.dying()).number(counts.dead()).number(counts.expired());
-    out.number(counts.oldestMillis()).number(counts.idleNanos()).text(counts.obstacle()).end();
+    out.number(counts.oldestMillis()).number(counts.idleNanos()).text(counts.obstacle());
+    out.ignorable(1, counts.progress(), 0L, out::number).end();
   }
 
   private static QueueCounts readCounts(Decoder in) {
@@ -103,6 +104,7 @@ sealed interface QueueReply {
             in.number(),
             in.number(),
             in.number(),
-            in.text()));
+            in.text(),
+            in.tagged(1, in::number, 0L)));
   }
 }

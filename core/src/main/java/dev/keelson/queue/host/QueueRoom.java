@@ -1,5 +1,6 @@
 package dev.keelson.queue.host;
 
+import dev.keelson.partition.window.QueueWindow;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -21,6 +22,12 @@ final class QueueRoom {
   /** As if each were a run of its own, which workers can bring about. */
   private static final int JOB_BYTES = 512;
 
+  /** {@link #QUEUE_BYTES} pays for so many receipts for dead letters too. */
+  private static final int SURE_RECEIPTS = 16;
+
+  private static final int MAX_RECEIPTS = 4_000;
+  private static final int RECEIPT_BYTES = 256;
+
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -28,8 +35,15 @@ final class QueueRoom {
     this.limitBytes = limitBytes;
   }
 
-  static long bytesFor(long unfinishedJobs) {
-    return QUEUE_BYTES + Math.max(0, unfinishedJobs - SURE_JOBS) * JOB_BYTES;
+  static long bytesFor(QueueWindow window) {
+    return QUEUE_BYTES
+        + Math.max(0, window.unfinished() - SURE_JOBS) * JOB_BYTES
+        + (long) Math.max(0, window.receipts().size() - SURE_RECEIPTS) * RECEIPT_BYTES;
+  }
+
+  /** How many receipts a queue may keep. They give way before a new queue would be refused. */
+  int maxReceipts() {
+    return fullness() < 0.75 ? MAX_RECEIPTS : SURE_RECEIPTS;
   }
 
   void charge(long bytes) {

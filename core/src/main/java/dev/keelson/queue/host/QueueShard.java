@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,23 +22,19 @@ final class QueueShard {
   private final Partitions partitions;
   private final Cluster cluster;
   private final QueueRoom room;
-  private final BiPredicate<String, String> mayRead;
+  private final DeadLetters.Desk desk;
   private final Map<Long, LedPartition> led = new LinkedHashMap<>();
   private volatile List<QueueCounts> counts = List.of();
   private boolean isTicking;
   private long ticks;
 
   QueueShard(
-      Loop loop,
-      Partitions partitions,
-      Cluster cluster,
-      QueueRoom room,
-      BiPredicate<String, String> mayRead) {
+      Loop loop, Partitions partitions, Cluster cluster, QueueRoom room, DeadLetters.Desk desk) {
     this.loop = loop;
     this.partitions = partitions;
     this.cluster = cluster;
     this.room = room;
-    this.mayRead = mayRead;
+    this.desk = desk;
   }
 
   /** Locks must end, and dead letters go out, even if no worker asks the new leader. */
@@ -72,7 +67,7 @@ final class QueueShard {
     if (leadership == null || leadership.isOver() || partitionId == Cluster.CONTROLLER_PARTITION) {
       return null;
     }
-    var started = new LedPartition(loop, leadership, partitions, cluster, room, mayRead);
+    var started = new LedPartition(loop, leadership, partitions, cluster, room, desk);
     led.put(partitionId, started);
     tickLater();
     return started;

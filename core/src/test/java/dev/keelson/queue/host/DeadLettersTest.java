@@ -10,15 +10,17 @@ import static dev.keelson.queue.Acknowledgment.Kind.RELEASE;
 import static dev.keelson.queue.host.QueueRig.GROUP;
 import static dev.keelson.queue.host.QueueRig.JOBS;
 import static dev.keelson.queue.host.QueueRig.numbered;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.queue.Acknowledgment;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.queues.QueueNodes;
-import dev.keelson.sim.queues.QueueNodes.Job;
 import dev.keelson.sim.queues.QueueNodes.Letter;
 import java.util.List;
 import java.util.Map;
@@ -137,18 +139,82 @@ class DeadLettersTest {
   }
 
   @Test
-  void manyLettersGoInSeveralBatchesAndOneThatIsTooLongHasOnlyItsHeaders() {
+  void manyLettersGoInSeveralBatchesAndOneThatIsTooLongWaitsAlone() {
     makeStream(SettingEdit.set(TopicSetting.MAX_MESSAGE_BYTES, 5_000));
     rig.set(ERRORS_DEADLETTERQUEUE_COPY_RECORD_ENABLE, true);
+    rig.publish("first", "x".repeat(6_000));
     rig.publish(numbered(300));
-    rig.publish("x".repeat(6_000));
-    Job first = rig.take(500).getFirst();
-
-    rig.say(first, List.of(new Acknowledgment(0, 300, REJECT)));
+    rig.say(rig.take(500).getFirst(), List.of(new Acknowledgment(0, 301, REJECT)));
     rig.cluster.runFor(seconds(1));
 
-    List<String> values = rig.nodes.letters(LETTERS).stream().map(Letter::value).toList();
-    assertThat(values).hasSize(301).startsWith(numbered(300)).endsWith("");
+    assertThat(values()).hasSize(301).startsWith("first").endsWith(numbered(300));
+    assertThat(rig.counts().obstacle()).contains("max.message.bytes");
+
+    rig.cluster.submit(
+        new Command.AlterSettings(
+            requireNonNull(rig.cluster.metadata().topic(LETTERS)).id(),
+            List.of(SettingEdit.set(TopicSetting.MAX_MESSAGE_BYTES, 7_000))));
+    rig.cluster.runFor(seconds(2));
+    assertThat(values()).hasSize(302).endsWith("x".repeat(6_000));
+    assertThat(rig.counts()).extracting("dead", "obstacle").containsExactly(302L, "");
+  }
+
+  @Test
+  void aLetterThatARecoveryLosesIsWrittenAgain() {
+    SimNode survivor = rig.cluster.addNode();
+    SimNode lost = rig.cluster.addNode();
+    SimNode alsoLost = rig.cluster.addNode();
+    rig.cluster.awaitReady();
+    var placed = List.of(List.of(lost.id(), alsoLost.id(), survivor.id()));
+    rig.cluster.withTopics(
+        List.of(new Command.NewTopic(LETTERS, 1, 3, QueueNodes.FOR_LETTERS, placed)));
+    rig.set(ERRORS_DEADLETTERQUEUE_COPY_RECORD_ENABLE, true);
+    rig.publish("kept", "lost");
+    rig.say(REJECT, rig.takeOne());
+    rig.cluster.runFor(seconds(2));
+    survivor.crash();
+    rig.say(REJECT, rig.takeOne());
+    rig.cluster.runFor(seconds(3));
+    assertThat(rig.counts().dead()).isEqualTo(2);
+    lost.crash();
+    alsoLost.crash();
+    survivor.start();
+    rig.leader().restart();
+    rig.cluster.runFor(seconds(8));
+
+    new Operator(rig.cluster).recover(survivor);
+    rig.cluster.runFor(seconds(20));
+
+    assertThat(values()).containsExactly("kept", "lost");
+    assertThat(rig.counts()).extracting("dying", "dead").containsExactly(0L, 2L);
+  }
+
+  @Test
+  void afterARecoveryOfTheControllerNoJobDiesByAnOldSetting() {
+    rig.set(ERRORS_DEADLETTERQUEUE_TOPIC_NAME, "");
+    rig.publish("a");
+    rig.cluster.runFor(seconds(2));
+    List<SimNode> lost =
+        rig.cluster.nodes().stream().filter(node -> !node.equals(rig.via)).toList();
+    lost.forEach(SimNode::crash);
+    rig.cluster.runFor(seconds(5));
+    var operator = new Operator(rig.cluster);
+    operator.recoverWithoutResuming(rig.via, Scope.ALL);
+    lost.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    rig.say(REJECT, rig.takeOne());
+    rig.cluster.runFor(seconds(5));
+    assertThat(rig.counts().dying()).isOne();
+    assertThat(rig.counts().obstacle()).contains("--resume-cleanup");
+
+    operator.resumeCleanup(rig.via);
+    rig.cluster.runFor(seconds(2));
+    assertThat(rig.counts().dead()).isOne();
+  }
+
+  private List<String> values() {
+    return rig.nodes.letters(LETTERS).stream().map(Letter::value).toList();
   }
 
   @Test
@@ -161,6 +227,10 @@ class DeadLettersTest {
     makeStream();
     rig.cluster.runFor(seconds(1));
 
-    assertThat(rig.nodes.letters(LETTERS)).extracting(Letter::value).containsExactly("", "b");
+    assertThat(values()).containsExactly("", "b");
+    assertThat(rig.nodes.letters(LETTERS))
+        .map(letter -> letter.headers().get("copy.omitted"))
+        .containsExactly("Retention has deleted the job.", null);
+    assertThat(rig.nodes.on(rig.leader()).lettersWithoutCopies()).isOne();
   }
 }

@@ -82,8 +82,8 @@ final class QueuePager {
     last = name;
     reader.read(
         name,
-        view -> {
-          entries.add(view.asEntry());
+        read -> {
+          entries.add(read.view().asEntry());
           goOn(true, this::readNext);
         },
         error -> goOn(error == Errors.GROUP_ID_NOT_FOUND, this::readNext));

@@ -1,5 +1,6 @@
 package dev.keelson.http.queues;
 
+import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.cluster.metadata.Topic;
@@ -20,7 +21,10 @@ import org.apache.kafka.common.protocol.Errors;
 record QueueReader(QueueDirectory directory, Exchange exchange) {
   static final Permission MONITORING = new Permission.OnCluster(AclOperation.DESCRIBE);
 
-  void read(String group, Consumer<QueueView> done, Consumer<Errors> refused) {
+  /** {@code jobsHash} changes whenever a start moves, or a job is finished. */
+  record Read(QueueView view, long jobsHash) {}
+
+  void read(String group, Consumer<Read> done, Consumer<Errors> refused) {
     var ask = new QueueDirectory.Ask(group, QueueProblems.callerOf(exchange));
     Consumer<Errors> failed = error -> exchange.attempt(() -> refused.accept(error));
     directory.describe(
@@ -31,7 +35,7 @@ record QueueReader(QueueDirectory directory, Exchange exchange) {
         failed);
   }
 
-  private void count(String group, int members, List<Topic> all, Consumer<QueueView> done) {
+  private void count(String group, int members, List<Topic> all, Consumer<Read> done) {
     List<Topic> streams = all.stream().filter(this::isVisible).toList();
     directory.count(
         group,
@@ -45,17 +49,22 @@ record QueueReader(QueueDirectory directory, Exchange exchange) {
         || exchange.may(new Permission.OnStream(AclOperation.DESCRIBE, stream.name()));
   }
 
-  private QueueView view(
+  private Read view(
       String group, int members, List<Topic> streams, Iterator<QueueDirectory.Found> found) {
     long nowMillis = exchange.loop().wallMillis();
     List<QueueView.Partition> partitions = new ArrayList<>();
     QueueView.Jobs total = QueueView.Jobs.NONE;
     boolean isWhole = true;
+    long hash = 0;
     for (Topic stream : streams) {
       for (int number = 0; number < stream.partitions(); number++) {
         QueueDirectory.Found one = found.next();
         QueueCounts counts = one.counts();
+        hash = Hash.of(hash, one.partitionId());
         if (counts != null) {
+          hash =
+              Hash.of(
+                  Hash.of(Hash.of(hash, counts.startOffset()), counts.dead()), counts.progress());
           var jobs = QueueView.Jobs.of(counts, nowMillis);
           total = total.plus(jobs);
           String obstacle = counts.obstacle().isEmpty() ? null : counts.obstacle();
@@ -67,13 +76,15 @@ record QueueReader(QueueDirectory directory, Exchange exchange) {
         }
       }
     }
-    return new QueueView(
-        group,
-        members,
-        streams.stream().map(Topic::name).toList(),
-        isWhole ? total : null,
-        settingsOf(group),
-        partitions);
+    var view =
+        new QueueView(
+            group,
+            members,
+            streams.stream().map(Topic::name).toList(),
+            isWhole ? total : null,
+            settingsOf(group),
+            partitions);
+    return new Read(view, hash);
   }
 
   Map<String, String> settingsOf(String group) {

@@ -6,10 +6,10 @@ import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 import static org.apache.kafka.common.acl.AclOperation.WRITE;
 
 import dev.keelson.cluster.Command;
-import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.http.etag.EntityTag;
+import dev.keelson.http.etag.VersionTag;
 import dev.keelson.http.groups.GroupTurns;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
@@ -22,9 +22,11 @@ import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.queue.directory.QueueEdits;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -32,6 +34,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Listing, describing, setting and deleting share groups. */
 public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns turns) {
+  /**
+   * A deletion goes by a tag's hash of the jobs, and a change of settings by its version of the
+   * metadata.
+   */
+  private static final Pattern TAG = Pattern.compile("\"([0-9a-f]{1,16})\\.v(\\d{1,18})\"");
+
   /** A null value removes its setting. */
   record Edits(@Nullable Map<String, @Nullable String> settings) {}
 
@@ -52,10 +60,16 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
   }
 
   private void describe(Exchange exchange) {
-    read(exchange, view -> exchange.replyFromWorker(() -> EntityTag.json(view, tagOf(view))));
+    read(
+        exchange,
+        read -> {
+          String tag =
+              "\"%x.v%d\"".formatted(read.jobsHash(), directory.cluster().metadata().version());
+          exchange.replyFromWorker(() -> EntityTag.json(read.view(), tag));
+        });
   }
 
-  private void read(Exchange exchange, Consumer<QueueView> done) {
+  private void read(Exchange exchange, Consumer<QueueReader.Read> done) {
     String name = QueueProblems.checkedName(exchange.request().name());
     new QueueReader(directory, exchange)
         .read(name, done, error -> exchange.fail(problemOf(name, error)));
@@ -67,16 +81,24 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
         : QueueProblems.of(error);
   }
 
-  /** It changes whenever a start moves, or a job is given up. */
-  private static String tagOf(QueueView view) {
-    long hash = 0;
-    for (QueueView.Partition each : view.partitions()) {
-      QueueView.Jobs jobs = Objects.requireNonNullElse(each.jobs(), QueueView.Jobs.NONE);
-      hash = Hash.of(Hash.of(hash, Hash.of(each.stream())), each.partition());
-      hash =
-          Hash.of(Hash.of(hash, Objects.requireNonNullElse(each.startOffset(), -1L)), jobs.dead());
+  private static Stream<Matcher> partsOf(List<String> tags) {
+    return tags.stream().map(TAG::matcher).filter(Matcher::matches);
+  }
+
+  /** Has the controller refuse the request's command if the settings have changed since its tag. */
+  private void holdToTag(Exchange exchange, Runnable change) {
+    List<String> tags = EntityTag.requiredBy(exchange.request());
+    if (tags == null) {
+      change.run();
+      return;
     }
-    return "\"" + Long.toHexString(hash) + "\"";
+    long version = partsOf(tags).mapToLong(tag -> Long.parseLong(tag.group(2))).max().orElse(-1);
+    exchange.requireConfirmation(
+        () -> {
+          VersionTag.holdTo(
+              exchange, directory.cluster().metadata(), version, exchange.request().name());
+          change.run();
+        });
   }
 
   private void alter(Exchange exchange) {
@@ -98,10 +120,19 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
           }
           QueueEdits.streamWrittenBy(command)
               .ifPresent(stream -> exchange.require(new Permission.OnStream(WRITE, stream)));
+          if (QueueEdits.endsLetters(command)) {
+            EntityTag.requireGiven(
+                exchange.request(),
+                directory.cluster().metadata(),
+                "Removing a dead-letter stream",
+                "/v1/queues/" + name);
+          }
           new CommandSubmitter(directory.cluster())
               .carryOut(exchange, command, problemOf(name, Errors.GROUP_ID_NOT_FOUND));
         };
-    directory.ifOn(() -> exchange.attempt(submit), error -> exchange.fail(QueueProblems.of(error)));
+    directory.ifOn(
+        () -> exchange.attempt(() -> holdToTag(exchange, submit)),
+        error -> exchange.fail(QueueProblems.of(error)));
   }
 
   private void delete(Exchange exchange) {
@@ -124,9 +155,11 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
     var request = new DeleteGroupsRequestData().setGroupsNames(List.of(name));
     read(
         exchange,
-        view -> {
+        read -> {
           List<String> tags = EntityTag.requiredBy(exchange.request());
-          if (tags != null && !tags.contains(tagOf(view))) {
+          if (tags != null
+              && partsOf(tags)
+                  .noneMatch(tag -> tag.group(1).equals(Long.toHexString(read.jobsHash())))) {
             throw Problem.changedSinceRead(name);
           }
           var caller = QueueProblems.callerOf(exchange);

@@ -822,6 +822,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     patch:
       operationId: alterQueue
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Change some settings of a share group, which need not exist yet
       x-needs: ALTER_CONFIGS on the group
       requestBody:

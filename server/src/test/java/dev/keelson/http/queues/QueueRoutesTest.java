@@ -177,6 +177,41 @@ class QueueRoutesTest {
   }
 
   @Test
+  void aLateChangeOfSettingsLeavesALaterDeadLetterStreamAlone() {
+    String remove = "{\"settings\":{\"errors.deadletterqueue.topic.name\":null}}";
+    client.call(TAKE + "&wait=0", "");
+    String stale = client.get(QUEUE).text("/etag");
+    set("errors.deadletterqueue.topic.name", "dlq.jobs");
+
+    assertThat(client.call("PATCH " + QUEUE, remove, "If-Match: " + stale).status()).isEqualTo(412);
+    assertThat(client.call("PATCH " + QUEUE, remove, "If-Match: \"bogus\"").status())
+        .isEqualTo(412);
+    assertThat(client.send(SimHttpClient.bareRequest("PATCH " + QUEUE, remove)).answer().status())
+        .isEqualTo(428);
+
+    String current = client.get(QUEUE).text("/etag");
+    publish("a");
+    finish(client, "accept", tokenOf(client.call(TAKE, "")));
+    assertThat(client.call("PATCH " + QUEUE, remove, "If-Match: " + current).status())
+        .isEqualTo(204);
+  }
+
+  @Test
+  void aTagGoesStaleWhenAJobIsFinishedBehindASlowOneButNotWhenOneIsPublished() {
+    publish("slow", "quick");
+    String slow = tokenOf(client.call(TAKE, ""));
+    String stale = client.get(QUEUE).text("/etag");
+    finish(client, "accept", tokenOf(client.call(TAKE, "")));
+    finish(client, "release", slow);
+
+    assertThat(client.call("DELETE " + QUEUE, "", "If-Match: " + stale).status()).isEqualTo(412);
+
+    String current = client.get(QUEUE).text("/etag");
+    publish("new");
+    assertThat(client.call("DELETE " + QUEUE, "", "If-Match: " + current).status()).isEqualTo(204);
+  }
+
+  @Test
   void aPartitionThatIsAddedIsReadFromItsStart() {
     set("share.auto.offset.reset", "latest");
     publish("old");

@@ -135,17 +135,7 @@ final class QueueCheck {
     if (mayHave(story, Verb.ACCEPT) && (!isRejected || isShaken(story, JOBS))) {
       return;
     }
-    if (isShaken(story, DEAD_LETTERS) && mayHaveDied(story)) {
-      verdict.excuse("a recovery or a restore lost a dead letter, and not its job's end");
-    } else {
-      verdict.breach(QueuePromise.EVERY_JOB_ENDS, "it has no dead letter: " + story);
-    }
-  }
-
-  /** Its last delivery may have reached no worker. */
-  private static boolean mayHaveDied(JobStory story) {
-    return mayHave(story, Verb.REJECT)
-        || story.deliveries().stream().anyMatch(one -> one.count() >= DELIVERY_LIMIT - 1);
+    verdict.breach(QueuePromise.EVERY_JOB_ENDS, "it has no dead letter: " + story);
   }
 
   private void checkNothingFollows(JobStory story, Ack end) {
