@@ -19,6 +19,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
+import dev.keelson.schema.Feature;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -471,7 +472,7 @@ class RestoreTest {
         Simulation.setup(3)
             .releases(id -> id == 3 ? third.get() : release)
             .startInPlaceOf(stream.cluster);
-    assertThat(next.restore().toString()).contains("feature level 7");
+    assertThat(next.restore().toString()).contains("feature level " + Feature.LEVELS.max());
 
     third.set(release);
     next.node(3).restart();
