@@ -60,6 +60,9 @@ public interface ReplicaManager {
     /** The cluster's nodes, but for those that are drained, or replaced after a long absence. */
     List<Integer> activeNodes();
 
+    /** Empty if the node has none. */
+    String rackOf(int node);
+
     /** Null if the metadata has no such partition. */
     @Nullable Versions versionsOf(long partitionId);
 

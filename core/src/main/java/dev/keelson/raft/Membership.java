@@ -64,6 +64,10 @@ public record Membership(
     return null;
   }
 
+  public Stream<Spare> votingSpares() {
+    return spares.stream().filter(spare -> voters.contains(spare.member));
+  }
+
   public boolean isSpare(long member) {
     return spare(member) != null;
   }
@@ -91,6 +95,11 @@ public record Membership(
   /** Only while swapping. */
   public long successor() {
     return voters.getLast();
+  }
+
+  /** What the membership will be once the swap under way, if any, is complete. */
+  public Membership afterSwap() {
+    return swapping ? without(predecessor()) : this;
   }
 
   public Membership withLearner(long member) {

@@ -248,9 +248,8 @@ public final class Raft {
     if (next.spares().isEmpty() || membership().swapping() || next.hasVotersOf(membership())) {
       return true;
     }
-    Membership after = next.swapping() ? next.without(next.predecessor()) : next;
-    List<Membership.Spare> voting =
-        after.spares().stream().filter(spare -> after.voters().contains(spare.member())).toList();
+    Membership after = next.afterSwap();
+    List<Membership.Spare> voting = after.votingSpares().toList();
     if (voting.size() != 1) {
       return voting.isEmpty();
     }

@@ -123,6 +123,10 @@ public final class Setup {
     return this;
   }
 
+  public String rackOf(int node) {
+    return rackOf.apply(node);
+  }
+
   /** Each node's store, given its id. The default has tiny files and 1 MiB of memory. */
   public Setup store(IntFunction<StoreSettings> settings) {
     store = settings;

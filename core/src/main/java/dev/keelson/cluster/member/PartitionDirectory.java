@@ -116,6 +116,12 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   }
 
   @Override
+  public String rackOf(int id) {
+    Node node = cluster.metadata().node(id);
+    return node == null ? "" : node.rack();
+  }
+
+  @Override
   public @Nullable Versions versionsOf(long partitionId) {
     Placement placement = cluster.metadata().placement(partitionId);
     return placement == null

@@ -60,6 +60,11 @@ final class LateDirectory implements Directory {
   }
 
   @Override
+  public String rackOf(int node) {
+    return real == null ? "" : real.rackOf(node);
+  }
+
+  @Override
   public @Nullable Versions versionsOf(long partitionId) {
     return real == null ? null : real.versionsOf(partitionId);
   }

@@ -814,6 +814,7 @@ final class Shard {
           && Reconfiguration.advance(
               replica,
               links,
+              node.directory::rackOf,
               producers.moving()::fitOn,
               introductions,
               () -> tiering == null || tiering.canDoWithoutLeavingLogs())

@@ -2,6 +2,7 @@ package dev.keelson.partition.leadership;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.Assignment.Spare;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * that has caught up takes the vote of the worst voter below it. That voter stays as a learner,
  * with its log.
  *
- * <p>This is policy, so a wrong choice costs only time. {@link Raft#keepsHistory} is what keeps
- * messages safe. See journal/spares.md.
+ * <p>This is policy, so a wrong choice costs only time. {@link Raft#keepsHistory} and the {@link
+ * RackRule} keep messages safe. See journal/spares.md.
  */
 final class Lineup {
   /** The best comes first. */
@@ -33,23 +34,31 @@ final class Lineup {
     UNWANTED,
     /** Well as far as this leader sees, but the controller still wants a spare for its node. */
     COVERED,
+    /** Slow, sick, full or behind. */
     BAD,
+    /** Out of touch, or frozen. */
+    DOWN,
     /** Its disk or its slot is gone, so it will never answer. */
     LOST
   }
+
+  /** Far longer than a slow disk's fsync, so that two slow disks do not take turns to vote. */
+  private static final long FROZEN_NANOS = Nanos.seconds(5);
 
   private final Replica replica;
   private final Raft raft;
   private final Membership now;
   private final Assignment assignment;
   private final LoopLinks links;
+  private final RackRule racks;
 
-  Lineup(Replica leader, Assignment assignment, LoopLinks links) {
+  Lineup(Replica leader, Assignment assignment, LoopLinks links, RackRule racks) {
     this.replica = leader;
     this.raft = leader.raft();
     this.now = raft.membership();
     this.assignment = assignment;
     this.links = links;
+    this.racks = racks;
   }
 
   /** Only while the leader {@linkplain Raft#canChangeVoters can change the voters}. */
@@ -82,15 +91,10 @@ final class Lineup {
 
   /** While a spare votes, no whole log goes until every slot has what the spare lacks. */
   private boolean needsLeavingLogs() {
-    return now.spares().stream()
-        .filter(spare -> now.voters().contains(spare.member()))
-        .anyMatch(
-            spare -> !assignment.slots().stream().allMatch(slot -> holds(slot, spare.index())));
-  }
-
-  private boolean holds(ReplicaSlot slot, long index) {
-    return now.members().stream()
-        .anyMatch(member -> isIn(slot, member) && raft.isKnownToHold(member, index));
+    return now.votingSpares()
+        .flatMap(spare -> Reconfiguration.slotsThatLack(spare, raft, assignment, links))
+        .findAny()
+        .isPresent();
   }
 
   /** Completes the swap or calls it off, which are both safe at any time. */
@@ -119,7 +123,7 @@ final class Lineup {
     Stream<Membership> steps;
     // A lost voter is replaced first. A new vote beside it would only raise the majority.
     if (surplus < 0 && worstFirst.stream().noneMatch(voter -> rankOf(voter) == Rank.LOST)) {
-      steps = candidates().map(now::withVoter);
+      steps = candidates().filter(learner -> !isUnwell(learner)).map(now::withVoter);
     } else if (surplus > 0) {
       steps =
           worstFirst.stream()
@@ -129,29 +133,77 @@ final class Lineup {
     } else {
       steps =
           worstFirst.stream()
-              .filter(voter -> Reconfiguration.mayShareVote(raft, voter))
               .flatMap(
                   voter ->
                       candidates()
-                          .filter(learner -> outranks(learner, voter))
+                          .filter(learner -> outranks(learner, voter) && maySwap(voter, learner))
                           .map(learner -> now.withSwap(voter, learner)));
     }
-    return steps.filter(raft::keepsHistory).findFirst().orElse(null);
+    return steps.filter(raft::keepsHistory).filter(racks::allows).findFirst().orElse(null);
   }
 
-  /** The learners that could carry a commit now: the best first, and whole ones before spares. */
+  /** The learners that could vote now: the best first, and whole ones before spares. */
   private Stream<Long> candidates() {
     return now.learners().stream()
-        .filter(learner -> isCaughtUp(learner) && rankOf(learner).compareTo(Rank.BAD) < 0)
+        .filter(this::isReadyToVote)
         .sorted(Comparator.comparing(this::rankOf).thenComparing(learner -> !hasSlot(learner)));
+  }
+
+  /** A slow disk under load never catches up, but soon has all up to the last change of members. */
+  private boolean isReadyToVote(long learner) {
+    return isUnwell(learner)
+        ? healthOf(learner) == Rank.BAD && raft.isKnownToHold(learner, now.index())
+        : isCaughtUp(learner);
   }
 
   /** A spare stands in for a bad voter or another spare, never for one that is only being moved. */
   private boolean outranks(long learner, long voter) {
+    if (hasSlot(learner) ? isLastToLeave(voter) : isLastToLeave(learner)) {
+      return hasSlot(learner);
+    }
     return rankOf(learner).compareTo(rankOf(voter)) < 0
         && (hasSlot(learner)
             || rankOf(voter) != Rank.UNWANTED
             || assignment.hasSpareOn(nodeOf(voter)));
+  }
+
+  /** Whether the move waits only for this member to go. A bad slot then gets a spare afterwards. */
+  private boolean isLastToLeave(long member) {
+    return assignment.isLeaving(nodeOf(member))
+        && wantedSpares().findAny().isEmpty()
+        && now.voters().stream()
+            .allMatch(voter -> voter == member || (hasSlot(voter) && !now.isSpare(voter)));
+  }
+
+  /**
+   * A spare that must give way does so even beside a dead voter, though that swap needs the spare
+   * and the old replica at once. Otherwise the partition would need the spare for as long as the
+   * voter is dead.
+   */
+  private boolean maySwap(long voter, long learner) {
+    return Reconfiguration.mayShareVote(raft, voter)
+        || (hasSlot(learner)
+            && assignment.spares().stream()
+                .anyMatch(spare -> isIn(spare.slot(), voter) && mustGiveWay(spare))
+            && now.isMajority(each -> raft.isSelfOrFollower(each, Progress::isStreaming)));
+  }
+
+  /**
+   * Whether the node that the spare covers is well again, and racks keep the two from voting side
+   * by side in place of a bad voter. That node then has its vote back with no hold-down.
+   */
+  private boolean mustGiveWay(Spare spare) {
+    List<Integer> both = List.of(spare.forNode(), spare.slot().node());
+    return now.members().stream().anyMatch(old -> nodeOf(old) == spare.forNode() && !isUnwell(old))
+        && now.voters().stream()
+            .filter(bad -> isUnwell(bad) && !both.contains(nodeOf(bad)))
+            .anyMatch(bad -> !racks.allowsVotesOn(votingNodesWith(both, bad)));
+  }
+
+  private List<Integer> votingNodesWith(List<Integer> added, long removed) {
+    Stream<Integer> staying =
+        now.voters().stream().filter(voter -> voter != removed).map(ReplicaSlot::nodeOf);
+    return Stream.concat(staying, added.stream()).distinct().toList();
   }
 
   /**
@@ -193,16 +245,35 @@ final class Lineup {
   }
 
   private Rank rankOf(long member) {
-    int node = nodeOf(member);
-    DiskReport disk = links.diskOf(node);
+    if (isUnwell(member)) {
+      return healthOf(member);
+    }
+    List<Spare> standingIn = wantedSpares().filter(spare -> !mustGiveWay(spare)).toList();
+    if (standingIn.stream().anyMatch(spare -> spare.forNode() == nodeOf(member))) {
+      return Rank.COVERED;
+    }
+    return hasSlot(member) || standingIn.stream().anyMatch(spare -> isIn(spare.slot(), member))
+        ? Rank.SOUND
+        : Rank.UNWANTED;
+  }
+
+  private boolean isUnwell(long member) {
+    return healthOf(member) != Rank.SOUND;
+  }
+
+  /** The member's rank as far as this leader sees, whatever the controller wants. */
+  private Rank healthOf(long member) {
+    DiskReport disk = links.diskOf(nodeOf(member));
     if (assignment.slotsAndLeaving().noneMatch(slot -> isIn(slot, member))) {
       return Rank.LOST;
     } else if (disk == null
-        || !disk.shownFitness().canLead()
-        || !raft.isSelfOrFollower(member, each -> raft.isInTouch(each) && !each.isLagging())) {
-      return Rank.BAD;
+        || disk.pendingNanos() >= FROZEN_NANOS
+        || !raft.isSelfOrFollower(member, raft::isInTouch)) {
+      return Rank.DOWN;
     }
-    return isCovered(node) ? Rank.COVERED : isWanted(member) ? Rank.SOUND : Rank.UNWANTED;
+    return disk.shownFitness().canLead() && raft.isSelfOrFollower(member, each -> !each.isLagging())
+        ? Rank.SOUND
+        : Rank.BAD;
   }
 
   /** The leader comes last among equals, since it must hand over before it is replaced. */
@@ -227,7 +298,7 @@ final class Lineup {
   }
 
   private boolean hasSlot(long member) {
-    return assignment.slots().stream().anyMatch(slot -> isIn(slot, member));
+    return Reconfiguration.hasSlot(member, assignment, links);
   }
 
   private boolean isIn(ReplicaSlot slot, long member) {

@@ -13,7 +13,9 @@ import dev.keelson.raft.Raft;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * will never vote again, unless a majority of the voters that are left would be no majority of the
  * replicas. It then stays until the new member swaps with it.
  *
- * <p>While the partition has spares, {@link Lineup} chooses the steps.
+ * <p>While the partition has spares, {@link Lineup} chooses the steps. Either way, each step obeys
+ * the {@link RackRule}.
  */
 public final class Reconfiguration {
   /** Says whether a new member's node has room for what the leader's replica holds. */
@@ -41,14 +44,17 @@ public final class Reconfiguration {
   private final Membership now;
   private final Assignment assignment;
   private final LoopLinks links;
+  private final RackRule racks;
   private final boolean awaitsVoters;
 
-  private Reconfiguration(Replica replica, Assignment assignment, LoopLinks links) {
+  private Reconfiguration(
+      Replica replica, Assignment assignment, LoopLinks links, IntFunction<String> rackOf) {
     this.replica = replica;
     this.raft = replica.raft();
     this.now = raft.membership();
     this.assignment = assignment;
     this.links = links;
+    this.racks = new RackRule(now, assignment, rackOf);
     this.awaitsVoters = replica.awaitsVoters();
   }
 
@@ -61,6 +67,7 @@ public final class Reconfiguration {
   public static boolean advance(
       Replica replica,
       LoopLinks links,
+      IntFunction<String> rackOf,
       RoomCheck room,
       Introductions introductions,
       BooleanSupplier areLogsArchived) {
@@ -69,7 +76,7 @@ public final class Reconfiguration {
     return assignment != null
         && replica.raft().canChangeVoters()
         && assignment.version() >= replica.raft().membership().version()
-        && new Reconfiguration(replica, assignment, links)
+        && new Reconfiguration(replica, assignment, links, rackOf)
             .advance(room, introductions, areLogsArchived);
   }
 
@@ -79,11 +86,41 @@ public final class Reconfiguration {
     if (assignment == null) {
       return false;
     }
-    var reconfiguration = new Reconfiguration(replica, assignment, links);
-    Membership now = reconfiguration.now;
+    Membership now = replica.raft().membership();
     long self = replica.raft().self();
-    return !reconfiguration.hasSlot(self)
-        && (now.swapping() ? now.predecessor() == self : reconfiguration.allSlotsVote());
+    return !hasSlot(self, assignment, links)
+        && (now.swapping() ? now.predecessor() == self : allVote(assignment.slots(), now, links));
+  }
+
+  /**
+   * The nodes whose slots are not known to hold what a voting spare lacks. Those messages have a
+   * copy too few, so the list is empty if they have expired or are in the bucket.
+   */
+  public static List<Integer> nodesWithoutHistory(Replica replica, LoopLinks links) {
+    Assignment assignment = replica.assignment();
+    Membership now = replica.raft().membership();
+    if (assignment == null || now.spares().isEmpty() || !replica.raft().isLeader()) {
+      return List.of();
+    }
+    return now.votingSpares()
+        .filter(spare -> spare.offset() > replica.state().unarchivedOffset())
+        .flatMap(spare -> slotsThatLack(spare, replica.raft(), assignment, links))
+        .map(ReplicaSlot::node)
+        .distinct()
+        .toList();
+  }
+
+  /** The slots that are not known to hold all that the spare lacks. */
+  static Stream<ReplicaSlot> slotsThatLack(
+      Membership.Spare spare, Raft raft, Assignment assignment, LoopLinks links) {
+    return assignment.slots().stream()
+        .filter(
+            slot ->
+                raft.membership().members().stream()
+                    .noneMatch(
+                        member ->
+                            isIn(slot, member, links)
+                                && raft.isKnownToHold(member, spare.index())));
   }
 
   /**
@@ -146,7 +183,7 @@ public final class Reconfiguration {
       next = isCommitted ? nextStep(room, mayLeave) : null;
       isInPlace = now.learners().isEmpty() && allSlotsVote();
     } else {
-      var lineup = new Lineup(replica, assignment, links);
+      var lineup = new Lineup(replica, assignment, links, racks);
       next = lineup.nextStep(member -> mayJoin(member, room), mayLeave);
       isInPlace = lineup.isInPlace();
     }
@@ -195,6 +232,7 @@ public final class Reconfiguration {
           && !hasSlot(voter)
           && (allSlotsVote() || isReplacedAndNeedless(voter))
           && now.without(voter).isMajority(this::isCaughtUp)
+          && racks.allows(now.without(voter))
           && mayLeave.test(voter)) {
         return now.without(voter);
       }
@@ -204,7 +242,8 @@ public final class Reconfiguration {
 
   private boolean isReplacedAndNeedless(long voter) {
     return now.learners().stream().anyMatch(learner -> sameNode(learner, voter))
-        && now.voters().size() > RecoveryPoint.minVotersOf(assignment.slots().size());
+        && now.voters().size() > RecoveryPoint.minVotersOf(assignment.slots().size())
+        && racks.allows(now.without(voter));
   }
 
   /** Even a repair must ask: a node that ran out of heap would be lost to all its partitions. */
@@ -232,12 +271,14 @@ public final class Reconfiguration {
               && !isReplacedAndNeedless(former)
               && now.isMajority(other -> other != former && isCaughtUp(other));
       return canSwap ? now.withSwap(former, learner) : null;
-    } else if (now.voters().size() < assignment.slots().size()) {
+    } else if (now.voters().size() < assignment.slots().size()
+        && racks.allows(now.withVoter(learner))) {
       return now.voters().size() == 1 ? growFromOne(learner) : now.withVoter(learner);
     }
     // The leader goes last, as it must hand over before its swap can end.
     return now.voters().stream()
         .filter(voter -> !hasSlot(voter) && mayShareVote(raft, voter) && mayLeave.test(voter))
+        .filter(voter -> racks.allows(now.withSwap(voter, learner)))
         .min(Comparator.comparing(voter -> voter == raft.self()))
         .map(voter -> now.withSwap(voter, learner))
         .orElse(null);
@@ -252,7 +293,8 @@ public final class Reconfiguration {
       if (other != learner
           && hasSlot(other)
           && isCaughtUp(other)
-          && assignment.slots().size() > 2) {
+          && assignment.slots().size() > 2
+          && racks.allows(now.withVoter(learner).withVoter(other))) {
         return now.withVoter(learner).withVoter(other);
       }
     }
@@ -293,6 +335,10 @@ public final class Reconfiguration {
   }
 
   private boolean hasSlot(long member) {
+    return hasSlot(member, assignment, links);
+  }
+
+  static boolean hasSlot(long member, Assignment assignment, LoopLinks links) {
     for (ReplicaSlot slot : assignment.slots()) {
       if (isIn(slot, member, links)) {
         return true;

@@ -24,6 +24,8 @@ public enum Invariant {
    * counted, unless it is trimmed or in the bucket. A lost disk counts for what it held.
    */
   SAVED_STAYS_ON_MAJORITY,
+  /** No rack has a majority of the voters, unless a placement has given one rack a majority. */
+  SAVED_IS_IN_TWO_RACKS,
   /** At most one vote lacks history, and no whole log is deleted that such a vote stands in for. */
   SPARE_TAKES_NO_LOGS_PLACE,
   /**

@@ -52,6 +52,7 @@ public final class PartitionHistory {
   public final CompactionChecker compaction = new CompactionChecker(this);
   public final SettingsHistory settings = new SettingsHistory(this);
   public final SavedCopies copies = new SavedCopies(this);
+  private final RackSpread racks = new RackSpread(this);
   private final RunHistory history;
   private final List<WrittenEntry> byIndex = new ArrayList<>();
   private final List<WrittenEntry> committed = new ArrayList<>();
@@ -249,6 +250,7 @@ public final class PartitionHistory {
     } else if (written.kind == Entry.Kind.MEMBERSHIP) {
       checkMembershipChange(written);
       membershipChanges.add(written);
+      racks.notePlacementOn(node);
       if (votersAt(previous).size() == 1 && votersAt(written).size() > 2) {
         unsentGrowths.add(written);
       }
@@ -517,6 +519,7 @@ public final class PartitionHistory {
     boolean first = lastCommitted().term != entry.term;
     recordCommitted(entry);
     copies.committedBy(last, node);
+    racks.committedBy(last, node);
     history.reached(first ? Moment.FIRST_COMMIT : Moment.COMMIT, node, partitionId);
   }
 
