@@ -12,6 +12,8 @@ import java.util.List;
  * @param followers empty unless it leads
  * @param archivedBytes about how much more is only in the bucket
  * @param jumps those of its recoveries and restores
+ * @param withoutHistory if it leads, the nodes whose slots lack what a voting spare and the bucket
+ *     lack too
  */
 public record ReplicaStatus(
     long partitionId,
@@ -25,7 +27,8 @@ public record ReplicaStatus(
     boolean betweenLeaders,
     List<Follower> followers,
     List<OffsetJump> jumps,
-    long archivedBytes) {
+    long archivedBytes,
+    List<Integer> withoutHistory) {
 
   /** A partition that has had no leader for longer than this is not just being handed off. */
   public static final long HAND_OFF_NANOS = Nanos.millis(500);
@@ -78,7 +81,8 @@ public record ReplicaStatus(
         betweenLeaders,
         newFollowers,
         jumps,
-        archivedBytes);
+        archivedBytes,
+        withoutHistory);
   }
 
   /** The most that it can hold. Compaction and transactions leave offsets with no message too. */

@@ -68,9 +68,10 @@ public interface Store {
 
   /**
    * Begins to copy from peers what lies between {@code fromOffset} and the log's base, as retained
-   * data. The log serves as before until that is done. Null if it cannot be begun yet.
+   * data. The log serves as before until that is done. Null if it cannot be begun yet, as when the
+   * disk has no room for {@code expectedBytes}. It is given up before the disk is full.
    */
-  @Nullable Rebuild refill(long logId, long fromOffset, RecordFormat format);
+  @Nullable Rebuild refill(long logId, long fromOffset, long expectedBytes, RecordFormat format);
 
   /**
    * Reads consecutive entries from {@code index} on, out of what a recovery has set aside of a log.

@@ -53,10 +53,12 @@ final class StopJudge {
   private final Map<Integer, List<Integer>> linkedNodes = new HashMap<>();
   private final Map<Flaw, Set<Integer>> flawedNodes = new EnumMap<>(Flaw.class);
   private final Set<Integer> earlierLeaders = new TreeSet<>();
+  private final Set<Integer> withoutHistory = new TreeSet<>();
   private int partitions;
   private int withFewReplicas;
   private int unanswered;
   private int withoutMajority;
+  private int withScarceHistory;
   private int withSpare;
 
   /** {@code allowsFewReplicas} accepts that partitions with fewer than three replicas stop too. */
@@ -80,7 +82,12 @@ final class StopJudge {
   void add(Placement placement, @Nullable ReplicaStatus led, List<Integer> gossipedBehind) {
     partitions++;
     if (led != null && isSoundWithout(placement, led, gossipedBehind)) {
-      withSpare += StreamView.hasVotingSpare(led, placement) ? 1 : 0;
+      if (holdsScarceHistory(placement, led)) {
+        withScarceHistory++;
+        withoutHistory.addAll(led.withoutHistory());
+      } else if (StreamView.hasVotingSpare(led, placement)) {
+        withSpare++;
+      }
     } else if (ExposedStreams.isExposed(placement)) {
       withFewReplicas++;
     } else if (led == null) {
@@ -94,6 +101,13 @@ final class StopJudge {
     if (led != null && led.followers().stream().anyMatch(f -> f.pace() == Pace.UNREPORTED)) {
       earlierLeaders.add(led.leader());
     }
+  }
+
+  /** A spare makes a majority, but is no copy of the messages from before its start. */
+  private boolean holdsScarceHistory(Placement placement, ReplicaStatus led) {
+    return !led.withoutHistory().isEmpty()
+        && !led.withoutHistory().contains(stopped)
+        && !placement.hasSpareOn(stopped);
   }
 
   /** While a move shares one vote between two replicas both count, which only asks for more. */
@@ -177,7 +191,11 @@ final class StopJudge {
   }
 
   StopCheck verdict() {
-    int atRisk = withoutMajority + unanswered + (allowsFewReplicas ? 0 : withFewReplicas);
+    int atRisk =
+        withoutMajority
+            + withScarceHistory
+            + unanswered
+            + (allowsFewReplicas ? 0 : withFewReplicas);
     var findings = new ArrayList<String>();
     if (withoutMajority > 0) {
       findings.add(share(withoutMajority) + " would have no sound majority without it");
@@ -187,6 +205,15 @@ final class StopJudge {
                   Words.nodes(List.copyOf(nodes))
                       + " "
                       + (nodes.size() == 1 ? flaw.one : flaw.several)));
+    }
+    if (withScarceHistory > 0) {
+      findings.add(
+          "in %s it holds older messages that a spare lacks, and %s %s down or %s yet to copy them"
+              .formatted(
+                  share(withScarceHistory),
+                  Words.nodes(List.copyOf(withoutHistory)),
+                  withoutHistory.size() == 1 ? "is" : "are",
+                  withoutHistory.size() == 1 ? "has" : "have"));
     }
     if (unanswered > 0) {
       findings.add("no leader answered for " + share(unanswered));

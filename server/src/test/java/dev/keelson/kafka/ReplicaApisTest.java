@@ -108,7 +108,19 @@ class ReplicaApisTest {
     node.lead("elsewhere");
     node.replicas.add(
         new ReplicaStatus(
-            scans.partitionId(), 1, 1, true, 0, 5, 77, false, false, List.of(), List.of(), 0));
+            scans.partitionId(),
+            1,
+            1,
+            true,
+            0,
+            5,
+            77,
+            false,
+            false,
+            List.of(),
+            List.of(),
+            0,
+            List.of()));
 
     var folder =
         client

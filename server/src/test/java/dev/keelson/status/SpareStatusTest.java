@@ -2,13 +2,16 @@ package dev.keelson.status;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.cluster.Cover;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.store.StoredLog;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,19 +60,64 @@ class SpareStatusTest {
   }
 
   @Test
-  void aNeighbourOfADeadNodeIsSafeToStopOnceASpareVotes() {
+  void aNeighbourOfASlowDiskThatHasTheHistoryIsSafeToStopOnceASpareVotes() {
     cluster.producer("scans").sendSteadily(50, 100);
     cluster.runFor(seconds(16));
-    String check = "/v1/nodes/" + leader.id() + "/check";
 
-    bad.cutPower();
-    assertThat(get(check).text("/safe")).isEqualTo("false");
+    bad.disk().setSyncNanos(seconds(2));
     cluster.runFor(seconds(15));
 
-    ReceivedResponse later = get(check);
-    assertThat(later.text("/reason")).endsWith("older messages there have one copy fewer");
-    assertThat(later.text("/safe")).isEqualTo("true");
-    assertThat(get("/v1/status").text("/reason")).doesNotContain("too few replicas");
+    ReceivedResponse check = checkOf(leader);
+    assertThat(check.text("/reason")).endsWith("older messages there have one copy fewer");
+    assertThat(check.text("/safe")).isEqualTo("true");
+  }
+
+  @Test
+  void aNeighbourOfADeadNodeIsNotSafeToStopThoughASpareVotes() {
+    cluster.producer("scans").sendSteadily(50, 100);
+    cluster.runFor(seconds(16));
+
+    bad.cutPower();
+    assertThat(checkOf(leader).text("/safe")).isEqualTo("false");
+    new Cover(cluster).awaitVotersOff(bad);
+
+    assertThat(checkOf(leader).text("/safe")).isEqualTo("false");
+    assertThat(checkOf(leader).text("/reason")).contains("node %d is down or".formatted(bad.id()));
+    assertThat(checkOf(bad).text("/safe")).isEqualTo("true");
+  }
+
+  @Test
+  void aNodeWithAnEmptyDiskLeavesTheClusterDegradedUntilItHasTheHistory() {
+    SimNode other = cluster.followersOf("scans").getLast();
+    cluster.producer("scans").sendSteadily(50, 10_000);
+    cluster.runFor(seconds(16));
+    bad.cutPower();
+    new Cover(cluster).awaitVotersOff(bad);
+    long lackedOffset = logOn(new Cover(cluster).spareOf("scans")).startOffset();
+    leader.disk().setReadNanos(millis(100));
+
+    bad.wipe();
+    bad.start();
+    cluster.runFor(seconds(4));
+
+    assertThat(logOn(bad).lastIndex()).isLessThan(lackedOffset);
+    assertThat(http.connect(bad).get("/v1/status").text("/health")).isEqualTo("degraded");
+    assertThat(http.connect(bad).get("/readyz").status()).isEqualTo(200);
+    assertThat(checkOf(other).text("/safe")).isEqualTo("false");
+    assertThat(checkOf(leader).text("/safe")).isEqualTo("false");
+
+    leader.disk().setReadNanos(0);
+    cluster.runFor(seconds(10));
+    assertThat(get("/v1/status").text("/health")).isEqualTo("healthy");
+    assertThat(checkOf(other).text("/safe")).isEqualTo("true");
+  }
+
+  private StoredLog logOn(SimNode node) {
+    return requireNonNull(node.log(cluster.partitionOf("scans")));
+  }
+
+  private ReceivedResponse checkOf(SimNode node) {
+    return get("/v1/nodes/" + node.id() + "/check");
   }
 
   /** A drain's estimate takes what has been copied from what the drained node holds. */

@@ -11,6 +11,7 @@ import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.ReplicaStatus.Pace;
 import dev.keelson.partition.Roster;
 import dev.keelson.partition.WaitingPartitions;
+import dev.keelson.partition.leadership.Reconfiguration;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.replica.ReplicaJumps;
@@ -39,14 +40,14 @@ final class ReplicaReports {
   static ReplicaManager.Description describe(List<Replica> replicas, LoopLinks links) {
     List<Replica> live = replicas.stream().filter(replica -> !replica.isDeleted()).toList();
     return new ReplicaManager.Description(
-        live.stream().map(ReplicaReports::status).toList(),
+        live.stream().map(replica -> status(replica, links)).toList(),
         0,
         (int) live.stream().filter(HoleFiller::hasHole).count(),
         List.of(),
         waiting(live, links));
   }
 
-  static ReplicaStatus status(Replica replica) {
+  static ReplicaStatus status(Replica replica, LoopLinks links) {
     return new ReplicaStatus(
         replica.partitionId(),
         replica.leaderNode(),
@@ -59,7 +60,8 @@ final class ReplicaReports {
         replica.raft().hasLostLeaderWithin(ReplicaStatus.HAND_OFF_NANOS),
         followersOf(replica),
         ReplicaJumps.of(replica),
-        replica.tiered().onlyArchivedBytes());
+        replica.tiered().onlyArchivedBytes(),
+        Reconfiguration.nodesWithoutHistory(replica, links));
   }
 
   private static boolean isStuck(Replica leader) {

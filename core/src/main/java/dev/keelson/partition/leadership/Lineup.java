@@ -176,16 +176,18 @@ final class Lineup {
   }
 
   /**
-   * A spare that must give way does so even beside a dead voter, though that swap needs the spare
-   * and the old replica at once. Otherwise the partition would need the spare for as long as the
-   * voter is dead.
+   * Racks may leave a spare only the vote of the node that it covers. So those two swap even beside
+   * a dead voter, though that swap needs both of them for a moment.
    */
   private boolean maySwap(long voter, long learner) {
     return Reconfiguration.mayShareVote(raft, voter)
-        || (hasSlot(learner)
-            && assignment.spares().stream()
-                .anyMatch(spare -> isIn(spare.slot(), voter) && mustGiveWay(spare))
+        || ((isSpareFor(voter, learner) || isSpareFor(learner, voter))
             && now.isMajority(each -> raft.isSelfOrFollower(each, Progress::isStreaming)));
+  }
+
+  private boolean isSpareFor(long member, long old) {
+    return assignment.spares().stream()
+        .anyMatch(spare -> isIn(spare.slot(), member) && spare.forNode() == nodeOf(old));
   }
 
   /**

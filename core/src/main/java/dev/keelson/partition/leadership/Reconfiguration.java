@@ -250,9 +250,9 @@ public final class Reconfiguration {
   private boolean mayJoin(long member, RoomCheck room) {
     boolean isRepair =
         !assignment.moving()
-            || !assignment.spares().isEmpty()
+            || (assignment.leaving().isEmpty() && !assignment.spares().isEmpty())
             || awaitsVoters
-            || now.voters().stream().anyMatch(voter -> sameNode(voter, member) || isLost(voter));
+            || now.members().stream().anyMatch(old -> sameNode(old, member) || isLost(old));
     return room.fitOn(replica, member, isRepair);
   }
 

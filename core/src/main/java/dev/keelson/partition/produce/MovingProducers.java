@@ -4,6 +4,7 @@ import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.produce.ProducerRoom.Purpose;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.LoopLinks;
@@ -106,7 +107,11 @@ public final class MovingProducers {
         && !reserved.containsKey(replica)) {
       // What the replica holds from an earlier try is counted already, and will be replaced.
       long more = Math.max(0, request.producers - replica.state().producers().count());
-      if (more == 0 || room.reserve(more, request.isRepair, loop.nanos())) {
+      Purpose purpose =
+          RememberedProducers.isSpareOn(links.self(), replica)
+              ? Purpose.SPARE
+              : request.isRepair ? Purpose.REPAIR : Purpose.MOVE;
+      if (more == 0 || room.reserve(more, purpose, loop.nanos())) {
         reserved.put(replica, more);
       }
     }

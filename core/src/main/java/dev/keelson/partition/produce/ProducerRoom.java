@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * would have its new messages taken for duplicates by the next. So each node tells its peers what
  * it has no room for, and a leader refuses a new producer that any of the replicas has no room for.
  *
+ * <p>A spare joins only where its producers fit in the free room. They then count against the heap,
+ * and against nobody's share, so that one bad node has no other refuse a producer.
+ *
  * <p>It belongs to the control loop. The methods that are not public are for the shards.
  */
 public final class ProducerRoom implements Peers.Listener {
@@ -36,6 +39,14 @@ public final class ProducerRoom implements Peers.Listener {
 
   /** Between two reviews a node gives away this part of the free room, since its peers do too. */
   private static final int PARTS = 8;
+
+  /** Why a replica is to join this node. */
+  enum Purpose {
+    MOVE,
+    /** Its partition lacks a replica until it has joined. */
+    REPAIR,
+    SPARE
+  }
 
   private final Loop loop;
   private final Links links;
@@ -80,12 +91,25 @@ public final class ProducerRoom implements Peers.Listener {
   public void start(List<RememberedProducers> parts) {
     shards.addAll(parts);
     parts.forEach(RememberedProducers::count);
-    renew(count());
+    renew(countWithoutSpares());
   }
 
   /** How many producers are remembered, as last counted. Any loop may ask. */
   public long count() {
     return shards.stream().mapToLong(RememberedProducers::lastCount).sum();
+  }
+
+  private long countOfSpares() {
+    return shards.stream().mapToLong(RememberedProducers::lastCountOfSpares).sum();
+  }
+
+  private long countWithoutSpares() {
+    return count() - countOfSpares();
+  }
+
+  /** The room that spares leave to the other replicas. They take the heap beyond the room first. */
+  private long capacityBeside(long ofSpares) {
+    return Math.min(capacity, capacityForRepairs - ofSpares);
   }
 
   /** The memory that they take, counted in idle producers. Any loop may ask. */
@@ -115,18 +139,28 @@ public final class ProducerRoom implements Peers.Listener {
       review();
     } else if (nowNanos >= reviewAfterNanos) {
       reviewAfterNanos = nowNanos + BETWEEN_REVIEWS_NANOS;
-      long count = count();
-      if (count <= capacityNow() / 2 && !isShort(links.self())) {
+      long count = countWithoutSpares();
+      long before = free;
+      measure(count);
+      if (!isOverHalf(count) && !isShort(links.self())) {
         renew(count);
-      } else if (count != reviewedCount || capacity != capacityNow()) {
+      } else if (count != reviewedCount || free != before) {
         review();
       }
     }
   }
 
-  private void renew(long count) {
+  private boolean isOverHalf(long count) {
+    return count > capacityBeside(countOfSpares()) / 2;
+  }
+
+  private void measure(long count) {
     capacity = capacityNow();
-    free = Math.max(0, capacity - count);
+    free = Math.max(0, capacityBeside(countOfSpares()) - count);
+  }
+
+  private void renew(long count) {
+    measure(count);
     long part = Math.ceilDiv(free, PARTS);
     allowance.updateAndGet(left -> reviewing || left == 0 ? part : Math.min(left, part));
   }
@@ -149,7 +183,7 @@ public final class ProducerRoom implements Peers.Listener {
     renew(reviewedCount);
     reviewing = false;
     RoomReport report =
-        reviewedCount > capacity / 2 ? RoomReport.of(free, byUser, byStream) : RoomReport.AMPLE;
+        isOverHalf(reviewedCount) ? RoomReport.of(free, byUser, byStream) : RoomReport.AMPLE;
     if (!report.equals(reportOf(links.self()))) {
       note(links.self(), report);
       links.up().forEach(this::tell);
@@ -210,6 +244,10 @@ public final class ProducerRoom implements Peers.Listener {
     return reports.containsKey(node);
   }
 
+  boolean isFull(int node) {
+    return reportOf(node).free() == 0;
+  }
+
   boolean isRefusing(int node) {
     return reportOf(node).refusesAnybody();
   }
@@ -255,12 +293,9 @@ public final class ProducerRoom implements Peers.Listener {
     return allowance.getAndUpdate(left -> Math.max(0, left - 1)) > 0;
   }
 
-  /**
-   * Sets room aside for the producers of a replica that is to move here. A repair may take the node
-   * beyond its room, since a partition that lacks a replica is in danger, but not beyond its heap.
-   */
-  boolean reserve(long producers, boolean isRepair, long nowNanos) {
-    if (reserved.addAndGet(producers) + count() <= (isRepair ? capacityForRepairs : capacity)) {
+  /** Sets room aside for the producers of a replica that is to join this node. */
+  boolean reserve(long producers, Purpose purpose, long nowNanos) {
+    if (fits(reserved.addAndGet(producers), purpose)) {
       return true;
     }
     movesWaitUntilNanos = nowNanos + REFUSAL_HOLDS_NANOS;
@@ -275,6 +310,24 @@ public final class ProducerRoom implements Peers.Listener {
           capacity);
     }
     return false;
+  }
+
+  /**
+   * A repair may take the node beyond its room, since a partition that lacks a replica is in
+   * danger, but not beyond its heap.
+   */
+  private boolean fits(long more, Purpose purpose) {
+    long own = countWithoutSpares();
+    long ofSpares = countOfSpares();
+    return switch (purpose) {
+      case MOVE -> own + more <= capacityBeside(ofSpares);
+      case REPAIR -> own + ofSpares + more <= capacityForRepairs;
+      case SPARE -> {
+        long left = capacityBeside(ofSpares + more);
+        yield own + ofSpares + more <= capacity
+            && (left == capacity || !RoomReport.hasItsShare(own, left - own));
+      }
+    };
   }
 
   void release(long producers) {

@@ -49,8 +49,8 @@ public final class RememberedProducers {
   private static final int NEARLY_FULL = ProducerSection.MAX_PRODUCERS / 8 * 5;
 
   /**
-   * How many producers there are: in all, of each user, and against the share of each stream. A
-   * producer that counts against its user counts only a third against its stream.
+   * How many producers there are, apart from spares': in all, of each user, and against the share
+   * of each stream. A producer that counts against its user counts only a third against its stream.
    */
   record Census(long count, Map<Long, Long> byUser, Map<Long, Long> byStream) {}
 
@@ -77,6 +77,7 @@ public final class RememberedProducers {
   private int overweightCounts;
   private long reviewedNanos;
   private volatile long lastCount;
+  private volatile long lastCountOfSpares;
   private volatile long lastWeight;
 
   /** {@code replicas} is a live view. */
@@ -105,6 +106,11 @@ public final class RememberedProducers {
   /** Any loop may ask. */
   long lastCount() {
     return lastCount;
+  }
+
+  /** The part of {@link #lastCount} that spares hold. Any loop may ask. */
+  long lastCountOfSpares() {
+    return lastCountOfSpares;
   }
 
   /** Any loop may ask. */
@@ -172,7 +178,19 @@ public final class RememberedProducers {
       return false;
     }
     long stream = directory.streamOf(replica.partitionId());
-    return room.take(links, loop.nanos(), nodesOf(replica), user, stream);
+    int[] nodes = nodesOf(replica);
+    int[] sharing = Arrays.stream(nodes).filter(node -> !isSpareOn(node, replica)).toArray();
+    return Arrays.stream(nodes).noneMatch(room::isFull)
+        && room.take(links, loop.nanos(), sharing, user, stream);
+  }
+
+  /** Whether the partition's replica on that node is a spare that is not to stay. */
+  static boolean isSpareOn(int node, Replica replica) {
+    Assignment assignment = replica.assignment();
+    return assignment != null
+        && !assignment.spares().isEmpty()
+        && assignment.hasSpareOn(node)
+        && assignment.slots().stream().noneMatch(slot -> slot.node() == node);
   }
 
   private static int[] nodesOf(Replica replica) {
@@ -203,18 +221,21 @@ public final class RememberedProducers {
 
   void count() {
     long count = 0;
+    long ofSpares = 0;
     long weight = 0;
     int crowded = ProducerSection.MAX_PRODUCERS / 2;
     anyCrowded = false;
     for (Replica replica : replicas) {
       PartitionState state = replica.state();
       count += state.producers().count();
+      ofSpares += isSpareOn(links.self(), replica) ? state.producers().count() : 0;
       weight += state.producers().weight();
       state.shrinkIfIdle(replica.log().serviceMillis());
       anyCrowded |= state.producers().count() > crowded;
     }
     mayHaveChanged = false;
     lastCount = count;
+    lastCountOfSpares = ofSpares;
     lastWeight = weight;
     moving.onCounted();
   }
@@ -225,14 +246,14 @@ public final class RememberedProducers {
     var byStream = new HashMap<Long, Long>();
     for (Replica replica : replicas) {
       PartitionState state = replica.state();
-      if (state.producers().count() > 0) {
+      if (state.producers().count() > 0 && !isSpareOn(links.self(), replica)) {
         long named = state.producers().forEachUser(user -> byUser.put(user, byUser.get(user) + 1));
         // Or else a user who has its share would have used up its stream's share as well.
         long held = state.producers().count() - named * 2 / 3;
         byStream.merge(directory.streamOf(replica.partitionId()), held, Long::sum);
       }
     }
-    return new Census(lastCount, byUser, byStream);
+    return new Census(lastCount - lastCountOfSpares, byUser, byStream);
   }
 
   private void dropEarlierBatches(int idleSeconds) {

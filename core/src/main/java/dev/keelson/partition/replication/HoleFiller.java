@@ -183,7 +183,7 @@ public final class HoleFiller {
             replica.partitionId(),
             fullest.node());
         replica.log().allow(replica.state().cleanup());
-        copier.refill(replica, fullest.node(), start, _ -> end());
+        copier.refill(replica, fullest.node(), start, fullest.diskBytes(), _ -> end());
       } else if (mayDecide()
           && start > replica.state().startOffset()
           && replica.state().archive().endOffset() == 0

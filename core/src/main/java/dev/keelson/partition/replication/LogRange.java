@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a node's log starts, and where its partition starts and ends as far as it knows. Only a
- * spare is told the log's size.
+ * spare is told the size of the log's files, and others get 0.
  */
-record LogRange(int node, long logStartOffset, long startOffset, long endOffset, long sizeBytes) {
+record LogRange(int node, long logStartOffset, long startOffset, long endOffset, long diskBytes) {
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
 
   /** Asks for a range, once any messages below the offset have been set aside. */
@@ -27,6 +27,10 @@ record LogRange(int node, long logStartOffset, long startOffset, long endOffset,
     static Question decode(ByteBuffer in) {
       return new Question(in.getLong(), in.hasRemaining() ? in.getLong() : 0);
     }
+  }
+
+  boolean isSmallerThan(Replica spare) {
+    return diskBytes > 0 && diskBytes < spare.log().diskBytes();
   }
 
   /** The answer is null if the peer is silent, or has no log that can be compared. */
@@ -45,7 +49,7 @@ record LogRange(int node, long logStartOffset, long startOffset, long endOffset,
   static ByteBuffer encode(Replica replica, boolean isForSpare) {
     var out = ByteBuffer.allocate(4 * Long.BYTES).putLong(replica.log().startOffset());
     out.putLong(replica.state().unarchivedOffset()).putLong(replica.state().endOffset());
-    return (isForSpare ? out.putLong(replica.log().sizeBytes()) : out).flip();
+    return (isForSpare ? out.putLong(replica.log().diskBytes()) : out).flip();
   }
 
   private static Optional<LogRange> decode(int node, ByteBuffer in) {
@@ -56,7 +60,7 @@ record LogRange(int node, long logStartOffset, long startOffset, long endOffset,
                 RaftCodec.natural(in),
                 RaftCodec.natural(in),
                 RaftCodec.natural(in),
-                in.hasRemaining() ? RaftCodec.natural(in) : Long.MAX_VALUE))
+                in.hasRemaining() ? RaftCodec.natural(in) : 0))
         : Optional.empty();
   }
 }

@@ -133,8 +133,9 @@ final class RetainedDataCopier {
   }
 
   /** As {@link #copy}, for the messages between {@code fromOffset} and the start of the log. */
-  void refill(Replica replica, int source, long fromOffset, IntConsumer done) {
-    Rebuild rebuild = store.refill(replica.partitionId(), fromOffset, BatchFilter.INSTANCE);
+  void refill(Replica replica, int source, long fromOffset, long expectedBytes, IntConsumer done) {
+    Rebuild rebuild =
+        store.refill(replica.partitionId(), fromOffset, expectedBytes, BatchFilter.INSTANCE);
     if (rebuild == null) {
       done.accept(-1);
     } else {

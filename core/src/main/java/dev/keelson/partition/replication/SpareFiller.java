@@ -9,17 +9,21 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.replication.LogRange.Question;
+import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
+import dev.keelson.raft.Raft;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has a spare copy the history that it began without. It does so when it is to stay, when it has
- * outgrown a compacted log, and when its leader asks, because another voter may need a snapshot.
+ * outgrown a compacted log, and when its leader asks, because another voter may need a snapshot or
+ * the spare cannot vote without it. A copy waits while the spare's disk has no room for it.
  */
 final class SpareFiller {
   private static final long PAUSE_NANOS = Nanos.seconds(1);
@@ -37,7 +41,7 @@ final class SpareFiller {
 
   private final Set<Replica> latelyWeighed = new HashSet<>();
 
-  /** The leaders that are about to look for voters which are far behind. */
+  /** The leaders that are about to look whether their spares must copy. */
   private final Set<Replica> watched = new HashSet<>();
 
   SpareFiller(Loop loop, LoopLinks links, Directory directory, RetainedDataCopier copier) {
@@ -56,6 +60,7 @@ final class SpareFiller {
       }
     } else if (!replica.raft().membership().spares().isEmpty() && replica.raft().isAccepting()) {
       fillForCompaction(replica);
+      fillForAVote(replica);
     }
   }
 
@@ -77,10 +82,48 @@ final class SpareFiller {
       return false;
     }
     int node = nodeOf(spare.member());
-    if (links.isUp(node) && underWay.add(leader)) {
-      askForRange(node, leader, _ -> endLater(leader));
-    }
+    orderCopy(leader, node);
     return !leader.hasLostItsDisk(spare.member()) && !directory.isDead(node);
+  }
+
+  private void orderCopy(Replica leader, int spareNode) {
+    if (links.isUp(spareNode) && underWay.add(leader)) {
+      askForRange(spareNode, leader, _ -> endLater(leader));
+    }
+  }
+
+  /**
+   * Racks can keep a spare from a dead voter's vote. It cannot have a slow voter's either, or only
+   * one voter would be known to hold the history. Once it is whole, it can.
+   */
+  private void fillForAVote(Replica leader) {
+    if (spareThatCannotVote(leader).isPresent() && watched.add(leader)) {
+      loop.schedule(
+          FAR_BEHIND_NANOS,
+          () -> {
+            watched.remove(leader);
+            spareThatCannotVote(leader).ifPresent(node -> orderCopy(leader, node));
+          });
+    }
+  }
+
+  private Optional<Integer> spareThatCannotVote(Replica leader) {
+    Assignment assignment = leader.assignment();
+    Raft raft = leader.raft();
+    if (assignment == null
+        || raft.membership().votingSpares().findAny().isPresent()
+        || raft.followers().stream().noneMatch(each -> each.isVoter() && !raft.isInTouch(each))) {
+      return Optional.empty();
+    }
+    return assignment.spares().stream()
+        .filter(spare -> spare.isWanted() && isUpButUnfit(spare.forNode()))
+        .map(spare -> spare.slot().node())
+        .findAny();
+  }
+
+  private boolean isUpButUnfit(int node) {
+    DiskReport disk = links.diskOf(node);
+    return disk != null && !disk.shownFitness().canLead();
   }
 
   /** Compaction passes a voter that is behind only once the spare is whole: see {@code Cleanup}. */
@@ -127,7 +170,7 @@ final class SpareFiller {
         spare.leaderNode(),
         spare,
         range -> {
-          if (range != null && !spare.isDeleted() && range.sizeBytes() < spare.log().sizeBytes()) {
+          if (range != null && !spare.isDeleted() && range.isSmallerThan(spare)) {
             copyHistory(spare);
           }
         });
@@ -149,7 +192,11 @@ final class SpareFiller {
             onCopied(spare, true);
           } else {
             copier.refill(
-                spare, leader, range.logStartOffset(), source -> onCopied(spare, source >= 0));
+                spare,
+                leader,
+                range.logStartOffset(),
+                range.diskBytes(),
+                source -> onCopied(spare, source >= 0));
           }
         });
   }

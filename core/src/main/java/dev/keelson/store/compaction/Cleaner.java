@@ -225,17 +225,22 @@ public final class Cleaner {
       return null;
     }
     state.setRebuilding(true);
-    return new RetainedCopy(context, checkpoint, log, format, replaced, -1);
+    return new RetainedCopy(context, checkpoint, log, format, replaced, -1, null);
   }
 
   /** See {@link dev.keelson.store.Store#refill}. */
-  public @Nullable Rebuild refill(DiskLog log, long fromOffset, RecordFormat format) {
+  public @Nullable Rebuild refill(
+      DiskLog log, long fromOffset, long expectedBytes, RecordFormat format) {
     LogState state = log.state();
     if (state.isRebuilding() || state.retained().isMissing() || fromOffset >= log.startOffset()) {
       return null;
     }
+    FreeSpace.Promise room = context.space().promise(expectedBytes, loop.nanos());
+    if (room == null) {
+      return null;
+    }
     state.setRebuilding(true);
     return new RetainedCopy(
-        context, checkpoint, log, format, state.retained().segments(), fromOffset);
+        context, checkpoint, log, format, state.retained().segments(), fromOffset, room);
   }
 }

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Rebuild}. It first tries to copy just the offsets of the segments that it is to replace.
@@ -26,6 +27,7 @@ final class RetainedCopy implements Rebuild {
   private final DiskLog log;
   private final LogState state;
   private final RecordFormat format;
+  private final FreeSpace.@Nullable Promise room;
 
   private List<Segment> replaced;
   private long toOffset;
@@ -40,6 +42,7 @@ final class RetainedCopy implements Rebuild {
    * @param replaced consecutive segments that will not grow. If the retained data is missing, they
    *     are the first of the Raft log, or none.
    * @param fromOffset where to begin, if that is before the log's start; otherwise -1
+   * @param room null if the log cannot serve without this copy, which may then use the reserve
    * @param checkpoint runs its argument once a checkpoint of the store as it is now is durable
    */
   RetainedCopy(
@@ -48,7 +51,9 @@ final class RetainedCopy implements Rebuild {
       DiskLog log,
       RecordFormat format,
       List<Segment> replaced,
-      long fromOffset) {
+      long fromOffset,
+      FreeSpace.@Nullable Promise room) {
+    this.room = room;
     this.context = context;
     this.checkpoint = checkpoint;
     this.log = log;
@@ -107,6 +112,8 @@ final class RetainedCopy implements Rebuild {
     } else if (piece.startOffset() > nextOffset || !joined.areSafe()) {
       startAgain(piece.startOffset());
       whenWritten.run();
+    } else if (room != null && !room.spend(Replacement.bytesOf(piece.payloads()))) {
+      giveUp(whenWritten);
     } else if (state.retained().isMissing() && !makeRoomFor(piece)) {
       whenWritten.run(); // The piece will be asked for again.
     } else {
@@ -181,9 +188,8 @@ final class RetainedCopy implements Rebuild {
     log.learn(ages);
     checkpoint.accept(
         () -> {
-          over = true;
+          end();
           succeeded = true;
-          state.setRebuilding(false);
           log.onRetainedDurable(state);
           whenOver.run();
         });
@@ -213,8 +219,15 @@ final class RetainedCopy implements Rebuild {
 
   @Override
   public void abandon() {
-    over = true;
     replacement.abandon();
+    end();
+  }
+
+  private void end() {
+    over = true;
     state.setRebuilding(false);
+    if (room != null) {
+      room.release();
+    }
   }
 }

@@ -1,10 +1,14 @@
 package dev.keelson.store.disk;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.store.StoreSettings;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The file system's free bytes and inodes, as last seen by a disk thread. Any loop may claim some.
@@ -23,6 +27,8 @@ public final class FreeSpace {
   /** The inodes that segments leave for checkpoints, the write-ahead log and the next start. */
   public static final int KEPT_FILES = 64;
 
+  private static final Logger LOG = LoggerFactory.getLogger(FreeSpace.class);
+  private static final long BETWEEN_WARNINGS_NANOS = Nanos.seconds(600);
   private static final int RESERVE_FILES = 2 * KEPT_FILES;
   private static final int RESERVES_WHEN_NEARLY_FULL = 4;
 
@@ -31,6 +37,30 @@ public final class FreeSpace {
 
   private record Seen(long bytes, long files) {}
 
+  /** Room for a copy that the node can do without. It belongs to the loop that asked for it. */
+  public final class Promise {
+    private long leftBytes;
+
+    private Promise(long bytes) {
+      leftBytes = bytes;
+    }
+
+    /** Returns false if the disk no longer has room for the write, and the copy must end. */
+    public boolean spend(long bytes) {
+      giveBack(Math.min(bytes, leftBytes));
+      return bytes <= bytesToSpare();
+    }
+
+    public void release() {
+      giveBack(leftBytes);
+    }
+
+    private void giveBack(long bytes) {
+      leftBytes -= bytes;
+      promisedBytes.addAndGet(-bytes);
+    }
+  }
+
   private final Loop loop;
   private final Disk disk;
   private final DiskWorkers.Worker worker;
@@ -38,6 +68,8 @@ public final class FreeSpace {
   private final long steadyNanos;
   private final AtomicLong freeBytes = new AtomicLong();
   private final AtomicLong freeFiles = new AtomicLong();
+  private final AtomicLong promisedBytes = new AtomicLong();
+  private volatile long warnAfterNanos = Long.MIN_VALUE;
   private volatile boolean full;
   private volatile boolean wasShort;
   private long belowReserveAtNanos;
@@ -65,6 +97,25 @@ public final class FreeSpace {
   /** What compacted state may yet take. It can be negative. */
   public long bytesForState() {
     return freeBytes() - reserveBytes * 5 / 8;
+  }
+
+  /** Null unless the bytes fit well above the reserve, beside the other copies under way. */
+  public @Nullable Promise promise(long bytes, long nowNanos) {
+    if (promisedBytes.addAndGet(bytes) <= bytesToSpare()) {
+      return new Promise(bytes);
+    }
+    if (promisedBytes.addAndGet(-bytes) == 0 && nowNanos >= warnAfterNanos) {
+      warnAfterNanos = nowNanos + BETWEEN_WARNINGS_NANOS;
+      LOG.warn(
+          "a replica waits to copy {} bytes of its partition's history, since the disk has no room"
+              + " for them beside its reserve. Give the node more room.",
+          bytes);
+    }
+    return null;
+  }
+
+  private long bytesToSpare() {
+    return freeBytes() - reserveBytes * 5 / 4;
   }
 
   /** Claims inodes for segments and their indexes, if there seem to be enough. */

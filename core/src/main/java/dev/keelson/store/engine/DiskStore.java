@@ -306,10 +306,11 @@ public final class DiskStore implements Store {
   }
 
   @Override
-  public @Nullable Rebuild refill(long logId, long fromOffset, RecordFormat format) {
+  public @Nullable Rebuild refill(
+      long logId, long fromOffset, long expectedBytes, RecordFormat format) {
     ShardStore shard = shardOf(logId);
     DiskLog log = shard.contents.log(logId);
-    return log == null ? null : shard.cleaner.refill(log, fromOffset, format);
+    return log == null ? null : shard.cleaner.refill(log, fromOffset, expectedBytes, format);
   }
 
   @Override

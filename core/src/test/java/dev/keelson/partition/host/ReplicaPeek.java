@@ -6,6 +6,7 @@ import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.store.Store;
 import java.util.List;
 import java.util.Objects;
@@ -14,11 +15,15 @@ import java.util.Objects;
 public record ReplicaPeek(Loop control, Core core, Store store) {
   /** In order of partition. */
   public List<ReplicaStatus> statuses() {
-    return replicas().stream().map(ReplicaReports::status).toList();
+    return replicas().stream().map(replica -> ReplicaReports.status(replica, links())).toList();
   }
 
   public WaitingPartitions waiting() {
-    return ReplicaReports.waiting(replicas(), ((Links) core.peers()).of(control));
+    return ReplicaReports.waiting(replicas(), links());
+  }
+
+  private LoopLinks links() {
+    return ((Links) core.peers()).of(control);
   }
 
   /** Whether any replica has yet to show that its log has not gone back. */

@@ -13,6 +13,7 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes with room for 100 producers in all. */
@@ -416,6 +418,30 @@ class ProducerRoomTest {
     cluster.runFor(seconds(30));
 
     assertIsWithinItsRoom(spare);
+  }
+
+  /** The heap holds the room once, or twice. */
+  @ParameterizedTest
+  @CsvSource({"1, 20, true", "1, 45, false", "2, 45, true", "2, 55, false"})
+  void spareTakesOnlyFreeRoomAndHasNoProducerRefused(int heap, int each, boolean fits) {
+    Setup setup = Simulation.setup(4).maxProducers(100).heapPerProducerRoom(heap);
+    cluster = setup.start().withStream("s0").withStream("s1", 1);
+    List<SimNode> holders = cluster.replicasOf("s0");
+    SimNode free =
+        cluster.nodes().stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
+    move(List.of("s1"), free.id());
+    for (int producer = 1; producer <= each; producer++) {
+      assertThat(send("s0", 7, producer, 0)).isInstanceOf(Outcome.Saved.class);
+      assertThat(send("s1", 7, producer, 0)).isInstanceOf(Outcome.Saved.class);
+    }
+
+    cluster.followersOf("s0").getFirst().disk().setSyncNanos(millis(500));
+    cluster.runFor(seconds(40));
+
+    assertThat(isVoter(free.id(), "s0")).isEqualTo(fits);
+    assertIsWithinItsRoom(free);
+    assertThat(send("s0", 7, 999, 0)).isInstanceOf(Outcome.Saved.class);
+    assertThat(send("s1", 7, 999, 0)).isInstanceOf(Outcome.Saved.class);
   }
 
   @Test

@@ -33,8 +33,10 @@ import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.disk.SimDisk;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -582,6 +584,31 @@ class SpareTest {
 
     save(newest);
     assertHistoryThen(NEWER, newest);
+  }
+
+  @Test
+  void spareCopiesNoHistoryThatWouldFillItsDisk() {
+    startCompacted();
+    var random = new Random(1);
+    for (int key = 0; key < 400; key++) {
+      save(keyed("large" + key) + new BigInteger(40_000, random).toString(36));
+    }
+    cluster.runFor(seconds(5));
+    replaceOld();
+    long reserveBytes = cluster.setup.store.apply(spare.id()).reserveBytes();
+    long historyBytes = replicaOn(leader).log().diskBytes();
+    spare.disk().setCapacityBytes(spare.disk().usedBytes() + reserveBytes + historyBytes * 3 / 4);
+
+    other.disk().freeze();
+    for (int second = 0; second < 60; second++) {
+      save(NEWER);
+      cluster.runFor(seconds(1));
+      assertThat(spare.disk().freeBytes()).isGreaterThan(reserveBytes);
+    }
+
+    assertThat(replicaOn(spare).lacksHistory()).isTrue();
+    spare.disk().setCapacityBytes(1L << 40);
+    cluster.await("the copy", () -> !replicaOn(spare).lacksHistory());
   }
 
   private void leaveOtherBehind() {

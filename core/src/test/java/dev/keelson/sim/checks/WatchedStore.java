@@ -107,8 +107,9 @@ public final class WatchedStore implements Store {
   }
 
   @Override
-  public @Nullable Rebuild refill(long logId, long fromOffset, RecordFormat format) {
-    return store.refill(logId, fromOffset, format);
+  public @Nullable Rebuild refill(
+      long logId, long fromOffset, long expectedBytes, RecordFormat format) {
+    return store.refill(logId, fromOffset, expectedBytes, format);
   }
 
   @Override

@@ -43,7 +43,10 @@ public final class LedPartitions {
         replica.jumps(),
         List.<OffsetJump>of(),
         jumps -> out.list(jumps, jump -> out.number(jump.fromOffset()).number(jump.toOffset())));
-    out.ignorable(2, replica.archivedBytes(), 0L, out::number).end();
+    out.ignorable(2, replica.archivedBytes(), 0L, out::number);
+    out.ignorable(
+            3, replica.withoutHistory(), List.<Integer>of(), nodes -> out.list(nodes, out::number))
+        .end();
   }
 
   /**
@@ -81,6 +84,7 @@ public final class LedPartitions {
             false,
             in.list(() -> readFollower(in)),
             in.tagged(1, () -> in.list(() -> new OffsetJump(in.number(), in.number())), List.of()),
-            in.tagged(2, in::number, 0L)));
+            in.tagged(2, in::number, 0L),
+            in.tagged(3, () -> in.list(in::integer), List.of())));
   }
 }

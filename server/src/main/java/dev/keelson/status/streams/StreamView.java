@@ -61,7 +61,7 @@ public record StreamView(
     NO_LEADER,
     /** It has a leader, which has for some seconds been unable to save anything. */
     STUCK,
-    /** A voter is down, behind or missing. */
+    /** A voter is down, behind or missing, or a replica lacks what a voting spare lacks. */
     UNDER_REPLICATED,
     OK;
 
@@ -143,7 +143,8 @@ public record StreamView(
     for (ReplicaStatus.Follower follower : led.followers()) {
       voters += follower.up() && follower.voter() && follower.pace() != Pace.BEHIND ? 1 : 0;
     }
-    return placement != null && voters < placement.slots().size();
+    return placement != null
+        && (voters < placement.slots().size() || !led.withoutHistory().isEmpty());
   }
 
   public static boolean isBehind(ReplicaStatus.Follower follower) {
