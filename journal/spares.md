@@ -37,6 +37,7 @@ So the swap, the swap back, replacing a bad spare and refilling a wiped voter ar
 | No leader hands over to a spare | `Leader` | `leaderHandsOverToNoSpare` |
 | Its own disk says that it lacks history | `Replica.snapshot` | `spareCopiesNoHistoryAndKnowsThat…` |
 | Only a trim, a bucket in which it has seen its history, or a copy makes it whole | `Replica`, `Tiering` | `trimMakesASpareWhole…`, `bucketMakesASpareWhole`, `bucketThatHasLostTheHistory…` |
+| [No rack gains a majority](rack-rule.md) | `RackRule` | `SpareRackTest` |
 | It sends no snapshot | `DamageRepair` | `spareWithTheOnlyCopyIsElectedAndServesNobody` |
 | Its start is no evidence of retention | `DamageRepair`, `HoleFiller`, `RetainedDataCopier` | `damagedHistoryIsNotGivenUp…`, `spareCopiesNoHistory…`, `wipedVoterDoesNotCopy…` |
 | It serves no follower read, and does not compact | `LocalFollower`, `Replica` | `spareServesNoFollowerRead`, `spareDoesNotCompact…` |

@@ -17,6 +17,6 @@ It is a report, and not confirmed: a new leader takes up to 2 s to find a replic
 **It came back with spares,** before their release, and the audit's script showed it. A spare and the replica that it had replaced counted as two votes, so with both other voters dead Metadata named a leader.
 Metadata now counts votes by the leader's last report. `UnconfirmedAnswersTest.replicaThatASpareHasReplacedMakesNoMajority`.
 
-**What is left.** With that fix the script passed once and failed once. By reading, the leader had lived long enough to report the first dead voter as behind. A report does not say which of two replicas that are behind has the vote,
-so the replaced one counts again. So does every replica that is up while the partition moves. The report should name the voters. A guess the other way would tell clients that a working partition has no leader.
-`replacedReplicaMakesNoMajorityThoughADeadVoterIsBehindToo` is expected to fail.
+**That fix was a guess,** and the script passed once and failed once. A report did not say which of two replicas that are behind had the vote. It now names the voters, and both sets during a swap.
+`Placement.hasMajority` reads that for Metadata and for the controller. `replacedReplicaMakesNoMajorityThoughADeadVoterIsBehindToo`.
+A node of 0.6.0 passes the report on without the voters, and any replica is then taken to vote. A leader does not answer such an echo, or the two would announce for ever.

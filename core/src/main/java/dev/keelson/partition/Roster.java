@@ -4,14 +4,38 @@ import java.util.List;
 
 /**
  * What a leader says of its partition's other replicas, by node. A replica is <i>in sync</i> if it
- * is in touch and does not lag. Only a partition with spares has the last two lists.
+ * is in touch and does not lag. Only a partition with spares has {@code standby} and {@code
+ * votingSpares}.
  *
  * @param behind the slots on which the leader cannot count: they have no vote, or are not in sync
  * @param standby the slots and spares that are in sync, but have no vote
  * @param votingSpares the spares that are in sync, and vote
+ * @param electorates the voters, in sync or not: two sets during a swap, which must both give a
+ *     majority. There are none if the slots vote and none is to change, or if a node of 0.6.0 has
+ *     passed the roster on.
  */
-public record Roster(List<Integer> behind, List<Integer> standby, List<Integer> votingSpares) {
-  public static final Roster ALL_WELL = new Roster(List.of(), List.of(), List.of());
+public record Roster(
+    List<Integer> behind,
+    List<Integer> standby,
+    List<Integer> votingSpares,
+    List<List<Integer>> electorates) {
+  public static final Roster ALL_WELL = new Roster(List.of(), List.of(), List.of(), List.of());
+
+  public Roster withoutElectorates() {
+    return new Roster(behind, standby, votingSpares, List.of());
+  }
+
+  /** Whether the spare on the node has a vote, or is getting one. */
+  public boolean spareVotes(int node) {
+    return electorates.isEmpty()
+        ? votingSpares.contains(node)
+        : electorates.getLast().contains(node);
+  }
+
+  /** Whether the slot on the node has given its vote away, or may have. */
+  public boolean slotLacksVote(int node) {
+    return electorates.isEmpty() ? behind.contains(node) : !electorates.getLast().contains(node);
+  }
 
   /** Whether the node's slot is out of sync, with or without a vote. */
   public boolean slotLags(int node) {

@@ -102,6 +102,13 @@ public record Membership(
     return swapping ? without(predecessor()) : this;
   }
 
+  /** The sets of voters that must each give a majority: during a swap, the old and the new. */
+  public List<List<Long>> electorates() {
+    return swapping
+        ? List.of(minus(voters, successor()), minus(voters, predecessor()))
+        : List.of(voters);
+  }
+
   public Membership withLearner(long member) {
     return new Membership(index, version, voters, plus(learners, member), swapping, spares);
   }

@@ -37,6 +37,7 @@ public final class ScriptedCluster implements Cluster {
   public final Set<Integer> full = new HashSet<>();
   public final List<Integer> behind = new ArrayList<>();
   public final List<Integer> votingSpares = new ArrayList<>();
+  public final List<List<Integer>> electorates = new ArrayList<>();
   public final List<AuditRecord.Item> reported = new ArrayList<>();
   public boolean auditHasRoom = true;
   public boolean ready = true;
@@ -148,7 +149,7 @@ public final class ScriptedCluster implements Cluster {
 
   @Override
   public Roster rosterOf(long partitionId) {
-    return new Roster(behind, List.of(), votingSpares);
+    return new Roster(behind, List.of(), votingSpares, electorates);
   }
 
   @Override

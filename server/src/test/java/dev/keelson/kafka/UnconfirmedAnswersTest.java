@@ -21,6 +21,7 @@ import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.Assignment.Spare;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -310,10 +311,11 @@ class UnconfirmedAnswersTest {
     addSpare();
     node.cluster.down.add(4);
 
-    assertThat(scansPartition().replicaNodes()).containsExactly(1, 2, 4, 3);
+    assertThat(scansPartition().replicaNodes()).containsExactly(1, 2, 4);
     assertThat(scansPartition().isrNodes()).containsExactly(1, 2);
 
     node.cluster.votingSpares.add(3);
+    assertThat(scansPartition().replicaNodes()).containsExactly(1, 2, 3);
     assertThat(scansPartition().isrNodes()).containsExactly(1, 2, 3);
 
     node.cluster.down.add(2);
@@ -328,6 +330,7 @@ class UnconfirmedAnswersTest {
     addSpare();
     node.cluster.behind.add(replaced);
     node.cluster.votingSpares.add(3);
+    node.cluster.electorates.add(Stream.of(1, 2, 3, 4).filter(id -> id != replaced).toList());
     node.cluster.down.addAll(List.of(down, 4));
 
     assertThat(scansPartition().errorCode() == Errors.NONE.code()).isEqualTo(hasLeader);
@@ -335,12 +338,12 @@ class UnconfirmedAnswersTest {
 
   /** Node 1 was replaced. Leader 2 reported node 4 as behind too, and then died. */
   @Test
-  @KnownBug(id = "W7", failsWith = "the leader that is named")
   void replacedReplicaMakesNoMajorityThoughADeadVoterIsBehindToo() {
     node.lead("scans").end();
     addSpare();
     node.cluster.behind.addAll(List.of(1, 4));
     node.cluster.votingSpares.add(3);
+    node.cluster.electorates.add(List.of(2, 3, 4));
     node.cluster.down.addAll(List.of(2, 4));
 
     assertThat(scansPartition().leaderId()).as("the leader that is named").isEqualTo(-1);
@@ -353,6 +356,29 @@ class UnconfirmedAnswersTest {
     node.cluster.down.addAll(List.of(2, 4));
 
     assertThat(scansPartition().leaderId()).isOne();
+  }
+
+  /** The spare was made for node 4, but the leader decides whose vote it takes. */
+  @ParameterizedTest
+  @CsvSource({"4, 1 2 3", "2, 1 3 4", "3, 1 2 4"})
+  void spareIsListedInThePlaceOfTheReplicaWhoseVoteItHas(int withoutVote, String listed) {
+    node.lead("scans");
+    addSpare();
+    node.cluster.electorates.add(Stream.of(1, 2, 3, 4).filter(id -> id != withoutVote).toList());
+
+    assertThat(scansPartition().replicaNodes())
+        .map(String::valueOf)
+        .containsExactly(listed.split(" "));
+  }
+
+  @Test
+  void spareIsListedBeforeItVotes() {
+    node.lead("scans");
+    addSpare();
+    node.cluster.behind.add(4);
+
+    assertThat(scansPartition().replicaNodes()).containsExactly(1, 2, 3);
+    assertThat(scansPartition().isrNodes()).containsExactly(1, 2);
   }
 
   private void addSpare() {

@@ -271,9 +271,8 @@ final class SparePolicy {
 
     /** Without a majority no spare could join. A slow disk lags too, but does commit. */
     private boolean mayCommit() {
-      long missing = voters.stream().filter(id -> !health.isUp(id) || isFarBehind(id)).count();
       return leaders.announced(partitionId) != null
-          && missing - roster.votingSpares().size() <= tolerated();
+          && placement.hasMajority(roster, id -> health.isUp(id) && !isFarBehind(id));
     }
 
     private Spare cover(int node, ReplicaSlot slot) {

@@ -179,7 +179,11 @@ public final class LeaderGossip {
   private void revise(int source, Announcement heard) {
     Behind known = behind(heard.partitionId);
     boolean contradictsThisLeader =
-        heard.node == self && source != self && !heard.behind.roster.equals(known.roster);
+        heard.node == self
+            && source != self
+            && !heard.behind.roster.equals(known.roster)
+            && !(heard.behind.revision == known.revision
+                && heard.behind.roster.equals(known.roster.withoutElectorates()));
     if (contradictsThisLeader && heard.behind.revision >= known.revision) {
       var again = new Behind(heard.behind.revision + 1, known.roster);
       put(self, new Announcement(heard.partitionId, self, heard.epoch, again));
@@ -304,7 +308,8 @@ public final class LeaderGossip {
             new Roster(
                 first.getValue(),
                 in.tagged(2, () -> in.list(in::integer), List.of()),
-                in.tagged(3, () -> in.list(in::integer), List.of())));
+                in.tagged(3, () -> in.list(in::integer), List.of()),
+                in.tagged(4, () -> in.list(() -> in.list(in::integer)), List.of())));
   }
 
   private static Encoder write(Encoder out, Behind behind) {
@@ -316,7 +321,8 @@ public final class LeaderGossip {
             Behind.NONE,
             _ -> out.number(behind.revision).list(roster.behind(), out::number))
         .ignorable(2, roster.standby(), List.of(), nodes)
-        .ignorable(3, roster.votingSpares(), List.of(), nodes);
+        .ignorable(3, roster.votingSpares(), List.of(), nodes)
+        .ignorable(4, roster.electorates(), List.<List<Integer>>of(), all -> out.list(all, nodes));
   }
 
   private void flood() {

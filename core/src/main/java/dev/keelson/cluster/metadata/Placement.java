@@ -4,10 +4,12 @@ import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.Assignment.Spare;
 import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.partition.Roster;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -127,6 +129,23 @@ public record Placement(
         .filter(slot -> !hasSpareOn(slot.node()))
         .map(ReplicaSlot::node)
         .toList();
+  }
+
+  /**
+   * Whether the nodes that meet the condition have a majority of the votes, by the leader's last
+   * word. If it has not said who votes, any replica may.
+   */
+  public boolean hasMajority(Roster roster, IntPredicate counts) {
+    if (!roster.electorates().isEmpty()) {
+      return roster.electorates().stream()
+          .allMatch(voters -> 2 * voters.stream().filter(counts::test).count() > voters.size());
+    }
+    int found = 0;
+    for (ReplicaSlot slot : allSlots()) {
+      found += counts.test(slot.node()) ? 1 : 0;
+    }
+    return 2 * found
+        > (isMoving() ? Math.min(slots.size(), replicasBeforeMove().size()) : slots.size());
   }
 
   public @Nullable ReplicaSlot slotOf(int node) {

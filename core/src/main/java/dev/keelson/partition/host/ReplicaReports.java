@@ -109,9 +109,19 @@ final class ReplicaReports {
       votingSpares = part == Part.VOTES ? with(votingSpares, node) : votingSpares;
       standby = part == Part.STANDS_BY && !standby.contains(node) ? with(standby, node) : standby;
     }
-    return behind.isEmpty() && !hasSpares
+    Membership members = leader.raft().membership();
+    boolean doSlotsVote =
+        !hasSpares && !assignment.moving() && members.voters().size() == assignment.slots().size();
+    return behind.isEmpty() && doSlotsVote
         ? Roster.ALL_WELL
-        : new Roster(behind, standby, votingSpares);
+        : new Roster(
+            behind, standby, votingSpares, doSlotsVote ? List.of() : electoratesOf(members));
+  }
+
+  private static List<List<Integer>> electoratesOf(Membership members) {
+    return members.electorates().stream()
+        .map(voters -> voters.stream().map(ReplicaSlot::nodeOf).toList())
+        .toList();
   }
 
   private static List<Integer> with(List<Integer> nodes, int node) {

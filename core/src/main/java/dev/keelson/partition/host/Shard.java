@@ -822,6 +822,9 @@ final class Shard {
           && reportDue) {
         node.directory.settled(replica.partitionId(), assignment.version());
       }
+      if (replica.raft().isLeader() && replica.raft().membership().swapping()) {
+        reportRoster(); // Clients hear of a new voter before it carries a commit.
+      }
     }
 
     /** Asks for links to the other replicas' nodes, in place of those that it asked for before. */

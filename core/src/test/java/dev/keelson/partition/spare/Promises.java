@@ -12,6 +12,7 @@ record Promises(Scope scope, @Nullable Rule leftOut, RaftSteps raft) {
   @Nullable String brokenIn(Partition p) {
     String broken = p.broken();
     broken = broken != null ? broken : savedOnTooFew(p);
+    broken = broken != null ? broken : savedInOneRack(p);
     broken = broken != null ? broken : servedWithAGap(p);
     broken = broken != null ? broken : stoppedByOneFault(p);
     return broken != null || !scope.has(Extra.RECOVERIES) ? broken : recoveredWrongly(p);
@@ -26,6 +27,18 @@ record Promises(Scope scope, @Nullable Rule leftOut, RaftSteps raft) {
       if (!voters.isMajority(holders)) {
         return "of the voters %s, only %s have saved entry %d"
             .formatted(namesOf(voters.all()), namesOf(holders & voters.all()), index);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String savedInOneRack(Partition p) {
+    for (int rack : scope.sharedRacks()) {
+      for (int index = p.trimmed() + 1; index <= Logs.length(p.saved()); index++) {
+        int holders = holdersOf(p, p.saved(), index);
+        if ((holders & ~rack) == 0) {
+          return "only the rack of %s has saved entry %d".formatted(namesOf(holders), index);
+        }
       }
     }
     return null;

@@ -2,6 +2,7 @@ package dev.keelson.partition.spare;
 
 import static dev.keelson.partition.spare.Scope.Extra.ABSENCE;
 import static dev.keelson.partition.spare.Scope.Extra.DELETIONS;
+import static dev.keelson.partition.spare.Scope.Extra.RACKS;
 import static dev.keelson.partition.spare.Scope.Extra.RECOVERIES;
 import static dev.keelson.partition.spare.Scope.Extra.TRIM;
 
@@ -17,6 +18,7 @@ enum Rule {
   SPARE_STAYS_ONE_UNTIL_IT_IS_WHOLE(Scope.of("s", 4, 1)),
   SWAP_COMMITS_ON_THE_OLD_MAJORITY(Scope.of("s", 3, 2)),
   MEMORY_IS_NO_DISK(Scope.of("s", 3, 1)),
+  NO_RACK_GETS_A_MAJORITY(Scope.of("s", 4, 2, RACKS)),
 
   SPARE_SENDS_NO_SNAPSHOT(Scope.of("s", 4, 3)),
   SPARE_SERVES_NO_READER(Scope.of("s", 4, 2)),

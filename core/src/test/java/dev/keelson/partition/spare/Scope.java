@@ -1,5 +1,6 @@
 package dev.keelson.partition.spare;
 
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -19,6 +20,8 @@ record Scope(
     DELETIONS,
     /** One node is recorded as out, so that the others can be witnesses. */
     ABSENCE,
+    /** A, B and C have a rack each. D shares that of B, and E that of C. */
+    RACKS,
     /** Each state is also tried as the start of a recovery, with each set of survivors. */
     RECOVERIES
   }
@@ -37,6 +40,11 @@ record Scope(
 
   boolean has(Extra extra) {
     return extras.contains(extra);
+  }
+
+  /** The members of each rack that has more than one. */
+  List<Integer> sharedRacks() {
+    return has(Extra.RACKS) ? List.of(0b01010, 0b10100) : List.of();
   }
 
   boolean isMadeAsSpare(int member) {

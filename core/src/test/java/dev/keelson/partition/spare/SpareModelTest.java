@@ -3,6 +3,7 @@ package dev.keelson.partition.spare;
 import static dev.keelson.partition.spare.Scope.Extra.ABSENCE;
 import static dev.keelson.partition.spare.Scope.Extra.DELETIONS;
 import static dev.keelson.partition.spare.Scope.Extra.PUBLISHES;
+import static dev.keelson.partition.spare.Scope.Extra.RACKS;
 import static dev.keelson.partition.spare.Scope.Extra.RECOVERIES;
 import static dev.keelson.partition.spare.Scope.Extra.TRIM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,6 +60,7 @@ class SpareModelTest {
         Stream.of(
             Scope.of("s", 6, 2, DELETIONS, RECOVERIES),
             Scope.of("s", 5, 3),
+            Scope.of("sw", 5, 1, RACKS, DELETIONS),
             Scope.of("s", 5, 2, TRIM),
             Scope.of("s", 5, 2, PUBLISHES),
             Scope.of("s", 5, 2).withWipe(),

@@ -4,6 +4,7 @@ import static dev.keelson.cluster.Stories.stopAndExpectAllSaved;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.list;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
@@ -126,6 +127,9 @@ class SpareRackTest {
 
     int spare = new Cover(cluster).spareOf(STREAM).id();
     assertVotersStay(1, 3, spare);
+    assertThat(cluster.node(3).core().cluster().rosterOf(cluster.partitionOf(STREAM)).electorates())
+        .singleElement(list(Integer.class))
+        .containsExactlyInAnyOrder(1, 3, spare);
     cluster.node(3).disk().setSyncNanos(millis(1));
     assertWritesGoOnWithout(spare);
   }

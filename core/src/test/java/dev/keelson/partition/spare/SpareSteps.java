@@ -73,7 +73,9 @@ record SpareSteps(Scope scope, @Nullable Rule leftOut) {
     for (int voters = 1; voters < 1 << p.size(); voters++) {
       int joining = voters & ~now.all();
       int leaving = now.all() & ~voters;
-      if ((joining & ~learners) != 0 || !keepsHistory(p, l, voters, joining)) {
+      if ((joining & ~learners) != 0
+          || !keepsHistory(p, l, voters, joining)
+          || givesARackAMajority(voters)) {
         continue;
       }
       if (areThree && Integer.bitCount(joining) == 1 && Integer.bitCount(leaving) == 1) {
@@ -84,6 +86,12 @@ record SpareSteps(Scope scope, @Nullable Rule leftOut) {
         propose(p, l, Logs.SET, voters, step);
       }
     }
+  }
+
+  /** Neither the first voters nor the placement give any rack a majority. */
+  private boolean givesARackAMajority(int voters) {
+    return leftOut != Rule.NO_RACK_GETS_A_MAJORITY
+        && scope.sharedRacks().stream().anyMatch(rack -> Voters.isMajorityOf(voters, rack));
   }
 
   private static int lost(Partition p) {

@@ -5,7 +5,11 @@ import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.Assignment.Spare;
 import dev.keelson.partition.Roster;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,12 +37,12 @@ final class PartitionDescriber {
     if (placement == null || leader == null) {
       return withoutLeader(described); // It has been deleted since the response was begun.
     }
+    Roster roster = cluster.rosterOf(partitionId);
     Replicas replicas =
         on(
             placement.isMoving() || !placement.spares().isEmpty()
-                ? placement.allSlots().stream().map(ReplicaSlot::node).toList()
+                ? listedNodes(placement, roster, leader.node())
                 : placement.replicas());
-    Roster roster = cluster.rosterOf(partitionId);
     List<Integer> joining = placement.joining();
     IntPredicate isInSync =
         node ->
@@ -56,11 +60,7 @@ final class PartitionDescriber {
                         .filter(node -> node == leader.node() || isInSync.test(node))
                         .toList())
                     .all);
-    boolean hasMajority =
-        (placement.spares().isEmpty() || placement.isMoving())
-            ? isMajorityUp(placement, replicas)
-            : 2 * mostVotesUp(placement, replicas, roster, isInSync) > placement.slots().size();
-    if (!hasMajority && !routing.leads(partitionId)) {
+    if (!placement.hasMajority(roster, routing::isUp) && !routing.leads(partitionId)) {
       return withoutLeader(described);
     }
     // A live replica is the first to learn of the next leader, and forwards to it.
@@ -82,38 +82,35 @@ final class PartitionDescriber {
                 nodes.stream().filter(node -> !routing.isUp(node)).toList()));
   }
 
-  /** During a move, the voters may be those from before it or those from after it. */
-  private boolean isMajorityUp(Placement placement, Replicas replicas) {
-    List<Integer> joining = placement.joining();
-    boolean hasMajority =
-        placement.isMoving()
-            ? isMajorityUp(on(placement.replicas()))
-                || isMajorityUp(
-                    on(replicas.all.stream().filter(node -> !joining.contains(node)).toList()))
-            : isMajorityUp(replicas);
-    // At most one spare votes, in the place of a slot.
-    return hasMajority
-        || (!placement.spares().isEmpty() && 2 * replicas.up.size() > placement.slots().size());
-  }
-
   /**
-   * A spare and the replica that it replaced have one vote between them. The roster does not say
-   * who has the votes that no replica in sync has, nor at once that a spare has taken one.
+   * Kafka's tools take the list's length for the replication factor. So a spare is listed in the
+   * place of the replica that it stands for, and never in that of the leader.
    */
-  private static long mostVotesUp(
-      Placement placement, Replicas replicas, Roster roster, IntPredicate isInSync) {
-    long otherVotes =
-        Math.max(
-            placement.slots().size() - replicas.all.stream().filter(isInSync::test).count(),
-            roster.votingSpares().isEmpty() ? 1 : 0);
-    long othersUp =
-        replicas.up.stream()
-            .filter(node -> !isInSync.test(node) && !roster.standby().contains(node))
-            .count();
-    return replicas.up.stream().filter(isInSync::test).count() + Math.min(otherVotes, othersUp);
+  private static List<Integer> listedNodes(Placement placement, Roster roster, int leader) {
+    var nodes =
+        new ArrayList<>(placement.slotsAndLeaving().stream().map(ReplicaSlot::node).toList());
+    for (Spare spare : placement.spares()) {
+      if (spare.slot().node() == leader || roster.spareVotes(spare.slot().node())) {
+        nodes.stream()
+            .filter(node -> node != leader && !placement.hasSpareOn(node))
+            .max(
+                Comparator.comparing(roster::slotLacksVote)
+                    .thenComparing(node -> node == spare.forNode()))
+            .ifPresent(node -> standIn(spare, node, nodes));
+      }
+    }
+    for (Spare spare : placement.spares()) {
+      int old = spare.forNode();
+      if (spare.isWanted() && old != leader && roster.behind().contains(old)) {
+        standIn(spare, old, nodes);
+      }
+    }
+    return nodes;
   }
 
-  private static boolean isMajorityUp(Replicas replicas) {
-    return 2 * replicas.up.size() > replicas.all.size();
+  private static void standIn(Spare spare, int old, List<Integer> nodes) {
+    if (!nodes.contains(spare.slot().node())) {
+      Collections.replaceAll(nodes, old, spare.slot().node());
+    }
   }
 }
