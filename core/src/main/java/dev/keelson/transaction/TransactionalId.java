@@ -94,7 +94,7 @@ final class TransactionalId {
   /** Whether the open transaction has a write that may be late: see {@link Writers}. */
   boolean hasSuspect;
 
-  /** Only for an open transaction that follows an abort, unless they were not stored. */
+  /** Only for an open transaction that follows an abort, unless its suspect was stored without them. */
   @Nullable Writers writers;
 
   /** Whether the holder has said so since its last transaction ended. It goes with the writers. */
@@ -256,6 +256,9 @@ final class TransactionalId {
     id.abortedMillis = in.tagged(3, in::number, id.savedMillis);
     id.hasSuspect = in.tagged(4, in::flag, false);
     id.writers = in.tagged(5, () -> Writers.read(in));
+    if (id.writers == null && id.isOpen() && id.abortedBelow > 0 && !id.hasSuspect) {
+      id.writers = Writers.unknownOf(id.participants);
+    }
     id.leavesWritesBehind = in.tagged(6, in::flag, false);
     id.beganAfterRecovery = in.tagged(7, in::number, 0L);
     id.storesBeganAfterRecovery = id.beganAfterRecovery > 0;

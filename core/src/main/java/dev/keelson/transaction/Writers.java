@@ -30,6 +30,9 @@ final class Writers {
     }
   }
 
+  /** No connection has this ID, so any that writes to the same participant is a second one. */
+  private static final long UNKNOWN_CONNECTION = 0;
+
   /** Each key is one partition or one group. */
   private final Map<Participants, Written> written = new LinkedHashMap<>();
 
@@ -38,6 +41,13 @@ final class Writers {
   /** {@code firstConnection} began the transaction. */
   Writers(long firstConnection) {
     this.firstConnection = firstConnection;
+  }
+
+  /** For a transaction with no suspect so far, whose writers were not stored. */
+  static Writers unknownOf(Participants joined) {
+    var writers = new Writers(UNKNOWN_CONNECTION);
+    writers.note(joined, UNKNOWN_CONNECTION, false);
+    return writers;
   }
 
   /** Returns whether that is news. */

@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import java.util.stream.IntStream;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.only;
@@ -116,6 +117,24 @@ class ProduceTest {
     assertThat(node.memoryPartitions.publishes).hasSize(4);
     assertThat(answer.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     assertThat(answer.currentLeader().leaderId()).isEqualTo(2);
+  }
+
+  /** Other clients would divide it among the leaders. */
+  @Test
+  void aSendThroughAGatewayMayTakeHalfOfTheBudgetForRequests() {
+    List<MemoryPartitions.Led> wide = node.lead("wide", 20);
+    var request = produce("wide", batch("x".repeat(1_000_000)));
+    var topic = request.topicData().iterator().next();
+    var first = topic.partitionData().getFirst();
+    topic.setPartitionData(IntStream.range(0, 20).mapToObj(i -> first.duplicate().setIndex(i)).toList());
+    var tooLarge = node.connect();
+
+    client.send(7, request);
+    node.runBackground();
+    tooLarge.sendBytes(ByteBuffer.allocate(8).putInt(25 << 20).array());
+
+    assertThat(wide).allMatch(partition -> partition.endOffset() == 1);
+    assertThat(tooLarge.isOpen()).isFalse();
   }
 
   @Test

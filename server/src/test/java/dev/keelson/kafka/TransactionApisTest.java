@@ -555,6 +555,39 @@ class TransactionApisTest {
     assertThat(end(3, true)).containsOnly(hasLateWrite ? Errors.UNKNOWN_PRODUCER_ID : Errors.NONE);
   }
 
+  /**
+   * The writers are not stored here: the abort is not the last transaction, and no write is suspect
+   * before the move. Only those of a partition that had joined by then are unknown.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void aNewCoordinatorJudgesAPartitionThatJoinsAfterItsMove(boolean joinsBefore, boolean hasLateWrite) {
+    client = new Client(cluster.node(coordinator() % 3 + 1));
+    var idle = new Client(client.node);
+    var late = new Client(client.node);
+    addPartition(3);
+    end(3, false);
+    client.ask(3, addingGroup());
+    assertThat(end(3, true)).containsOnly(Errors.NONE);
+    client.ask(3, addingGroup());
+    if (joinsBefore) {
+      addPartition(3);
+    }
+    cluster.node(coordinator()).crash();
+    cluster.runFor(seconds(10));
+
+    addPartition(3);
+    if (!joinsBefore) {
+      assertThat(idle.errorsOf(7, request("own").setTransactionalId("a"))).containsOnly(Errors.NONE);
+      sequence++;
+    }
+    if (hasLateWrite) {
+      assertThat(late.errorsOf(7, request("late").setTransactionalId("a"))).containsOnly(Errors.NONE);
+    }
+
+    assertThat(end(3, true)).containsOnly(hasLateWrite ? Errors.UNKNOWN_PRODUCER_ID : Errors.NONE);
+  }
+
   /** As when a disk has slowed down. kafka-python has no handshake, but a version of its own. */
   @ParameterizedTest
   @ValueSource(ints = {8, 11})

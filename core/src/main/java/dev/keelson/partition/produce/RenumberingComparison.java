@@ -1,5 +1,6 @@
 package dev.keelson.partition.produce;
 
+import dev.keelson.store.StoredLog;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
@@ -11,14 +12,26 @@ import java.util.ArrayDeque;
 import java.util.List;
 
 /**
- * Looks for the first message of a Kafka client's new epoch among the client's last batches. After
+ * Looks for the first message of a Kafka client's new epoch among the batches of its last. After
  * any failure a client raises its epoch, and numbers its unanswered messages from 0 again, though
  * they may be saved. A message with the same content and timestamp can also be a new one. So such a
  * batch is neither stored nor acknowledged: its answer is {@link Outcome.Used}.
  */
 final class RenumberingComparison extends Comparison {
+  /** The most that is read in search of batches before those that the partition remembers. */
+  private static final long MAX_SEARCH_BYTES = 32 << 20;
+
   private final ArrayDeque<Long> offsets = new ArrayDeque<>();
   private final Runnable ifNew;
+  private final long sentMillis;
+  private long latestMillis = Long.MIN_VALUE;
+
+  // Earlier batches are read in windows that go back to the floor, each twice as long as the last.
+  private long floor;
+  private long windowStart;
+  private long windowEnd = -1;
+  private long windowOffsets = 64;
+  private boolean hasSeenFirstBatch;
 
   private RenumberingComparison(
       LogScans scans,
@@ -28,6 +41,7 @@ final class RenumberingComparison extends Comparison {
       Runnable ifNew) {
     super(scans, replica, publish, trail, new Outcome.Used(trail.next()));
     this.ifNew = ifNew;
+    sentMillis = Payload.firstTimeMillis(publish.payload());
     trail.latest().forEach(batch -> offsets.add(batch.offset()));
   }
 
@@ -48,12 +62,78 @@ final class RenumberingComparison extends Comparison {
 
   @Override
   void compare(List<ByteBuffer> payloads) {
-    if (!payloads.isEmpty() && hasFirstMessage(payloads.getFirst())) {
+    if (windowEnd >= 0) {
+      compareWindow(payloads);
+    } else if (!payloads.isEmpty() && hasFirstMessage(payloads.getFirst())) {
       answer(new Outcome.Used(trail.next()));
-    } else if (offsets.isEmpty()) {
+    } else if (!offsets.isEmpty()) {
+      readNext();
+    } else if (trail.next() == trail.latest().stream().mapToLong(ProducerTrail.Batch::records).sum()) {
       ifNew.run();
     } else {
-      readNext();
+      findFloor();
+    }
+  }
+
+  /** The original is in no batch before the first that is as late as the message. */
+  private void findFloor() {
+    long knownFrom = trail.latest().getLast().offset();
+    tiered()
+        .findByTime(
+            sentMillis,
+            knownFrom,
+            then -> log().findByTime(sentMillis, tiered().startOffset(), then),
+            read -> {
+              if (!isWanted()) {
+                return;
+              } else if (read instanceof StoredLog.Read.Entries found) {
+                floor = found.entries().isEmpty() ? knownFrom : found.firstOffset();
+                windowStart = knownFrom;
+                readEarlierWindow();
+              } else {
+                publish.refuse(Outcome.Reason.OVERLOADED);
+              }
+            });
+  }
+
+  private void readEarlierWindow() {
+    floor = Math.max(floor, tiered().startOffset());
+    if (windowStart <= floor || hasSeenFirstBatch) {
+      ifNew.run();
+    } else {
+      windowEnd = windowStart;
+      windowStart = Math.max(floor, windowEnd - windowOffsets);
+      windowOffsets *= 2;
+      cursor = windowStart;
+      scans.request(this);
+    }
+  }
+
+  private void compareWindow(List<ByteBuffer> payloads) {
+    for (ByteBuffer stored : payloads) {
+      readBytes += stored.remaining();
+      cursor = Math.max(cursor, Payload.baseOffset(stored) + Payload.records(stored));
+      if (hasFirstMessage(stored)) {
+        answer(new Outcome.Used(trail.next()));
+        return;
+      }
+      hasSeenFirstBatch |= Payload.isOf(key, stored) && Payload.sequence(stored) == 0;
+    }
+    if (readBytes >= MAX_SEARCH_BYTES) {
+      giveUp();
+    } else if (payloads.isEmpty() || cursor >= windowEnd) {
+      readEarlierWindow();
+    } else {
+      scans.request(this);
+    }
+  }
+
+  /** A message that is later than all that were compared follows them, unless times go back. */
+  private void giveUp() {
+    if (sentMillis > latestMillis) {
+      ifNew.run();
+    } else {
+      answer(new Outcome.Used(trail.next()));
     }
   }
 
@@ -69,6 +149,7 @@ final class RenumberingComparison extends Comparison {
       long digest = sent.contentDigest();
       while (records.next()) {
         scans.charge(records.recordBytes());
+        latestMillis = Math.max(latestMillis, records.ownTimeMillis());
         if (records.ownTimeMillis() == sent.ownTimeMillis() && records.contentDigest() == digest) {
           return true;
         }

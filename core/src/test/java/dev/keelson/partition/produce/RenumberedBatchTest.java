@@ -1,5 +1,8 @@
 package dev.keelson.partition.produce;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,17 +65,52 @@ class RenumberedBatchTest {
   }
 
   /** Java goes on with a new leader while the old one has yet to answer. */
-  @Test
-  @KnownBug(id = "N49", failsWith = "a renumbered retry")
-  void batchIsNotStoredAgainThoughManyHaveFollowedIt() {
-    answer(send(0, 0, 1, "a"));
-    for (int sequence = 1; sequence <= 20; sequence++) {
-      answer(send(0, sequence, 1, "b"));
+  @ParameterizedTest
+  @CsvSource({"20, 5, false", "300, 9, false", "300, 1, false", "20, 9, true"})
+  void batchIsNotStoredAgainThoughManyHaveFollowedIt(int followers, long theirMillis, boolean restarts) {
+    answer(send(0, 0, 1, "first"));
+    answer(send(0, 1, 5, "a"));
+    for (int sequence = 2; sequence < 2 + followers; sequence++) {
+      answer(send(0, sequence, theirMillis, "b"));
+    }
+    if (restarts) {
+      cluster.runFor(seconds(20));
+      cluster.nodes().forEach(SimNode::restart);
+      cluster.runFor(seconds(20));
     }
 
-    assertThat(answer(send(1, 0, 1, "a")))
+    assertThat(answer(send(1, 0, 5, "a")))
         .as("a renumbered retry")
         .isInstanceOf(Outcome.Used.class);
+    assertThat(answer(send(2, 0, 5, "new"))).isEqualTo(new Outcome.Saved(2 + followers));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageWhoseOriginalWouldBeTooFarBackIsStoredOnlyIfItIsTheLatest(boolean isLatest) {
+    bury("a", 9, 5);
+
+    Outcome outcome = answer(send(1, 0, isLatest ? 6 : 5, "new"));
+
+    assertThat(outcome).isInstanceOf(isLatest ? Outcome.Saved.class : Outcome.Used.class);
+  }
+
+  @Test
+  @KnownBug(id = "N49", failsWith = "a renumbered retry")
+  void batchIsNotStoredAgainThoughVeryMuchWithEarlierTimesHasFollowedIt() {
+    bury("a", 9, 5);
+
+    assertThat(answer(send(1, 0, 9, "a")))
+        .as("a renumbered retry")
+        .isInstanceOf(Outcome.Used.class);
+  }
+
+  /** More follows the message than a leader will read. */
+  private void bury(String text, long timeMillis, long followersMillis) {
+    answer(send(0, 0, timeMillis, text));
+    for (int sequence = 1; sequence <= 110; sequence++) {
+      answer(send(0, sequence, followersMillis, "x".repeat(700_000)));
+    }
   }
 
   private List<Outcome> send(int epoch, int sequence, long timeMillis, String... texts) {

@@ -33,6 +33,12 @@ public final class RequestBudget {
    */
   public static final int SMALL_REQUEST_BYTES = 8 << 10;
 
+  /** Twice the largest batch, so that one too large gets an error that says so. */
+  public static final int MAX_REQUEST_BYTES = 16 << 20;
+
+  /** What Kafka takes by default. */
+  private static final int MAX_SEND_BYTES = 100 << 20;
+
   /** Four of the batches that the Java producer sends by default. */
   private static final int MEDIUM_REQUEST_BYTES = 64 << 10;
 
@@ -66,6 +72,14 @@ public final class RequestBudget {
     this.buffered = buffered;
     ceilingBytes = buffered.ceilingBytes();
     retry = new Alarm(control, this::retry);
+  }
+
+  /**
+   * The largest publish of a client with a gateway. It has in one request what other clients divide
+   * among the leaders, so it may take half of the budget.
+   */
+  public static int maxSendBytes(long limitBytes) {
+    return Math.clamp(limitBytes / 2, MAX_REQUEST_BYTES, MAX_SEND_BYTES);
   }
 
   public long heldBytes() {

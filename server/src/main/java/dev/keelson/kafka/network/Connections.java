@@ -45,6 +45,7 @@ public final class Connections {
   final RequestHeap heap;
   final PerLoop<RequestThrottle> throttles;
   final ShardSeats seats;
+  final int maxSendBytes;
 
   private final Partitions partitions;
   private final Set<KafkaConnection> open = new LinkedHashSet<>();
@@ -66,6 +67,7 @@ public final class Connections {
     this.door = door;
     Loops loops = control.loops();
     requestBudget = new RequestBudget(control, direct.share(limitBytes));
+    maxSendBytes = RequestBudget.maxSendBytes(limitBytes);
     responseBudget = new ResponseBudget(control, direct.share(limitBytes), open);
     heap = new RequestHeap(control, account.share(limitBytes));
     throttles =

@@ -1,5 +1,7 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.kafka.dialect.Quirk;
+import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.budget.HeavyRequests;
 import dev.keelson.loop.Loop;
@@ -118,8 +120,13 @@ public final class Dispatcher {
   }
 
   /** Judges a request by its first bytes, and returns its API. */
-  ApiKeys admit(ClientContext client, int length, short apiKey) throws BadRequestException {
-    if (length < 8 || length > Frames.MAX_REQUEST_BYTES) {
+  ApiKeys admit(ClientContext client, int length, short apiKey, int maxSendBytes) throws BadRequestException {
+    boolean isSend = apiKey == ApiKeys.PRODUCE.id && client.has(Quirk.MAY_HAVE_GATEWAY);
+    if (isSend && length > maxSendBytes) {
+      throw new BadRequestException(
+          "a publish of %d bytes, where this node's --memory allows %d; send fewer messages at once"
+              .formatted(length, maxSendBytes));
+    } else if (length < 8 || (!isSend && length > RequestBudget.MAX_REQUEST_BYTES)) {
       throw new BadRequestException("a request of " + length + " bytes; is this TLS or HTTP?");
     }
     ApiKeys api = apiKey >= 0 && apiKey < keysById.length ? keysById[apiKey] : null;

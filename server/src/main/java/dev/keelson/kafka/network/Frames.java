@@ -15,9 +15,6 @@ public final class Frames {
   /** The length, API key and version, which are enough to judge a request by. */
   static final int PREFIX_BYTES = LENGTH_BYTES + 4;
 
-  /** Twice the largest batch, so that one too large gets an error that says so. */
-  static final int MAX_REQUEST_BYTES = 16 << 20;
-
   private Frames() {}
 
   /**

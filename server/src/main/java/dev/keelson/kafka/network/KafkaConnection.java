@@ -274,7 +274,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
         return false;
       }
       int length = requests.length();
-      ApiKeys api = shared.dispatcher.admit(client, length, requests.apiKey());
+      ApiKeys api = shared.dispatcher.admit(client, length, requests.apiKey(), shared.maxSendBytes);
       if (quota.isMuted(api, length)) {
         quota.wakeLater(socket.owner(), this::resume);
         budget.stoppedReading(this);

@@ -1,5 +1,6 @@
 package dev.keelson.node.memory;
 
+import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Partitions;
 import dev.keelson.store.StoreSettings;
@@ -60,7 +61,8 @@ public record Memory(long totalBytes) {
     long keptBytes = storeBytes() + StoreSettings.of(0, storeBytes()).cleanerMapBytes();
     // When budgets are full, some requests are still read to their end (see RequestBudget), and one
     // Kafka answer and one HTTP page still go.
-    long finishersBytes = kafkaListenerBytes() / 2 + Math.max(kafkaListenerBytes() / 4, 16 << 20);
+    long largestBytes = RequestBudget.maxSendBytes(kafkaListenerBytes());
+    long finishersBytes = kafkaListenerBytes() / 2 + Math.max(kafkaListenerBytes() / 4, largestBytes);
     long overdraftBytes = finishersBytes + 2L * Partitions.MAX_BATCH_BYTES;
     return totalBytes
         - heapBytes()

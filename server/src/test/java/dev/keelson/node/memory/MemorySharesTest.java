@@ -1,5 +1,6 @@
 package dev.keelson.node.memory;
 
+import dev.keelson.kafka.budget.RequestBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
@@ -122,7 +123,7 @@ class MemorySharesTest {
             .toList();
     division.updateDirect(linkBytes);
     shares.forEach(share -> share.charge(share.limitBytes()));
-    long finishersBytes = kafkaBytes / 2 + Math.max(kafkaBytes / 4, 16 << 20);
+    long finishersBytes = kafkaBytes / 2 + Math.max(kafkaBytes / 4, RequestBudget.maxSendBytes(kafkaBytes));
 
     return memory.storeBytes()
         + StoreSettings.of(1, memory.storeBytes()).cleanerMapBytes()
@@ -135,8 +136,8 @@ class MemorySharesTest {
 
   private static long mostDirectBytes(Memory memory) {
     long largestBytes = Partitions.MAX_BATCH_BYTES;
-    // The ceiling for requests, and finishers of three sizes, the largest of which may be 16 MiB.
-    long kafkaRequestBytes = memory.kafkaListenerBytes() * 9 / 4 + (18 << 20);
+    // The ceiling for requests, and finishers of three sizes, the largest of which may be a whole send.
+    long kafkaRequestBytes = memory.kafkaListenerBytes() * 9 / 4 + (2 << 20) + RequestBudget.maxSendBytes(memory.kafkaListenerBytes());
     long kafkaAnswerBytes = memory.kafkaListenerBytes() * 3 / 2 + largestBytes;
     long httpAnswerBytes = memory.httpListenerBytes() * 3 / 2 + 2 * largestBytes;
     long linkBytes = 2 * Peers.MAX_QUEUED_BYTES;
