@@ -128,7 +128,8 @@ public final class KafkaListener implements ApiRegistry {
         new Connections(loop, pollers, partitions, dispatcher, door, limitBytes, account, direct);
     var validator = new BatchValidator(loop, background, loop);
     var slowResponses = new SlowResponses(loop, background);
-    this.produce = new ProduceApi(loop, partitions, routing);
+    var splitSends = new SplitSends(loop, () -> routing.isUnfitAsGateway() || partitions.isCutOff());
+    this.produce = new ProduceApi(loop, partitions, routing, splitSends);
     register(produce);
     var producers = new ProducerConnections();
     producerIds = new InitProducerIdApi(loop, partitions, producers);
@@ -170,7 +171,11 @@ public final class KafkaListener implements ApiRegistry {
     register(new DescribeClientQuotasApi(cluster, new AccountWorker(background)));
     register(new AlterClientQuotasApi(cluster));
     loop.every(EVICTION_INTERVAL_NANOS, connections::evict);
-    partitions.onCutOff(connections::hangUp);
+    partitions.onCutOff(
+        () -> {
+          splitSends.look();
+          connections.hangUp(splitSends::isLikely);
+        });
   }
 
   /** Offers transactions to clients. The APIs for groups must be given them too. */

@@ -184,6 +184,10 @@ final class MemoryPartitions implements Partitions {
     cutOff = true;
   }
 
+  void rejoin() {
+    cutOff = false;
+  }
+
   void cutOff() {
     cutOff = true;
     onCutOff.run();

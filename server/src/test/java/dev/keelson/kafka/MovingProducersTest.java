@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.kafka.network.KafkaConnection;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.only;
@@ -116,6 +117,48 @@ class MovingProducersTest {
 
     kafkajs.hangUp();
     assertThat(node.listener.awaitsPartOfSend(stopNanos)).isFalse();
+  }
+
+  @Test
+  void kafkajsThatSignedInAtAnUnfitNodeKeepsItsConnectionAndItsPublishWaitsForThePeers() {
+    Wire earlier = signedInKafkajs();
+    node.runMillis(2_000);
+    node.memoryPartitions.sick = true;
+    Wire kafkajs = signedInKafkajs();
+    node.memoryPartitions.cutOff();
+    kafkajs.send(7, produce("scans", idempotent()));
+    node.runMillis(3_000);
+    assertThat(earlier.isOpen()).isFalse();
+    assertThat(node.memoryPartitions.publishes).isEmpty();
+
+    node.memoryPartitions.rejoin();
+    node.runMillis(100);
+    node.memoryPartitions.publishes.getFirst().done().accept(new Outcome.Saved(0));
+
+    assertThat(errorOf(kafkajs.answer(ProduceResponseData.class))).isEqualTo(NONE);
+  }
+
+  @Test
+  void likelyPartOfASendFailsForGoodIfItsNodeStaysCutOff() {
+    node.memoryPartitions.sick = true;
+    Wire kafkajs = signedInKafkajs();
+    node.memoryPartitions.cutOff();
+    kafkajs.send(7, produce("scans", idempotent()));
+    node.runMillis(10_500);
+
+    node.memoryPartitions.publishes.getFirst().done().accept(new Outcome.Unknown());
+
+    assertThat(errorOf(kafkajs.answer(ProduceResponseData.class))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    node.runMillis(500);
+    node.memoryPartitions.cutOff();
+    node.runMillis(1_000);
+    assertThat(kafkajs.isOpen()).isFalse();
+  }
+
+  private Wire signedInKafkajs() {
+    Wire kafkajs = node.connect();
+    KafkaConnection.clientOn(kafkajs.channel).signIn("shop");
+    return kafkajs;
   }
 
   private Wire settledKafkajs() {

@@ -121,7 +121,7 @@ class ProduceTest {
 
   /** Other clients would divide it among the leaders. */
   @Test
-  void aSendThroughAGatewayMayTakeHalfOfTheBudgetForRequests() {
+  void aSendThroughAGatewayMayBeLargerThanOtherRequests() {
     List<MemoryPartitions.Led> wide = node.lead("wide", 20);
     var request = produce("wide", batch("x".repeat(1_000_000)));
     var topic = request.topicData().iterator().next();
@@ -131,7 +131,7 @@ class ProduceTest {
 
     client.send(7, request);
     node.runBackground();
-    tooLarge.sendBytes(ByteBuffer.allocate(8).putInt(25 << 20).array());
+    tooLarge.sendBytes(ByteBuffer.allocate(8).putInt(29 << 20).array());
 
     assertThat(wide).allMatch(partition -> partition.endOffset() == 1);
     assertThat(tooLarge.isOpen()).isFalse();

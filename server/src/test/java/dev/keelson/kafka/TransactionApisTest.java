@@ -1,5 +1,7 @@
 package dev.keelson.kafka;
 
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.record.CraftedBatches.resealed;
@@ -122,7 +124,6 @@ class TransactionApisTest {
     "apache-kafka-java, 3, 5, true",
     "apache-kafka-java, 3, 3, true",
     "kafka-python, 3, 3, true",
-    "'', -1, 2, true", // kafka-python, on a connection after its first.
     "'', 2, 1, true", // Java 2.0 to 2.3.
     "'', 1, 0, true", // Java 0.11 to 1.1.
     "librdkafka, 3, 1, false",
@@ -147,6 +148,21 @@ class TransactionApisTest {
     assertThat(KafkaRequests.values(client.fetch(IsolationLevel.READ_COMMITTED).records()))
         .filteredOn("last"::equals)
         .hasSize(3);
+  }
+
+  /** With its own client ID it has kafkajs's versions, and no name after its first connection. */
+  @Test
+  void kafkaPythonIsKnownByHowItCountsItsRequests() {
+    connectAs("", -1);
+    addPartition(1);
+    byte[] frame = TestKafkaListener.frame(ending(true), 1, 4);
+
+    client.node.loop().execute(() -> client.channel.writeInbound(Unpooled.wrappedBuffer(frame)));
+
+    cluster.await("an answer", () -> !client.channel.outboundMessages().isEmpty());
+    ByteBuf answer = client.channel.readOutbound();
+    assertThat(answer.getShort(answer.writerIndex() - Short.BYTES)).isEqualTo(Errors.CONCURRENT_TRANSACTIONS.code());
+    answer.release();
   }
 
   @Test

@@ -76,10 +76,10 @@ public final class RequestBudget {
 
   /**
    * The largest publish of a client with a gateway. It has in one request what other clients divide
-   * among the leaders, so it may take half of the budget.
+   * among the leaders, so it may also take the quarter of the budget that its finishers have.
    */
   public static int maxSendBytes(long limitBytes) {
-    return Math.clamp(limitBytes / 2, MAX_REQUEST_BYTES, MAX_SEND_BYTES);
+    return (int) Math.min(MAX_REQUEST_BYTES + limitBytes / 4, MAX_SEND_BYTES);
   }
 
   public long heldBytes() {

@@ -50,7 +50,7 @@ public final class Dialect {
           TAKES_PARTIAL_FETCH);
 
   /** kafka-python names itself only on its first connection. */
-  private static final Dialect OF_KAFKA_PYTHON = new Dialect("", CLOSES_AT_TIMEOUT, COMMITS_AHEAD);
+  private static final Dialect OF_KAFKA_PYTHON = new Dialect("", CLOSES_AT_TIMEOUT);
 
   private static final int HANDSHAKE_OF_KAFKAJS = 2;
 
@@ -147,8 +147,7 @@ public final class Dialect {
   public Dialect shownBy(ApiKeys api, int version) {
     if (!equals(UNNAMED)) {
       return this;
-    } else if ((api == ApiKeys.PRODUCE && version == 8)
-        || (api == ApiKeys.END_TXN && version == 2)) {
+    } else if (api == ApiKeys.PRODUCE && version == 8) {
       return OF_KAFKA_PYTHON;
     }
     int versionOfKafkajs =

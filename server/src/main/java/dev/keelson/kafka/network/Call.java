@@ -119,6 +119,7 @@ public final class Call extends Pipeline.Entry {
     this.api = api;
     version = frame.getShort(frame.position() + 2);
     correlationId = frame.getInt(frame.position() + 4);
+    connection.client().noteRequest(correlationId);
     frameBytes = frame.remaining();
   }
 

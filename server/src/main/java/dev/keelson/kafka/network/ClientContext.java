@@ -32,6 +32,7 @@ public final class ClientContext {
   private volatile Dialect dialect = Dialect.UNNAMED;
   private volatile long handshakeNanos = Long.MIN_VALUE;
   private volatile int namelessHandshakeVersion = -1;
+  private volatile long firstCorrelationId = Long.MIN_VALUE;
   private volatile long connectedNanos;
   private volatile Use use = Use.UNKNOWN;
   private @Nullable Runnable onClose;
@@ -84,6 +85,17 @@ public final class ClientContext {
 
   public void noteConnected(long nowNanos) {
     connectedNanos = nowNanos;
+  }
+
+  void noteRequest(int correlationId) {
+    if (firstCorrelationId == Long.MIN_VALUE) {
+      firstCorrelationId = correlationId;
+    }
+  }
+
+  /** Whether it counts this connection's requests from 1, as kafka-python does. */
+  public boolean hasCountedFromOneTo(int correlationId) {
+    return firstCorrelationId == 1 && correlationId > 1;
   }
 
   /** The version of its ApiVersions, or -1 if it has sent none, or has given a name. */

@@ -99,10 +99,12 @@ public final class Connections {
    * client backs off if a connection closes while it is about to ask for metadata, or has asked on
    * that connection. So it gets no error before the close, and its unused bootstrap connection
    * closes a moment later. That second step also closes the sockets of a shard that is stuck.
+   *
+   * @param isSpared picks the clients that are left alone for now
    */
-  public void hangUp() {
-    List<KafkaConnection> all = List.copyOf(open);
-    open.clear(); // Or each call would queue more tasks for a shard that is stuck.
+  public void hangUp(Predicate<ClientContext> isSpared) {
+    List<KafkaConnection> all = open.stream().filter(each -> !isSpared.test(each.client())).toList();
+    all.forEach(open::remove); // Or each call would queue more tasks for a shard that is stuck.
     all.forEach(each -> each.logClose("this node is cut off, or has a stuck thread"));
     all.forEach(KafkaConnection::hangUpIfUsed);
     control.schedule(CLOSE_UNUSED_AFTER_NANOS, () -> all.forEach(this::closeUnused));

@@ -1,5 +1,7 @@
 package dev.keelson.kafka.produce;
 
+import org.apache.kafka.common.errors.RetriableException;
+import dev.keelson.loop.Nanos;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
@@ -77,16 +79,20 @@ public final class ProduceApi implements Api<ProduceRequest> {
    */
   private static final long FAR_BELOW_ZERO = Integer.MIN_VALUE;
 
+  private static final long LOOK_FOR_PEERS_NANOS = Nanos.millis(20);
+
   private final Loop loop;
   private final Partitions partitions;
   private final Routing routing;
   private final ProducerMover mover;
+  private final SplitSends splitSends;
   private final Supplier<MessageDigest> sha256;
   private @Nullable Transactions transactions;
   private volatile boolean redirecting;
   private volatile boolean refusing;
 
-  public ProduceApi(Loop loop, Partitions partitions, Routing routing) {
+  public ProduceApi(Loop loop, Partitions partitions, Routing routing, SplitSends splitSends) {
+    this.splitSends = splitSends;
     this.loop = loop;
     this.partitions = partitions;
     this.routing = routing;
@@ -138,6 +144,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
     private final ProducerSession producer;
     private List<Part> parts = new ArrayList<>(1);
     private boolean failed;
+    private boolean isLikelyPart;
     private @Nullable Boolean goesElsewhere;
     private @Nullable InTransaction within;
 
@@ -174,12 +181,42 @@ public final class ProduceApi implements Api<ProduceRequest> {
       call.onInterrupt(this);
       if (ofAll == null && request.transactionalId() != null) {
         within = new InTransaction(request.transactionalId());
+      }
+      proceed(mayBeGivenUp);
+    }
+
+    private void proceed(boolean mayBeGivenUp) {
+      if (partitions.isCutOff() && mayWaitAsPart()) {
+        awaitPeers();
+      } else if (within != null) {
         within.begin();
       } else if (mayBeGivenUp) {
         startIfStillAwaited();
       } else {
         start();
       }
+    }
+
+    private boolean mayWaitAsPart() {
+      isLikelyPart = isLikelyPart();
+      return isLikelyPart && splitSends.mayWait(call.client());
+    }
+
+    /** Asked again at the answer, since the node may only then know that it has stood still. */
+    private boolean isLikelyPart() {
+      return isLikelyPart
+          || (call.shows(Quirk.NEEDS_ONE_LEADER) && splitSends.isLikely(call.client()));
+    }
+
+    private void awaitPeers() {
+      beginWait();
+      call.loop().schedule(
+          LOOK_FOR_PEERS_NANOS,
+          () -> {
+            if (!failed) {
+              call.attempt(() -> proceed(acks != 0));
+            }
+          });
     }
 
     private @Nullable Refusal refusalOfTransaction(String id) {
@@ -377,6 +414,9 @@ public final class ProduceApi implements Api<ProduceRequest> {
           ofTopic = topic.partitionResponses();
         }
         Errors error = part.error == null ? producer.maybeSaved() : part.error;
+        if (error.exception() instanceof RetriableException && !refusing && isLikelyPart()) {
+          error = Errors.UNKNOWN_SERVER_ERROR; // A retry could leave this part out, and succeed.
+        }
         var answer =
             new PartitionProduceResponse()
                 .setIndex(part.index)
@@ -513,7 +553,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
           goesElsewhere =
               refusing
                   || (shouldGoElsewhere(header())
-                      && SplitSends.tryToSendAway(call.client(), loop.nanos()));
+                      && splitSends.tryToSendAway(call.client()));
         }
         return goesElsewhere ? Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER) : null;
       }

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.transactions;
 
+import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.dialect.Dialect;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
@@ -42,13 +43,15 @@ final class CommitRepeats {
   }
 
   /**
-   * kafkajs repeats no commit. Unlike an old Java client, it precedes each with a look-up on the
-   * same connection: see {@link TransactionRelay#lookUp}.
+   * kafkajs repeats no commit. Old Java clients and kafka-python can have its versions and no name.
+   * Unlike them, it precedes each commit with a look-up on the same connection: see {@link TransactionRelay#lookUp}.
    */
   private boolean mayCommitAhead(Call call) {
-    return call.shows(Quirk.COMMITS_AHEAD)
-        || call.clientHas(Quirk.COMMITS_AHEAD)
-        || (!hasLookedUp
-            && Dialect.fitsOldJava(call.client().namelessHandshakeVersion(), call.version()));
+    ClientContext client = call.client();
+    boolean fits =
+        client.hasAskedForVersions()
+            ? Dialect.fitsOldJava(client.namelessHandshakeVersion(), call.version())
+            : client.hasCountedFromOneTo(call.correlationId());
+    return call.clientHas(Quirk.COMMITS_AHEAD) || (fits && !hasLookedUp);
   }
 }

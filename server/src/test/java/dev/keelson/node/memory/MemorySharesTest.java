@@ -136,8 +136,8 @@ class MemorySharesTest {
 
   private static long mostDirectBytes(Memory memory) {
     long largestBytes = Partitions.MAX_BATCH_BYTES;
-    // The ceiling for requests, and finishers of three sizes, the largest of which may be a whole send.
-    long kafkaRequestBytes = memory.kafkaListenerBytes() * 9 / 4 + (2 << 20) + RequestBudget.maxSendBytes(memory.kafkaListenerBytes());
+    // The ceiling for requests, and finishers of three sizes, the largest 16 MiB beyond its quarter.
+    long kafkaRequestBytes = memory.kafkaListenerBytes() * 9 / 4 + (18 << 20);
     long kafkaAnswerBytes = memory.kafkaListenerBytes() * 3 / 2 + largestBytes;
     long httpAnswerBytes = memory.httpListenerBytes() * 3 / 2 + 2 * largestBytes;
     long linkBytes = 2 * Peers.MAX_QUEUED_BYTES;
