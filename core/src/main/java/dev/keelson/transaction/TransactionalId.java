@@ -94,7 +94,9 @@ final class TransactionalId {
   /** Whether the open transaction has a write that may be late: see {@link Writers}. */
   boolean hasSuspect;
 
-  /** Only for an open transaction that follows an abort, unless its suspect was stored without them. */
+  /**
+   * Only for an open transaction that follows an abort, unless its suspect was stored without them.
+   */
   @Nullable Writers writers;
 
   /** Whether the holder has said so since its last transaction ended. It goes with the writers. */

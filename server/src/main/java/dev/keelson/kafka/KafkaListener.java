@@ -128,7 +128,8 @@ public final class KafkaListener implements ApiRegistry {
         new Connections(loop, pollers, partitions, dispatcher, door, limitBytes, account, direct);
     var validator = new BatchValidator(loop, background, loop);
     var slowResponses = new SlowResponses(loop, background);
-    var splitSends = new SplitSends(loop, () -> routing.isUnfitAsGateway() || partitions.isCutOff());
+    var splitSends =
+        new SplitSends(loop, () -> routing.isUnfitAsGateway() || partitions.isCutOff());
     this.produce = new ProduceApi(loop, partitions, routing, splitSends);
     register(produce);
     var producers = new ProducerConnections();

@@ -1,6 +1,5 @@
 package dev.keelson.kafka;
 
-import dev.keelson.kafka.network.KafkaConnection;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.only;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.kafka.TestKafkaListener.Wire;
+import dev.keelson.kafka.network.KafkaConnection;
 import dev.keelson.partition.Outcome;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -148,7 +148,8 @@ class MovingProducersTest {
 
     node.memoryPartitions.publishes.getFirst().done().accept(new Outcome.Unknown());
 
-    assertThat(errorOf(kafkajs.answer(ProduceResponseData.class))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(errorOf(kafkajs.answer(ProduceResponseData.class)))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
     node.runMillis(500);
     node.memoryPartitions.cutOff();
     node.runMillis(1_000);

@@ -1,6 +1,5 @@
 package dev.keelson.kafka;
 
-import java.util.stream.IntStream;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.only;
@@ -24,6 +23,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -126,7 +126,8 @@ class ProduceTest {
     var request = produce("wide", batch("x".repeat(1_000_000)));
     var topic = request.topicData().iterator().next();
     var first = topic.partitionData().getFirst();
-    topic.setPartitionData(IntStream.range(0, 20).mapToObj(i -> first.duplicate().setIndex(i)).toList());
+    topic.setPartitionData(
+        IntStream.range(0, 20).mapToObj(i -> first.duplicate().setIndex(i)).toList());
     var tooLarge = node.connect();
 
     client.send(7, request);

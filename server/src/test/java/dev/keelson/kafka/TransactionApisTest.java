@@ -1,7 +1,5 @@
 package dev.keelson.kafka;
 
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBuf;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.record.CraftedBatches.resealed;
@@ -23,6 +21,8 @@ import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.sim.transactions.TransactionNodes;
 import dev.keelson.status.NodeStatus.Notice;
 import dev.keelson.transaction.Transactions;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -161,7 +161,8 @@ class TransactionApisTest {
 
     cluster.await("an answer", () -> !client.channel.outboundMessages().isEmpty());
     ByteBuf answer = client.channel.readOutbound();
-    assertThat(answer.getShort(answer.writerIndex() - Short.BYTES)).isEqualTo(Errors.CONCURRENT_TRANSACTIONS.code());
+    assertThat(answer.getShort(answer.writerIndex() - Short.BYTES))
+        .isEqualTo(Errors.CONCURRENT_TRANSACTIONS.code());
     answer.release();
   }
 
@@ -577,7 +578,8 @@ class TransactionApisTest {
    */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, true"})
-  void aNewCoordinatorJudgesAPartitionThatJoinsAfterItsMove(boolean joinsBefore, boolean hasLateWrite) {
+  void aNewCoordinatorJudgesAPartitionThatJoinsAfterItsMove(
+      boolean joinsBefore, boolean hasLateWrite) {
     client = new Client(cluster.node(coordinator() % 3 + 1));
     var idle = new Client(client.node);
     var late = new Client(client.node);
@@ -594,11 +596,13 @@ class TransactionApisTest {
 
     addPartition(3);
     if (!joinsBefore) {
-      assertThat(idle.errorsOf(7, request("own").setTransactionalId("a"))).containsOnly(Errors.NONE);
+      assertThat(idle.errorsOf(7, request("own").setTransactionalId("a")))
+          .containsOnly(Errors.NONE);
       sequence++;
     }
     if (hasLateWrite) {
-      assertThat(late.errorsOf(7, request("late").setTransactionalId("a"))).containsOnly(Errors.NONE);
+      assertThat(late.errorsOf(7, request("late").setTransactionalId("a")))
+          .containsOnly(Errors.NONE);
     }
 
     assertThat(end(3, true)).containsOnly(hasLateWrite ? Errors.UNKNOWN_PRODUCER_ID : Errors.NONE);

@@ -1,11 +1,11 @@
 package dev.keelson.partition.produce;
 
-import dev.keelson.store.StoredLog;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
 import dev.keelson.record.decode.RecordReader;
+import dev.keelson.store.StoredLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -68,7 +68,8 @@ final class RenumberingComparison extends Comparison {
       answer(new Outcome.Used(trail.next()));
     } else if (!offsets.isEmpty()) {
       readNext();
-    } else if (trail.next() == trail.latest().stream().mapToLong(ProducerTrail.Batch::records).sum()) {
+    } else if (trail.next()
+        == trail.latest().stream().mapToLong(ProducerTrail.Batch::records).sum()) {
       ifNew.run();
     } else {
       findFloor();

@@ -1,8 +1,5 @@
 package dev.keelson.partition.produce;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +16,9 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A Kafka client raises its epoch, and numbers its unanswered messages from 0 again. */
 class RenumberedBatchTest {
@@ -67,7 +67,8 @@ class RenumberedBatchTest {
   /** Java goes on with a new leader while the old one has yet to answer. */
   @ParameterizedTest
   @CsvSource({"20, 5, false", "300, 9, false", "300, 1, false", "20, 9, true"})
-  void batchIsNotStoredAgainThoughManyHaveFollowedIt(int followers, long theirMillis, boolean restarts) {
+  void batchIsNotStoredAgainThoughManyHaveFollowedIt(
+      int followers, long theirMillis, boolean restarts) {
     answer(send(0, 0, 1, "first"));
     answer(send(0, 1, 5, "a"));
     for (int sequence = 2; sequence < 2 + followers; sequence++) {

@@ -103,7 +103,8 @@ public final class Connections {
    * @param isSpared picks the clients that are left alone for now
    */
   public void hangUp(Predicate<ClientContext> isSpared) {
-    List<KafkaConnection> all = open.stream().filter(each -> !isSpared.test(each.client())).toList();
+    List<KafkaConnection> all =
+        open.stream().filter(each -> !isSpared.test(each.client())).toList();
     all.forEach(open::remove); // Or each call would queue more tasks for a shard that is stuck.
     all.forEach(each -> each.logClose("this node is cut off, or has a stuck thread"));
     all.forEach(KafkaConnection::hangUpIfUsed);

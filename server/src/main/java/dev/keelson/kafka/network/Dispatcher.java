@@ -1,9 +1,9 @@
 package dev.keelson.kafka.network;
 
-import dev.keelson.kafka.dialect.Quirk;
-import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.budget.HeavyRequests;
+import dev.keelson.kafka.budget.RequestBudget;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.loop.Loop;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -120,7 +120,8 @@ public final class Dispatcher {
   }
 
   /** Judges a request by its first bytes, and returns its API. */
-  ApiKeys admit(ClientContext client, int length, short apiKey, int maxSendBytes) throws BadRequestException {
+  ApiKeys admit(ClientContext client, int length, short apiKey, int maxSendBytes)
+      throws BadRequestException {
     boolean isSend = apiKey == ApiKeys.PRODUCE.id && client.has(Quirk.MAY_HAVE_GATEWAY);
     if (isSend && length > maxSendBytes) {
       throw new BadRequestException(

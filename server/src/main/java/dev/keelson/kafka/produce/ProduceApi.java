@@ -1,7 +1,5 @@
 package dev.keelson.kafka.produce;
 
-import org.apache.kafka.common.errors.RetriableException;
-import dev.keelson.loop.Nanos;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
@@ -16,6 +14,7 @@ import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.routing.ForwardedPartitions;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
@@ -41,6 +40,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
@@ -210,13 +210,14 @@ public final class ProduceApi implements Api<ProduceRequest> {
 
     private void awaitPeers() {
       beginWait();
-      call.loop().schedule(
-          LOOK_FOR_PEERS_NANOS,
-          () -> {
-            if (!failed) {
-              call.attempt(() -> proceed(acks != 0));
-            }
-          });
+      call.loop()
+          .schedule(
+              LOOK_FOR_PEERS_NANOS,
+              () -> {
+                if (!failed) {
+                  call.attempt(() -> proceed(acks != 0));
+                }
+              });
     }
 
     private @Nullable Refusal refusalOfTransaction(String id) {
@@ -551,9 +552,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
         } else if (goesElsewhere == null) {
           // kafkajs retries its whole request, so a part that was stored would be stored again.
           goesElsewhere =
-              refusing
-                  || (shouldGoElsewhere(header())
-                      && splitSends.tryToSendAway(call.client()));
+              refusing || (shouldGoElsewhere(header()) && splitSends.tryToSendAway(call.client()));
         }
         return goesElsewhere ? Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER) : null;
       }

@@ -96,7 +96,9 @@ public final class SplitSends {
         && client.use() != ClientContext.Use.READS;
   }
 
-  /** Whether a part may be on its way from a client that was connecting as this node began to stop. */
+  /**
+   * Whether a part may be on its way from a client that was connecting as this node began to stop.
+   */
   public static boolean mayBeComing(ClientContext client, long stopNanos) {
     return client.has(Quirk.MAY_HAVE_GATEWAY)
         && client.use() != ClientContext.Use.READS

@@ -1,9 +1,9 @@
 package dev.keelson.kafka.transactions;
 
-import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.dialect.Dialect;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.transaction.TransactionRequest.Holder;
 import io.netty.util.AttributeKey;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,8 @@ final class CommitRepeats {
 
   /**
    * kafkajs repeats no commit. Old Java clients and kafka-python can have its versions and no name.
-   * Unlike them, it precedes each commit with a look-up on the same connection: see {@link TransactionRelay#lookUp}.
+   * Unlike them, it precedes each commit with a look-up on the same connection: see {@link
+   * TransactionRelay#lookUp}.
    */
   private boolean mayCommitAhead(Call call) {
     ClientContext client = call.client();

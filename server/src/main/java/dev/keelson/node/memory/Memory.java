@@ -62,7 +62,8 @@ public record Memory(long totalBytes) {
     // When budgets are full, some requests are still read to their end (see RequestBudget), and one
     // Kafka answer and one HTTP page still go.
     long largestBytes = RequestBudget.maxSendBytes(kafkaListenerBytes());
-    long finishersBytes = kafkaListenerBytes() / 2 + Math.max(kafkaListenerBytes() / 4, largestBytes);
+    long finishersBytes =
+        kafkaListenerBytes() / 2 + Math.max(kafkaListenerBytes() / 4, largestBytes);
     long overdraftBytes = finishersBytes + 2L * Partitions.MAX_BATCH_BYTES;
     return totalBytes
         - heapBytes()

@@ -1,9 +1,9 @@
 package dev.keelson.node.memory;
 
-import dev.keelson.kafka.budget.RequestBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
@@ -123,7 +123,8 @@ class MemorySharesTest {
             .toList();
     division.updateDirect(linkBytes);
     shares.forEach(share -> share.charge(share.limitBytes()));
-    long finishersBytes = kafkaBytes / 2 + Math.max(kafkaBytes / 4, RequestBudget.maxSendBytes(kafkaBytes));
+    long finishersBytes =
+        kafkaBytes / 2 + Math.max(kafkaBytes / 4, RequestBudget.maxSendBytes(kafkaBytes));
 
     return memory.storeBytes()
         + StoreSettings.of(1, memory.storeBytes()).cleanerMapBytes()
@@ -136,7 +137,8 @@ class MemorySharesTest {
 
   private static long mostDirectBytes(Memory memory) {
     long largestBytes = Partitions.MAX_BATCH_BYTES;
-    // The ceiling for requests, and finishers of three sizes, the largest 16 MiB beyond its quarter.
+    // The ceiling for requests, and finishers of three sizes, the largest 16 MiB beyond its
+    // quarter.
     long kafkaRequestBytes = memory.kafkaListenerBytes() * 9 / 4 + (18 << 20);
     long kafkaAnswerBytes = memory.kafkaListenerBytes() * 3 / 2 + largestBytes;
     long httpAnswerBytes = memory.httpListenerBytes() * 3 / 2 + 2 * largestBytes;
