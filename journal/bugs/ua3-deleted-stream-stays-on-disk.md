@@ -10,4 +10,4 @@
 
 **Cost.** That small file stays until an operator deletes it. So do the segments of an open transaction that has left memory.
 
-**Test.** `LeavingReplicaTest.aDeletedStreamLeavesAFullDiskThoughItsLastMessageFoundNoVotes`.
+**Test.** `LeavingReplicaTest.aDeletedStreamWithNoMajorityLeavesAFullDiskOnceItIsErased`.

@@ -4,7 +4,7 @@ import dev.keelson.cluster.metadata.Topic;
 
 /** What the controller needs to know of the bucket, to let deleted streams go. */
 public interface Graces {
-  /** Of a node that was started with no archive, and so does not know how long a grace is. */
+  /** Of a node with no archive, which knows neither what the bucket has nor how long a grace is. */
   Graces WITHOUT_BUCKET =
       new Graces() {
         @Override
@@ -14,12 +14,12 @@ public interface Graces {
 
         @Override
         public boolean isInBucket(Topic hidden) {
-          return true;
+          return false;
         }
 
         @Override
         public boolean isOverdue(Topic hidden) {
-          return false;
+          return true;
         }
 
         @Override
@@ -35,10 +35,10 @@ public interface Graces {
 
   boolean isOver(Topic hidden);
 
-  /** Whether the bucket is known to have the whole stream. The first call begins to look. */
+  /** Whether the bucket has lately been seen to have the whole stream. A call begins to look. */
   boolean isInBucket(Topic hidden);
 
-  /** Whether the bucket still lacks part of the stream, long after {@link #isInBucket} asked. */
+  /** Whether it is of no use to wait for {@link #isInBucket}. */
   boolean isOverdue(Topic hidden);
 
   /** Whether the bucket has nothing more of an erased partition. */

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.archive;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.archive.ArchiveSettings;
@@ -28,17 +29,13 @@ public final class GraceWatch implements Graces {
   /** Once the bucket has failed for so many retries, what it lacks is overdue. */
   private static final int RETRIES_OF_PATIENCE = 10;
 
-  private static final long NEVER = -1;
-
   /** One deletion of one stream. */
   private static final class Grace {
     final Topic topic;
     final long sinceMillis;
 
-    /** When its room was first wanted. */
-    long wantedMillis = NEVER;
-
-    int unsavedPartitions;
+    /** Null until its room is wanted. */
+    @Nullable Search search;
 
     Grace(Topic topic, long sinceMillis) {
       this.topic = topic;
@@ -46,7 +43,21 @@ public final class GraceWatch implements Graces {
     }
   }
 
-  private record Lookup(Grace grace, long partitionId) {}
+  /** One look for all partitions of a stream. It goes on until it has found each. */
+  private static final class Search {
+    final long beganMillis;
+    final long losses;
+    int unsavedPartitions;
+    long lastFoundMillis;
+
+    Search(long beganMillis, long losses, int partitions) {
+      this.beganMillis = beganMillis;
+      this.losses = losses;
+      unsavedPartitions = partitions;
+    }
+  }
+
+  private record Lookup(Grace grace, Search search, long partitionId) {}
 
   private final Loop loop;
   private final Cluster cluster;
@@ -106,31 +117,47 @@ public final class GraceWatch implements Graces {
   @Override
   public boolean isInBucket(Topic hidden) {
     Grace grace = graceOf(hidden);
-    if (grace.wantedMillis == NEVER) {
-      grace.wantedMillis = clock.millis();
-      if (hidden.settings().cleanupPolicy().isBackedUp()) {
-        grace.unsavedPartitions = hidden.partitions();
-        hidden.partitionIds().forEach(id -> lookups.add(new Lookup(grace, id)));
-        lookUp();
-      }
+    Search known = currentSearchOf(grace);
+    if (known != null) {
+      return isSaved(hidden, known);
     }
-    return isSaved(grace);
+    var search = new Search(clock.millis(), client.losses(), hidden.partitions());
+    grace.search = search;
+    hidden.partitionIds().forEach(id -> lookups.add(new Lookup(grace, search, id)));
+    lookUp();
+    return false;
   }
 
-  private boolean isSaved(Grace grace) {
-    return grace.unsavedPartitions == 0 && backup.hasStored(grace.topic.hiddenAt());
+  /** What a search has found holds for one interval, and only until the bucket loses something. */
+  private @Nullable Search currentSearchOf(Grace grace) {
+    Search search = grace.search;
+    return search == null
+            || search.losses != client.losses()
+            || (search.unsavedPartitions == 0
+                && hasPassed(settings.intervalNanos(), search.lastFoundMillis))
+        ? null
+        : search;
+  }
+
+  private boolean isSaved(Topic hidden, Search search) {
+    return search.unsavedPartitions == 0
+        && client.isTrusted()
+        && backup.hasStored(hidden.hiddenAt());
   }
 
   @Override
   public boolean isOverdue(Topic hidden) {
-    Grace grace = graceOf(hidden);
-    return grace.wantedMillis != NEVER && !isSaved(grace) && hasRunOutOfPatience(grace);
+    Search search = currentSearchOf(graceOf(hidden));
+    return search != null && !isSaved(hidden, search) && hasRunOutOfPatience(hidden, search);
   }
 
-  private boolean hasRunOutOfPatience(Grace grace) {
+  private boolean hasRunOutOfPatience(Topic hidden, Search search) {
     long nanos = RETRIES_OF_PATIENCE * settings.retryNanos();
-    boolean fails = client.isDistrustedFor(nanos) || client.isSilentFor(nanos);
-    return hasPassed(fails ? nanos : 2 * settings.intervalNanos(), grace.wantedMillis);
+    boolean getsNoUploads =
+        !hidden.settings().cleanupPolicy().isBackedUp()
+            || client.isDistrustedFor(nanos)
+            || client.isSilentFor(nanos);
+    return hasPassed(getsNoUploads ? nanos : 2 * settings.intervalNanos(), search.beganMillis);
   }
 
   private void lookUp() {
@@ -138,14 +165,21 @@ public final class GraceWatch implements Graces {
       Lookup next = lookups.removeFirst();
       Topic topic = next.grace.topic;
       Placement placement = cluster.metadata().placement(next.partitionId);
-      if (placement != null && next.grace.equals(graces.get(topic.id()))) {
+      if (placement != null
+          && next.grace.equals(graces.get(topic.id()))
+          && next.search.equals(next.grace.search)) {
         lookupsUnderWay++;
         String folder = client.folderOf(next.partitionId);
         client.call(
-            bucket ->
-                RestorePoint.newestSince(placement.recovery(), bucket, folder)
-                    .filter(found -> found.point().isFinalSince(topic.hiddenAt()))
-                    .isPresent(),
+            bucket -> {
+              RestorePoint point =
+                  RestorePoint.newestSince(placement.recovery(), bucket, folder)
+                      .map(RestorePoint.Stored::point)
+                      .orElse(null);
+              return point != null
+                  && point.isFinalSince(topic.hiddenAt())
+                  && point.hasItsMessagesIn(bucket, folder, next.partitionId);
+            },
             isSaved -> onLookedUp(next, Boolean.TRUE.equals(isSaved)));
       }
     }
@@ -154,10 +188,13 @@ public final class GraceWatch implements Graces {
   private void onLookedUp(Lookup lookup, boolean isSaved) {
     lookupsUnderWay--;
     if (isSaved) {
-      lookup.grace.unsavedPartitions--;
+      lookup.search.unsavedPartitions--;
+      lookup.search.lastFoundMillis = clock.millis();
     } else {
       loop.schedule(
-          (hasRunOutOfPatience(lookup.grace) ? RETRIES_OF_PATIENCE : 1) * settings.retryNanos(),
+          hasRunOutOfPatience(lookup.grace.topic, lookup.search)
+              ? RETRIES_OF_PATIENCE * settings.retryNanos()
+              : settings.retryNanos(),
           () -> {
             lookups.add(lookup);
             lookUp();

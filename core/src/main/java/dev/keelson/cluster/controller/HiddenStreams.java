@@ -28,9 +28,8 @@ import org.slf4j.LoggerFactory;
  * While a disk is full, or the nodes have no room for replicas, the oldest are <i>dropped</i>
  * sooner: they leave the nodes and the metadata, and can then be restored only from the bucket.
  *
- * <p>A stream of which the bucket lacks a part is dropped only from a full disk, and only if a
- * partition has no majority that is up and has room, since live partitions on those nodes then
- * refuse publishes. Any lesser shortage passes over it.
+ * <p>A stream is dropped only once the bucket has been seen to have all of it. Any other stays until
+ * it is erased, whatever the shortage.
  */
 final class HiddenStreams {
   private static final Logger LOG = LoggerFactory.getLogger(HiddenStreams.class);
@@ -99,7 +98,7 @@ final class HiddenStreams {
       List<Topic> oldest =
           oldestFirst(delta)
               .filter(topic -> hasReplicaOn(full, topic, metadata))
-              .filter(topic -> !graces.isOverdue(topic) || lacksMajorityWithRoom(topic, metadata))
+              .filter(topic -> !graces.isOverdue(topic))
               .limit(droppedAtOnce)
               .toList();
       if (drop(oldest, delta, "a disk is full")) {
@@ -113,15 +112,6 @@ final class HiddenStreams {
     return topic.partitionIds().stream()
         .flatMap(id -> requireNonNull(metadata.placement(id)).allSlots().stream())
         .anyMatch(slot -> nodes.contains(slot.node()));
-  }
-
-  private boolean lacksMajorityWithRoom(Topic topic, Metadata metadata) {
-    return topic.partitionIds().stream()
-        .map(id -> requireNonNull(metadata.placement(id)).slots())
-        .anyMatch(
-            slots ->
-                2 * slots.stream().filter(slot -> health.canTakeReplicas(slot.node())).count()
-                    <= slots.size());
   }
 
   /**
@@ -157,7 +147,7 @@ final class HiddenStreams {
   private boolean drop(List<Topic> topics, MetadataDelta delta, String reason) {
     List<Topic> ready =
         topics.stream()
-            .filter(topic -> graces.isInBucket(topic) || graces.isOverdue(topic))
+            .filter(graces::isInBucket)
             .toList();
     for (Topic topic : ready) {
       LOG.warn("Dropping the replicas of the deleted stream {}, since {}.", topic.name(), reason);

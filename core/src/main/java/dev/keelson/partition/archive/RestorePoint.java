@@ -326,6 +326,21 @@ public record RestorePoint(
         && objects.inherited().isCopied();
   }
 
+  /** Blocks. Whether the bucket still has every copy and object that a restore would read. */
+  public boolean hasItsMessagesIn(Bucket bucket, String folder, long partitionId)
+      throws IOException {
+    var inventory = new Inventory(bucket, folder, partitionId, objects);
+    long tieredEnd = Math.min(chain.startOffset(), objects.endOffset());
+    var page = new Inventory.Page(List.of(), startOffset, null);
+    while (page.endOffset() < tieredEnd) {
+      page = inventory.pageAfter(page);
+      if (page.gaps().stream().anyMatch(gap -> gap.firstOffset() < tieredEnd)) {
+        return false;
+      }
+    }
+    return chain.isStored(bucket, folder);
+  }
+
   /** The state as its leader had it. */
   public PartitionState leadersState() {
     return PartitionState.decode(index, state.duplicate());

@@ -1,5 +1,6 @@
 package dev.keelson.partition.archive;
 
+import dev.keelson.cluster.metadata.Topic;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.put;
@@ -320,8 +321,8 @@ class DeletedStreamTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 2", "true, 4"})
-  void aDeposedLeadersUnsavedMessagesTakeNoOffsetsOfSavedOnes(boolean othersRestart, int restored) {
+  @CsvSource({"false", "true"})
+  void aDeposedLeadersUnsavedMessagesTakeNoOffsetsOfSavedOnes(boolean othersRestart) {
     var stream = atProductionPace();
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(2);
@@ -340,7 +341,7 @@ class DeletedStreamTest {
       stream.cluster.runFor(seconds(5));
     } else {
       others.forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes()));
-      stream.cluster.runFor(seconds(100)); // The others give up.
+      stream.cluster.runFor(seconds(100));
       others.forEach(node -> node.disk().setCapacityBytes(1L << 40));
     }
     stream.bucket.heal();
@@ -348,7 +349,7 @@ class DeletedStreamTest {
     stream.cluster.runFor(seconds(30));
 
     undelete(stream, NAME);
-    assertThat(stream.cluster.readAll(NAME)).isEqualTo(stream.texts.subList(0, restored));
+    assertThat(stream.cluster.readAll(NAME)).isEqualTo(stream.texts);
   }
 
   @ParameterizedTest
@@ -426,23 +427,26 @@ class DeletedStreamTest {
   }
 
   @Test
-  void aFullDiskDoesNotWaitForAFailingBucket() {
+  void erasingItFreesFullDisksThoughTheBucketFails() {
     TieredStream stream = deletedFromFullDisks();
+    Topic hidden = List.copyOf(stream.cluster.metadata().hiddenTopics()).getFirst();
+
+    stream.cluster.submit(new Command.EraseHidden(hidden.id(), hidden.hiddenAt()));
+    stream.cluster.runFor(seconds(5));
 
     assertThat(stream.cluster.nodes()).allMatch(node -> node.log(stream.partitionId) == null);
   }
 
   @Test
-  void itsRestoreSaysWhereItEndsIfFullDisksTookWhatTheBucketLacked() {
+  void fullDisksKeepWhatAFailingBucketLacks() {
     TieredStream stream = deletedFromFullDisks();
     stream.cluster.nodes().forEach(node -> node.disk().setCapacityBytes(1L << 40));
     stream.bucket.heal();
     stream.cluster.runFor(seconds(60));
 
-    var done = (RestoreResult.Done) undelete(stream, NAME);
+    undelete(stream, NAME);
 
-    assertThat(done.ends()).extracting(RestoreResult.End::endOffset).containsExactly(0L);
-    assertThat(stream.cluster.readAll(NAME)).isEmpty();
+    stream.assertWhole();
   }
 
   @Test

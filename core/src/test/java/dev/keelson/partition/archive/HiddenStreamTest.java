@@ -1,5 +1,8 @@
 package dev.keelson.partition.archive;
 
+import java.util.UUID;
+import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.cluster.metadata.SettingEdit;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.DeletedStreamTest.delete;
 import static dev.keelson.partition.archive.RestoreTest.undelete;
@@ -35,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** With an archive, a deleted stream stays an ordinary Raft group that no client can reach. */
 class HiddenStreamTest {
   private static final CommandResult DONE = new CommandResult.Decided(List.of(Verdict.DONE));
+  private static final String ONLY_MESSAGE = SimBatches.keyed(1) + "unsaved";
 
   private static Topic hidden(Simulation cluster) {
     return List.copyOf(cluster.metadata().hiddenTopics()).getLast();
@@ -270,17 +274,10 @@ class HiddenStreamTest {
 
   @Test
   void aNewStreamIsRefusedTheRoomOfOneThatTheBucketLacks() {
-    Simulation cluster =
-        Simulation.setup(3)
-            .maxReplicas(_ -> 40)
-            .archive(bucket -> bucket.graceNanos = seconds(600))
-            .start();
-    assertThat(create(cluster, "older", 30)).isEqualTo(DONE);
+    Simulation cluster = withOlder();
     cluster.runFor(seconds(5));
     cluster.bucket().failures = 1;
-    cluster.await("a message", cluster.publish("older", "unsaved")::isSaved);
-    cluster.submit(
-        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("older")).id())));
+    deleteOlder(cluster);
 
     assertThat(create(cluster, "live", 15))
         .isEqualTo(new CommandResult.Decided(List.of(Verdict.NO_CAPACITY)));
@@ -288,6 +285,92 @@ class HiddenStreamTest {
     cluster.bucket().heal();
     cluster.runFor(seconds(30));
     assertThat(create(cluster, "live", 15)).isEqualTo(DONE);
+  }
+
+  @Test
+  void aNewStreamIsRefusedTheRoomOfOneWithUploadsOff() {
+    Simulation cluster = withOlder(SettingEdit.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, true));
+    deleteOlder(cluster);
+
+    assertOlderKeepsItsRoom(cluster);
+  }
+
+  @Test
+  void aLeaderThatHasNoArchiveYetDropsNothing() {
+    Simulation cluster = withOlder();
+    cluster.runFor(seconds(5));
+    cluster.nodes().forEach(node -> node.useBucket(null));
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.awaitReady();
+    deleteOlder(cluster);
+
+    assertOlderKeepsItsRoom(cluster);
+  }
+
+  /** A cluster in which the stream "older" takes most of the room for replicas. */
+  private static Simulation withOlder(SettingEdit... settings) {
+    Simulation cluster =
+        Simulation.setup(3)
+            .maxReplicas(_ -> 40)
+            .archive(bucket -> bucket.graceNanos = seconds(600))
+            .start();
+    var older = new Command.NewTopic("older", 30, 3, TopicSettings.DEFAULT.with(List.of(settings)));
+    assertThat(cluster.submit(new Command.CreateTopics(List.of(older)))).isEqualTo(DONE);
+    return cluster;
+  }
+
+  private static void deleteOlder(Simulation cluster) {
+    cluster.await("a message", cluster.publish("older", ONLY_MESSAGE)::isSaved);
+    cluster.submit(
+        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("older")).id())));
+  }
+
+  private static void assertOlderKeepsItsRoom(Simulation cluster) {
+    assertThat(create(cluster, "live", 15))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.NO_CAPACITY)));
+
+    Topic older = hidden(cluster);
+    cluster.submit(new Command.RestoreHidden(older.id(), older.hiddenAt(), "older"));
+    assertThat(cluster.readAll("older")).containsExactly(ONLY_MESSAGE);
+  }
+
+  @Test
+  void fullDisksKeepAStreamWithUploadsOff() {
+    var stream = atProductionPace();
+    stream.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, true);
+    stream.publish(3);
+    delete(stream);
+
+    Simulation cluster = stream.cluster;
+
+    cluster.nodes().forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes()));
+    cluster.runFor(seconds(120));
+    cluster.nodes().forEach(node -> node.disk().setCapacityBytes(1L << 40));
+    cluster.runFor(seconds(3));
+
+    undelete(stream, NAME);
+    stream.assertWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "compact"})
+  void aPointIsNoEvidenceWithoutTheObjectsThatItNames(String policy) {
+    Simulation cluster = withOlder(SettingEdit.set(TopicSetting.CLEANUP_POLICY, policy));
+    deleteOlder(cluster);
+    cluster.runFor(seconds(60));
+    String folder = "/partitions/" + hidden(cluster).partitionId(0) + "/";
+    cluster.bucket().objects.keySet().removeIf(key -> key.contains(folder) && !key.contains(Stamp.POINT));
+
+    // It gets the room only if a replica mends the bucket.
+    if (create(cluster, "live", 15).equals(DONE)) {
+      UUID live = requireNonNull(cluster.metadata().topic("live")).id();
+      cluster.submit(new Command.DeleteTopics(List.of(live), true));
+    }
+
+    cluster.runFor(seconds(2));
+    cluster.restore(
+        (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, "older", "older", reply));
+    assertThat(cluster.readAll("older")).containsExactly(ONLY_MESSAGE);
   }
 
   private static CommandResult create(Simulation cluster, String name, int partitions) {

@@ -1,5 +1,6 @@
 package dev.keelson.partition.archive;
 
+import dev.keelson.cluster.metadata.Topic;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.TieredStream.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,7 +31,7 @@ class LeavingReplicaTest {
   }
 
   @Test
-  void aDeletedStreamLeavesAFullDiskThoughItHasNoMajority() {
+  void aDeletedStreamWithNoMajorityLeavesAFullDiskOnceItIsErased() {
     var stream = SoundBackupTest.atProductionPace();
     Simulation cluster = stream.cluster;
     saveOn(stream, 2, 3);
@@ -43,6 +44,10 @@ class LeavingReplicaTest {
 
     leader.disk().setCapacityBytes(leader.disk().usedBytes());
     cluster.runFor(seconds(110));
+    assertThat(leader.log(stream.partitionId)).isNotNull();
+    Topic hidden = List.copyOf(cluster.metadata().hiddenTopics()).getFirst();
+    cluster.submit(new Command.EraseHidden(hidden.id(), hidden.hiddenAt()));
+    cluster.runFor(seconds(5));
 
     assertThat(leader.log(stream.partitionId)).isNull();
     assertThat(leader.disk().contents().keySet()).noneMatch(name -> name.contains(".set-aside-"));
