@@ -10,4 +10,6 @@
 | A reset keeps as much as before, or as much as Keelson's own default. | always the cluster's | The command's question, `If-Match` and the order of commands judge a reset without the defaults, and stay right. |
 | A deleted stream is made again on first use only if the defaults, at its deletion, kept as much. | comparing with 7 days | With a default of 90 days, no deleted stream could have come back on first use. |
 
+From 0.7.0 [a reset takes no default, and never keeps less](bugs/df1-reset-deletes.md), which replaces the third and fourth rows.
+
 The price is that Kafka's tools show a copied default as the topic's own setting. Only this design was built, and it was not timed: it adds nothing to a publish.

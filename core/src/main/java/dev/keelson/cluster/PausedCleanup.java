@@ -33,7 +33,8 @@ import java.util.stream.Stream;
  *
  * <p>One value in the metadata holds the first partition id that was given out after the recovery.
  * It covers every older stream, even one that a merge has yet to bring back. A stream's own value
- * overrides that with a bit for each of its settings that is paused.
+ * overrides that with a bit for each of its settings that is paused. A new stream gets such a
+ * value.
  *
  * <p>A third value names the history for which the others hold. A folder from below level 4 may
  * have been recovered without them, so its migration {@linkplain #record records} the pause.
@@ -111,22 +112,36 @@ public final class PausedCleanup {
     return changes;
   }
 
-  /** Resumes the settings that the edits name, even if they leave the values as they are. */
-  public static void onEdits(MetadataDelta delta, Topic topic, List<SettingEdit> edits) {
-    int paused = pausedIn(topic, delta);
-    int edited = bitsOf(setting -> edits.stream().anyMatch(edit -> edit.setting() == setting));
-    if ((paused & edited) != 0) {
-      delta.add(PAUSED_SETTINGS.put(topic.partitionId(0), (byte) (paused & ~edited)));
+  /** Pauses each setting that a new stream's creator has left to the defaults, which may be old. */
+  public static void onCreation(MetadataDelta delta, Topic topic, TopicSettings given) {
+    int paused = bitsOf(setting -> !given.overridden().contains(setting));
+    if (PAUSE.has(delta, ONLY) && !given.isReadOnly() && paused != 0) {
+      delta.add(PAUSED_SETTINGS.put(topic.partitionId(0), (byte) paused));
     }
   }
 
-  /** Gives each partition a value of its own, which tells it from those that may yet return. */
+  /** Resumes the settings that the edits give a value, even the one that they have. */
+  public static void onEdits(MetadataDelta delta, Topic topic, List<SettingEdit> edits) {
+    int paused = pausedIn(topic, delta);
+    int given =
+        bitsOf(
+            setting ->
+                edits.stream().anyMatch(edit -> edit.setting() == setting && !edit.isReset()));
+    if ((paused & given) != 0) {
+      delta.add(PAUSED_SETTINGS.put(topic.partitionId(0), (byte) (paused & ~given)));
+    }
+  }
+
+  /** Gives each old partition a value of its own, which tells it from those that may yet return. */
   public static void onDeletion(MetadataDelta delta, Topic topic) {
-    Long firstNewId = PAUSE.get(delta, ONLY);
+    long firstNewId = Objects.requireNonNullElse(PAUSE.get(delta, ONLY), 0L);
     byte paused = (byte) pausedIn(topic, delta);
     topic.partitionIds().stream()
-        .filter(id -> firstNewId != null && id < firstNewId)
+        .filter(id -> id < firstNewId)
         .forEach(id -> delta.add(PAUSED_SETTINGS.put(id, paused)));
+    if (!PAUSE.has(delta, ONLY) && PAUSED_SETTINGS.has(delta, topic.partitionId(0))) {
+      delta.add(PAUSED_SETTINGS.delete(topic.partitionId(0)));
+    }
   }
 
   /** The policy that the stream's replicas go by. Nothing expires in a hidden stream. */

@@ -3,6 +3,7 @@ package dev.keelson.cluster;
 import static dev.keelson.cluster.metadata.SettingEdit.reset;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
+import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.MAX_MESSAGE_BYTES;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_COMPACTION_LAG_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_INSYNC_REPLICAS;
@@ -33,6 +34,8 @@ class StreamDefaultsTest {
   private static final long HOUR = Duration.ofHours(1).toMillis();
   private static final long WEEK = Duration.ofDays(7).toMillis();
   private static final long YEAR = Duration.ofDays(365).toMillis();
+  private static final SettingEdit[] RESETS =
+      Arrays.stream(TopicSetting.values()).map(SettingEdit::reset).toArray(SettingEdit[]::new);
 
   private Simulation cluster = Simulation.ofNodes(3);
 
@@ -74,16 +77,14 @@ class StreamDefaultsTest {
             List.of(set(RETENTION_MS, HOUR)),
             List.of(set(RETENTION_MS, YEAR), set(RETENTION_BYTES, 1 << 30)),
             List.of(set(CLEANUP_POLICY, "compact"), set(MIN_COMPACTION_LAG_MS, HOUR)));
-    SettingEdit[] resets =
-        Arrays.stream(TopicSetting.values()).map(SettingEdit::reset).toArray(SettingEdit[]::new);
     for (List<SettingEdit> defaults : choices) {
       String name = "new" + choices.indexOf(defaults);
-      setDefaults(resets);
+      setDefaults(RESETS);
       submit(new Command.AlterStreamDefaults(defaults));
       create(name);
 
-      alter(name, resets);
-      alter("old", resets);
+      alter(name, RESETS);
+      alter("old", RESETS);
 
       assertThat(settingsOf(name)).isEqualTo(TopicSettings.DEFAULT.with(defaults));
       assertThat(settingsOf("old")).isEqualTo(TopicSettings.DEFAULT);
@@ -91,17 +92,41 @@ class StreamDefaultsTest {
   }
 
   @Test
-  void aResetDeletesNoMoreThanItWouldWithNoDefaults() {
-    create("a", set(RETENTION_MS, -1));
-    create("b", set(RETENTION_MS, -1));
+  void aResetNeverKeepsLessAndTakesNoLaterDefault() {
+    SettingEdit[] generous = {
+      set(CLEANUP_POLICY, "compact"),
+      set(RETENTION_MS, YEAR),
+      set(DELETE_RETENTION_MS, WEEK),
+      set(MIN_COMPACTION_LAG_MS, HOUR)
+    };
+    create("generous", generous);
+    create("short", set(RETENTION_MS, HOUR), set(RETENTION_BYTES, 1 << 30));
+    setDefaults(set(RETENTION_MS, 2 * HOUR), set(RETENTION_BYTES, 1), set(MAX_MESSAGE_BYTES, 5));
 
-    setDefaults(set(RETENTION_MS, YEAR));
-    alter("a", reset(RETENTION_MS));
-    setDefaults(set(RETENTION_MS, HOUR));
-    alter("b", reset(RETENTION_MS));
+    alter("generous", RESETS);
+    alter("short", RESETS);
 
-    assertThat(settingsOf("a").retentionMillis()).isEqualTo(YEAR);
-    assertThat(settingsOf("b").retentionMillis()).isEqualTo(WEEK);
+    assertThat(settingsOf("generous")).isEqualTo(of(generous));
+    assertThat(settingsOf("short")).isEqualTo(TopicSettings.DEFAULT);
+  }
+
+  @Test
+  void aResetLeavesARetentionThatAnotherEditBringsIntoUse() {
+    create("table", set(CLEANUP_POLICY, "compact"), set(RETENTION_MS, YEAR));
+
+    alter("table", set(CLEANUP_POLICY, "delete"), reset(RETENTION_MS));
+
+    assertThat(settingsOf("table").retentionMillis()).isEqualTo(YEAR);
+  }
+
+  @Test
+  void aStreamForDeadLettersIsNotCompactedByThem() {
+    setDefaults(set(CLEANUP_POLICY, "compact"), set(RETENTION_MS, YEAR));
+
+    create("letters", set(TopicSetting.ERRORS_DEADLETTERQUEUE_GROUP_ENABLE, true));
+
+    assertThat(settingsOf("letters").compacts()).isFalse();
+    assertThat(settingsOf("letters").retentionMillis()).isEqualTo(YEAR);
   }
 
   @Test
@@ -109,10 +134,14 @@ class StreamDefaultsTest {
     setDefaults(set(CLEANUP_POLICY, "compact"), set(RETENTION_MS, HOUR));
     create("table", set(MIN_COMPACTION_LAG_MS, HOUR));
 
-    alter("table", reset(CLEANUP_POLICY), reset(MIN_COMPACTION_LAG_MS));
+    alter("table", reset(CLEANUP_POLICY), set(MIN_COMPACTION_LAG_MS, 0));
 
     assertThat(settingsOf("table"))
-        .isEqualTo(of(set(CLEANUP_POLICY, "compact"), set(RETENTION_MS, HOUR)));
+        .isEqualTo(
+            of(
+                set(CLEANUP_POLICY, "compact"),
+                set(RETENTION_MS, HOUR),
+                set(MIN_COMPACTION_LAG_MS, 0)));
   }
 
   @Test

@@ -5,13 +5,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -44,8 +47,46 @@ public abstract class RootCommand {
         .setDefaultValueProvider(new SettingSources(System.getenv()))
         // Otherwise a flag means the opposite of its setting, and so turns off what that turns on.
         .setToggleBooleanFlags(true)
+        .setExecutionStrategy(RootCommand::checkAndRun)
         .setParameterExceptionHandler((misuse, _) -> explainMisuse(misuse))
         .setExecutionExceptionHandler((failure, command, _) -> explainFailure(failure, command));
+  }
+
+  private static int checkAndRun(ParseResult parsed) {
+    for (CommandLine command : parsed.asCommandLineList()) {
+      for (ArgSpec argument : command.getCommandSpec().args()) {
+        requireText(command, argument);
+        requireDistinctNames(command, argument);
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
+  }
+
+  /** The JVM has already put U+FFFD in place of the bytes that the locale cannot decode. */
+  private static void requireText(CommandLine command, ArgSpec argument) {
+    if (argument.originalStringValues().stream().anyMatch(text -> text.indexOf('\ufffd') >= 0)) {
+      throw new ParameterException(
+          command,
+          "%s is not text in this locale, and would be changed. Nothing was done. Give it in UTF-8, with LC_ALL=C.UTF-8. To publish other bytes, use standard input"
+              .formatted(nameOf(argument)));
+    }
+  }
+
+  /** Of two values for one name, the parser would silently keep the last. */
+  private static void requireDistinctNames(CommandLine command, ArgSpec argument) {
+    if (argument.typeInfo().isMap()) {
+      var names = new HashSet<String>();
+      for (String pair : argument.originalStringValues()) {
+        String name = pair.split("=", 2)[0];
+        if (!names.add(name)) {
+          throw new ParameterException(command, "Give " + name + " only once");
+        }
+      }
+    }
+  }
+
+  private static String nameOf(ArgSpec argument) {
+    return argument instanceof OptionSpec option ? option.longestName() : argument.paramLabel();
   }
 
   private static CommandLine withHelp(CommandLine command) {

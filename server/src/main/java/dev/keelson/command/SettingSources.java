@@ -16,31 +16,15 @@ import picocli.CommandLine.ParameterException;
 public final class SettingSources implements IDefaultValueProvider {
   private static final String CONFIG = "--config";
 
-  /**
-   * The options that only commands other than {@code server} have. One file may serve every
-   * command, so a node must tell these from a misspelt setting, although it does not carry those
-   * commands. {@code KeelsonTest} keeps the list exact.
-   */
-  public static final Set<String> TOOL_SETTINGS =
-      Set.of(
-          """
-          admin bootstrap brief burst by-rate ca confirm connect-timeout connections consumers create
-          delay deleted dir dry-run erase floods follow from fsync group http json keys last local logs lost
-          transactional-id any-node mqtt append manage max-message-size monitor overrule
-          new-password-file no-wait nodes out partition partitions password-file patience percent
-          batch identities mqtt-topics key key-separator from-json
-          plot prefix producer-id producers publish-rate racks rate read read-rate replay-at
-          replace-admin replicas request-percent request-timeout reread reset restored resume-cleanup
-          retention retention-size seconds seed serve server set sha-512 shard since size size-max
-          size-sigma skew source stall-at start-at stream streams threads title to topic-setting
-          fill-rate gigabytes launcher rounds steps json-events events
-          address limit sort state
-          audience authority by days device devices fleet issued-before issuer name-claim name-from
-          renew serial starts-before token-id token-keys restore as
-          pids slow-disk allow-few-replicas total under user version wait warmup watch window write yes
-          """
-              .strip()
-              .split("\\s+"));
+  /** A file with only these is no node's. A shell may name it to every command. */
+  private static final Set<String> FOR_SIGNING_IN = Set.of("server", "user", "password-file", "ca");
+
+  /** Where an option's value comes from, the strongest first. */
+  public enum Source {
+    FLAG,
+    VARIABLE,
+    FILE
+  }
 
   private final Map<String, String> environment;
   private @Nullable Map<String, String> file;
@@ -51,13 +35,11 @@ public final class SettingSources implements IDefaultValueProvider {
 
   @Override
   public @Nullable String defaultValue(ArgSpec argument) {
-    if (!(argument instanceof OptionSpec option)
-        || option.usageHelp()
-        || option.longestName().equals(CONFIG)) {
+    if (!(argument instanceof OptionSpec option) || !takesSettings(option)) {
       return null;
     }
     String name = option.longestName().replaceFirst("^-+", "");
-    String value = environment.get("KEELSON_" + name.toUpperCase(Locale.ROOT).replace('-', '_'));
+    String value = environment.get(variableOf(option.longestName()));
     if (value == null) {
       value = file(option.command()).get(name);
     }
@@ -66,6 +48,25 @@ public final class SettingSources implements IDefaultValueProvider {
     }
     boolean isList = !option.splitRegex().isEmpty();
     return SettingsFile.trim(isList ? value.replaceAll("\\h*,\\h*", ",") : value);
+  }
+
+  private static boolean takesSettings(OptionSpec option) {
+    return !option.usageHelp() && !option.longestName().equals(CONFIG);
+  }
+
+  private static String variableOf(String option) {
+    return "KEELSON_" + option.replaceFirst("^-+", "").toUpperCase(Locale.ROOT).replace('-', '_');
+  }
+
+  /** For an option of a parsed command that has a value. */
+  public static Source sourceOf(CommandSpec command, String option) {
+    if (command.commandLine().getParseResult().hasMatchedOption(option)) {
+      return Source.FLAG;
+    }
+    return command.defaultValueProvider() instanceof SettingSources sources
+            && sources.environment.containsKey(variableOf(option))
+        ? Source.VARIABLE
+        : Source.FILE;
   }
 
   private Map<String, String> file(CommandSpec command) {
@@ -89,8 +90,17 @@ public final class SettingSources implements IDefaultValueProvider {
     } catch (CommandFailure e) {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
     }
+    boolean isNode = command.userObject() instanceof ServerCommand;
     for (String name : settings.keySet()) {
-      if (!TOOL_SETTINGS.contains(name) && !hasOption(command.root().commandLine(), "--" + name)) {
+      OptionSpec option = command.findOption("--" + name);
+      if (isNode
+          && !(option != null && takesSettings(option))
+          && !FOR_SIGNING_IN.containsAll(settings.keySet())) {
+        throw new ParameterException(
+            command.commandLine(),
+            "%s sets '%s', which is no setting of a node. Give other commands a file of their own, and choose what new streams get with 'keelson defaults set'"
+                .formatted(path, name));
+      } else if (!isNode && !hasOption(command.root().commandLine(), "--" + name)) {
         throw new ParameterException(
             command.commandLine(), path + " sets '" + name + "', which no command has");
       }

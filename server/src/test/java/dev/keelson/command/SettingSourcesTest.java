@@ -49,9 +49,18 @@ class SettingSourcesTest {
         .hasMessageContaining("'securty'");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"retention", "racks", "mqtt", "user", "config"})
+  void aNodeRefusesANameThatItWouldIgnore(String name) {
+    assertThatThrownBy(() -> server(LEAST + name + "=1\n", Map.of(), "--id=1"))
+        .hasMessageContainingAll("'" + name + "'", "keelson defaults set");
+  }
+
   @Test
-  void aNodeAcceptsAFileThatAlsoHasSettingsOfOtherCommands() throws IOException {
-    assertThat(server(LEAST + "user=admin\n", Map.of(), "--id=1").id()).isEqualTo(1);
+  void aNodeStartsFromAShellThatNamesTheAdministratorsFile() throws IOException {
+    var environment = Map.of("KEELSON_DATA", "/var/lib/keelson", "KEELSON_SEEDS", "a:1");
+
+    assertThat(server("ca=ca.pem\nuser=admin\n", environment, "--id=1").id()).isEqualTo(1);
   }
 
   @Test

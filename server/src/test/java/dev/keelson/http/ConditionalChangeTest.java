@@ -173,7 +173,7 @@ class ConditionalChangeTest {
     assertThat(send("PATCH " + SCANS, UNLIMITED)).isEqualTo(204);
 
     assertThat(send("PATCH " + SCANS, month)).isEqualTo(428);
-    assertThat(send("PATCH " + SCANS, "{\"settings\":{\"retention.ms\":null}}")).isEqualTo(428);
+    assertThat(send("PATCH " + SCANS, "{\"settings\":{\"retention.ms\":null}}")).isEqualTo(204);
     assertThat(read(SCANS, "/retentionMillis")).isEqualTo("-1");
   }
 

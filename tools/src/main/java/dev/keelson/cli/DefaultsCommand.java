@@ -2,18 +2,19 @@ package dev.keelson.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.cli.common.Confirmation;
 import dev.keelson.cli.common.Quantities;
 import dev.keelson.cli.common.TextTable;
-import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -23,19 +24,16 @@ import picocli.CommandLine.Parameters;
 @Command(name = "defaults", description = "Choose the settings that new streams get.")
 final class DefaultsCommand {
   private static final String PATH = "/v1/defaults";
-  private static final String OTHERS_STAY =
-      "A stream that exists takes them only for a setting that is reset.";
+  private static final String OTHERS_STAY = "The streams that exist stay as they are.";
 
   @Command(name = "set", description = "Set some defaults.")
-  void set(
-      @Mixin ApiOptions api, @Mixin StreamCommand.Limits limits, @Mixin Confirmation confirmation)
+  void set(@Mixin ApiOptions api, @Mixin SettingOptions options, @Mixin Confirmation confirmation)
       throws IOException {
-    ObjectNode changes = limits.asJson();
-    if (changes.valueStream().allMatch(JsonNode::isNull)) {
+    SettingChanges changes = options.changes(List.of());
+    if (changes.values().isEmpty()) {
       throw api.misuse("Give a setting to change");
     }
-    askIfTheyKeepLess(api, limits.cleanupEdits(List.of()), confirmation);
-    api.print(change(api, "PATCH", changes), "Set the defaults. " + OTHERS_STAY);
+    api.print(change(api, changes, confirmation), "Set the defaults. " + OTHERS_STAY);
   }
 
   @Command(name = "remove", description = "Remove defaults.")
@@ -48,49 +46,40 @@ final class DefaultsCommand {
           @Nullable List<String> names,
       @Mixin Confirmation confirmation)
       throws IOException {
-    List<SettingEdit> resets =
-        Arrays.stream(TopicSetting.values())
-            .filter(setting -> names == null || names.contains(setting.key()))
-            .map(SettingEdit::reset)
-            .toList();
-    askIfTheyKeepLess(api, resets, confirmation);
-    ObjectNode changes = null;
-    if (names != null) {
-      changes = JsonNodeFactory.instance.objectNode();
-      names.forEach(changes.putObject("settings")::putNull);
-    }
+    var resets = new LinkedHashMap<String, @Nullable String>();
+    (names == null ? Arrays.stream(TopicSetting.values()).map(TopicSetting::key).toList() : names)
+        .forEach(name -> resets.put(name, null));
     api.print(
-        change(api, changes == null ? "DELETE" : "PATCH", changes),
+        change(api, new SettingChanges(resets), confirmation),
         "Removed the defaults. " + OTHERS_STAY);
   }
 
-  private static void askIfTheyKeepLess(
-      ApiOptions api, List<SettingEdit> edits, Confirmation confirmation) throws IOException {
-    if (confirmation.isNeeded() && !edits.isEmpty() && mayKeepLess(api, edits)) {
-      confirmation.requireFor(
-          "keep fewer messages in new streams, and can delete from those that MirrorMaker copies"
-              + " into, since it keeps resetting their settings");
-    }
-  }
-
-  private static boolean mayKeepLess(ApiOptions api, List<SettingEdit> edits) throws IOException {
-    var present = new HashMap<String, String>();
+  /** Asks if need be, makes the change, and returns what {@code --json} prints. */
+  private static JsonNode change(ApiOptions api, SettingChanges changes, Confirmation confirmation)
+      throws IOException {
+    JsonNode now;
     try {
-      send(api, "GET", null)
-          .path("settings")
-          .forEachEntry((name, value) -> present.put(name, value.asText()));
+      now = present(api);
     } catch (ApiException e) {
-      if (e.isForbidden()) {
-        return true;
+      if (!e.isForbidden()) {
+        throw e;
       }
-      throw e;
+      now = MissingNode.getInstance();
     }
-    return StreamCommand.keepsLess(present, edits);
+    var described = new HashMap<String, String>();
+    now.path("settings").forEachEntry((name, value) -> described.put(name, value.asText()));
+    TopicSettings before = SettingChanges.settingsOf(described);
+    if (!before.with(changes.edits()).keepsAsMuchInEachSettingAs(before)
+        || (now.isMissingNode() && changes.governCleanup())) {
+      confirmation.requireFor("keep fewer messages in new streams");
+    }
+    api.client().change("PATCH", PATH, now.path("etag"), changes.asJson());
+    return JsonNodeFactory.instance.objectNode().put("changed", "defaults");
   }
 
   @Command(name = "show", description = "Show the defaults that have been set.")
   void show(@Mixin ApiOptions api) throws IOException {
-    JsonNode answer = send(api, "GET", null);
+    JsonNode answer = present(api);
     JsonNode settings = answer.path("settings");
     var table = new TextTable("SETTING", "VALUE");
     settings.forEachEntry((name, value) -> table.add(name, inWords(name, value)));
@@ -109,17 +98,9 @@ final class DefaultsCommand {
     };
   }
 
-  /** Makes the change, and returns what {@code --json} prints. */
-  private static JsonNode change(ApiOptions api, String method, @Nullable JsonNode body)
-      throws IOException {
-    send(api, method, body);
-    return JsonNodeFactory.instance.objectNode().put("changed", "defaults");
-  }
-
-  private static JsonNode send(ApiOptions api, String method, @Nullable JsonNode body)
-      throws IOException {
+  private static JsonNode present(ApiOptions api) throws IOException {
     try {
-      return api.client().send(method, PATH, body);
+      return api.client().get(PATH);
     } catch (ApiException e) {
       if (e.isNotFound()) {
         throw new CommandFailure(

@@ -13,6 +13,7 @@ import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.client.ApiException;
+import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
 import dev.keelson.partition.Partitions;
 import dev.keelson.record.decode.RecordReader;
@@ -99,17 +100,10 @@ final class PublishCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    // The JVM has already put this character in place of bytes that the locale cannot decode.
-    if (messages.stream().anyMatch(message -> message.indexOf('\ufffd') >= 0)) {
-      throw new CommandFailure(
-          "a message is not text in this locale, and would be stored changed. Nothing was sent."
-              + " Give the messages on standard input, which is stored byte for byte.");
-    }
     if (Collections.frequency(List.of(key != null, keySeparator != null, isFromJson), true) > 1) {
       throw new CommandFailure("give only one of --key, --key-separator and --from-json.");
-    } else if ("".equals(keySeparator) || (key + keySeparator).indexOf('\ufffd') >= 0) {
-      throw new CommandFailure(
-          "a key or a separator must be text in this locale, and a separator cannot be empty.");
+    } else if ("".equals(keySeparator)) {
+      throw new CommandFailure("a separator cannot be empty.");
     }
     ApiClient client = api.client();
     if (messages.isEmpty()) {
@@ -136,6 +130,7 @@ final class PublishCommand implements Callable<Integer> {
 
   private void publishLines(ApiClient client, InputStream in) throws Exception {
     var line = new ByteArrayOutputStream();
+    boolean isFirst = true;
     for (int next; (next = in.read()) >= 0; ) {
       if (next != '\n') {
         line.write(next);
@@ -145,15 +140,24 @@ final class PublishCommand implements Callable<Integer> {
         }
         continue;
       }
-      add(client, line.toByteArray());
+      add(client, contentOf(line.toByteArray(), isFirst));
       line.reset();
+      isFirst = false;
       if (in.available() == 0) {
         flush(client);
       }
     }
-    if (line.size() > 0) {
-      add(client, line.toByteArray());
+    byte[] last = contentOf(line.toByteArray(), isFirst);
+    if (last.length > 0) {
+      add(client, last);
     }
+  }
+
+  /** Without a file's byte order mark, and the carriage return of Windows's line ends. */
+  private static byte[] contentOf(byte[] line, boolean isFirst) {
+    boolean endsInReturn = line.length > 0 && line[line.length - 1] == '\r';
+    return Arrays.copyOfRange(
+        line, isFirst ? Json.startOf(line) : 0, line.length - (endsInReturn ? 1 : 0));
   }
 
   private void add(ApiClient client, byte[] message) throws Exception {

@@ -13,9 +13,6 @@ import dev.keelson.cli.common.Confirmation;
 import dev.keelson.cli.common.Quantities;
 import dev.keelson.cli.common.RestoreProgress;
 import dev.keelson.cli.common.TextTable;
-import dev.keelson.cluster.metadata.SettingEdit;
-import dev.keelson.cluster.metadata.TopicSetting;
-import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.client.ApiException;
@@ -30,18 +27,13 @@ import dev.keelson.status.streams.StreamView.Partition;
 import dev.keelson.status.streams.StreamView.Replica;
 import dev.keelson.status.streams.StreamView.Role;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -57,87 +49,6 @@ final class StreamCommand {
   private static final Set<String> SHOWN_AS_LIMITS =
       Set.of("retention.ms", "retention.bytes", "max.message.bytes");
 
-  /** The settings that decide which messages go. */
-  private static final Set<String> CLEANUP =
-      Arrays.stream(TopicSetting.values())
-          .filter(TopicSetting::governsCleanup)
-          .map(TopicSetting::key)
-          .collect(Collectors.toSet());
-
-  static final class Limits {
-    @Option(
-        names = "--retention",
-        paramLabel = "TIME",
-        converter = Quantities.Millis.class,
-        description = "How long messages are kept, or 'unlimited' (at first: 7d).")
-    @Nullable Long retentionMillis;
-
-    @Option(
-        names = "--retention-size",
-        paramLabel = "SIZE",
-        converter = Quantities.Bytes.class,
-        description = "How much each partition keeps (at first: unlimited).")
-    @Nullable Long retentionBytes;
-
-    @Option(
-        names = "--max-message-size",
-        paramLabel = "SIZE",
-        converter = Quantities.Bytes.class,
-        description = "The longest message or batch (at first: 1M).")
-    @Nullable Long maxMessageBytes;
-
-    @Option(
-        names = "--set",
-        paramLabel = "NAME=VALUE",
-        description = "Any of Kafka's topic settings, as in compression.type=zstd.")
-    Map<String, String> settings = new LinkedHashMap<>();
-
-    /** The limits on retention that were given, in words. */
-    String retention() {
-      var words = new StringJoiner(", and ");
-      if (retentionMillis != null) {
-        words.add(Quantities.Millis.inWords(retentionMillis));
-      }
-      if (retentionBytes != null) {
-        words.add(Quantities.Bytes.format(retentionBytes) + " for each partition");
-      }
-      return words.toString();
-    }
-
-    List<SettingEdit> cleanupEdits(List<String> resets) {
-      var edits = new ArrayList<>(SettingEdit.ofLimits(retentionMillis, retentionBytes, null));
-      edits.addAll(cleanupEditsOf(settings));
-      resets.stream()
-          .filter(CLEANUP::contains)
-          .forEach(name -> edits.add(SettingEdit.reset(TopicSetting.named(name))));
-      return edits;
-    }
-
-    /** Throws {@link IllegalArgumentException} for a name or a type that this release lacks. */
-    List<SettingEdit> edits(List<String> resets) {
-      var edits =
-          new ArrayList<>(SettingEdit.ofLimits(retentionMillis, retentionBytes, messageLimit()));
-      edits.addAll(editsOf(settings));
-      resets.forEach(name -> edits.add(SettingEdit.reset(TopicSetting.named(name))));
-      return edits;
-    }
-
-    private @Nullable Integer messageLimit() {
-      return maxMessageBytes == null ? null : (int) Math.min(maxMessageBytes, Integer.MAX_VALUE);
-    }
-
-    ObjectNode asJson() {
-      ObjectNode json =
-          JsonNodeFactory.instance
-              .objectNode()
-              .put("retentionMillis", retentionMillis)
-              .put("retentionBytes", retentionBytes)
-              .put("maxMessageBytes", messageLimit());
-      settings.forEach((name, value) -> json.withObjectProperty("settings").put(name, value));
-      return json;
-    }
-  }
-
   @Command(name = "create", description = "Create a stream, unless it exists as asked.")
   void create(
       @Mixin ApiOptions api,
@@ -150,9 +61,10 @@ final class StreamCommand {
               description =
                   "Default: 3, or as many as there are nodes. Where there are three nodes, 2 gets 3.")
           @Nullable Integer replicas,
-      @Mixin Limits limits)
+      @Mixin SettingOptions options)
       throws IOException {
-    ObjectNode wanted = limits.asJson().put("partitions", partitions).put("replicas", replicas);
+    ObjectNode wanted =
+        options.changes(List.of()).asJson().put("partitions", partitions).put("replicas", replicas);
     JsonNode made = api.client().send("PUT", ApiClient.streamPath(name), wanted);
     int given = made.path("replicas").asInt();
     api.print(
@@ -254,48 +166,52 @@ final class StreamCommand {
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NAME", description = "Its name, or a pattern such as 'scans-*'.")
           String name,
-      @Mixin Limits limits,
+      @Mixin SettingOptions options,
       @Option(names = "--dry-run", description = "Only list the streams that would be changed.")
           boolean dryRun,
       @Option(
               names = "--reset",
               paramLabel = "NAME",
-              description = "Return one of Kafka's topic settings to its default.")
+              description =
+                  "Return one of Kafka's topic settings to Keelson's default, unless that keeps less.")
           @Nullable List<String> resets,
       @Mixin Confirmation confirmation)
       throws IOException {
-    ObjectNode changes = limits.asJson();
-    if (resets != null) {
-      resets.forEach(setting -> changes.withObjectProperty("settings").putNull(setting));
-    }
-    if (changes.valueStream().allMatch(JsonNode::isNull)) {
+    SettingChanges changes = options.changes(resets == null ? List.of() : resets);
+    if (changes.values().isEmpty()) {
       throw api.misuse("Give a limit to change");
-    }
-    List<SettingEdit> edits = limits.cleanupEdits(resets == null ? List.of() : resets);
-    if (edits.stream().map(SettingEdit::setting).distinct().count() < edits.size()) {
-      throw api.misuse("Give each setting only once");
     }
     ApiClient client = api.client();
     if (dryRun || name.contains("*")) {
-      var many = new StreamPattern(api, client, name);
-      many.set(
-          changes,
-          now -> requireAcceptable(now, limits, resets == null ? List.of() : resets),
-          now -> !edits.isEmpty() && mayKeepLess(now, edits),
-          dryRun,
-          confirmation);
+      new StreamPattern(api, client, name).set(changes, dryRun, confirmation);
       return;
     }
-    JsonNode now = present(client, name);
-    if (!edits.isEmpty() && mayKeepLess(now, edits)) {
-      String limit = limits.retention().isEmpty() ? "its new settings" : limits.retention();
+    var change = new StreamChange(name, present(client, name), changes);
+    String retention = changes.retention();
+    if (change.mayKeepLess()) {
+      String limit = retention.isEmpty() ? "its new settings" : retention;
       confirmation.requireFor("delete what " + name + " holds beyond " + limit);
     }
-    client.change("PATCH", ApiClient.streamPath(name), now.path("etag"), changes);
-    String kept =
-        limits.retention().isEmpty() ? "" : " Its retention is " + limits.retention() + ".";
-    api.print(
-        JsonNodeFactory.instance.objectNode().put("changed", name), "Changed " + name + "." + kept);
+    change.send(client);
+    ObjectNode result = JsonNodeFactory.instance.objectNode().put("changed", name);
+    var words = new StringJoiner(" ");
+    if (change.changesAnything()) {
+      words.add("Changed " + name + ".");
+    }
+    if (!retention.isEmpty()) {
+      words.add("Its retention is " + retention + ".");
+    }
+    change
+        .staying()
+        .forEach(
+            (setting, value) -> {
+              result.withObjectProperty("stayed").put(setting, value);
+              words.add(setting + " stays at " + value + ".");
+            });
+    if (result.has("stayed") || (resets != null && change.isBlind())) {
+      words.add(StreamChange.WHY_THEY_STAY);
+    }
+    api.print(result, words.toString());
   }
 
   /** The stream's description. It is missing for a user who may change it, but not see it. */
@@ -307,59 +223,6 @@ final class StreamCommand {
         throw e;
       }
       return MissingNode.getInstance();
-    }
-  }
-
-  /** Makes a node's checks of the values. It takes for granted that the cluster has an archive. */
-  private static void requireAcceptable(JsonNode now, Limits limits, List<String> resets)
-      throws IOException {
-    StreamView stream = ApiClient.as(StreamView.class, now);
-    int replicas =
-        stream.partitions().stream()
-            .mapToInt(each -> (int) each.replicas().stream().filter(r -> !r.spare()).count())
-            .min()
-            .orElseThrow();
-    String objection;
-    try {
-      objection =
-          TopicSettings.DEFAULT
-              .with(editsOf(stream.settings()))
-              .with(limits.edits(resets))
-              .objection(replicas, _ -> ByteBuffer.allocate(0));
-    } catch (IllegalArgumentException e) {
-      throw new CommandFailure(String.valueOf(e.getMessage()), e);
-    }
-    if (objection != null) {
-      throw new CommandFailure(stream.name() + " cannot be changed so. " + objection);
-    }
-  }
-
-  private static List<SettingEdit> editsOf(Map<String, String> settings) {
-    return settings.entrySet().stream()
-        .map(setting -> SettingEdit.set(TopicSetting.named(setting.getKey()), setting.getValue()))
-        .toList();
-  }
-
-  private static boolean mayKeepLess(JsonNode now, List<SettingEdit> edits) throws IOException {
-    if (now.isMissingNode()) {
-      return true;
-    }
-    StreamView stream = ApiClient.as(StreamView.class, now);
-    return stream.mayBeStale() || keepsLess(stream.settings(), edits);
-  }
-
-  static boolean keepsLess(Map<String, String> present, List<SettingEdit> edits) {
-    TopicSettings before = TopicSettings.DEFAULT.with(cleanupEditsOf(present));
-    return !before.with(edits).cleanupPolicy().keepsAsMuchAs(before.cleanupPolicy());
-  }
-
-  private static List<SettingEdit> cleanupEditsOf(Map<String, String> settings) {
-    try {
-      var cleanup = new LinkedHashMap<>(settings);
-      cleanup.keySet().retainAll(CLEANUP);
-      return editsOf(cleanup);
-    } catch (IllegalArgumentException e) {
-      throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }
   }
 

@@ -19,16 +19,6 @@ import java.util.regex.Pattern;
 
 /** The streams whose names match a pattern, in which a star stands for any text. */
 record StreamPattern(ApiOptions api, ApiClient client, String pattern) {
-  /** Tells from a stream's description whether a change may delete messages. */
-  interface Risk {
-    boolean keepsLess(JsonNode stream) throws IOException;
-  }
-
-  /** Throws if a node would refuse the change for the stream of this description. */
-  interface Check {
-    void require(JsonNode stream) throws IOException;
-  }
-
   private List<JsonNode> streams() throws IOException {
     String[] pieces = pattern.split("\\*", -1);
     var names = Pattern.compile(Arrays.stream(pieces).map(Pattern::quote).collect(joining(".*")));
@@ -40,8 +30,7 @@ record StreamPattern(ApiOptions api, ApiClient client, String pattern) {
   }
 
   /** Shows the streams, asks, and changes them one after another. */
-  void set(ObjectNode changes, Check check, Risk risk, boolean dryRun, Confirmation confirmation)
-      throws IOException {
+  void set(SettingChanges changes, boolean dryRun, Confirmation confirmation) throws IOException {
     List<JsonNode> streams = streams();
     if (streams.isEmpty()) {
       throw new CommandFailure("no stream matches '" + pattern + "'.");
@@ -51,16 +40,27 @@ record StreamPattern(ApiOptions api, ApiClient client, String pattern) {
     var risky = new ArrayList<String>();
     for (JsonNode stream : streams) {
       String name = stream.path("name").asText();
-      check.require(stream);
-      if (risk.keepsLess(stream)) {
+      var change = new StreamChange(name, stream, changes);
+      change.requireAcceptable();
+      if (change.mayKeepLess()) {
         risky.add(name);
       }
+      change
+          .staying()
+          .forEach(
+              (setting, value) ->
+                  result.withObjectProperty("stayed").withObjectProperty(name).put(setting, value));
       preview.add(name, risky.contains(name) ? "yes" : "no");
       result.withArrayProperty(dryRun ? "wouldChange" : "changed").add(name);
     }
     String count = Words.count(streams.size(), "stream");
+    String stayed =
+        result.has("stayed")
+            ? " In %d, a setting stays as it is. %s"
+                .formatted(result.path("stayed").size(), StreamChange.WHY_THEY_STAY)
+            : "";
     if (dryRun) {
-      api.print(result, preview + "\n\nThis would change " + count + ".");
+      api.print(result, preview + "\n\nThis would change " + count + "." + stayed);
       return;
     }
     api.err().println(preview);
@@ -71,23 +71,22 @@ record StreamPattern(ApiOptions api, ApiClient client, String pattern) {
     for (int done = 0; done < streams.size(); done++) {
       String name = streams.get(done).path("name").asText();
       try {
-        set(name, changes, risk, risky.contains(name));
+        set(name, changes, risky.contains(name));
       } catch (IOException e) {
         throw new CommandFailure(
             "stopped at %s, with %d of %s changed: %s".formatted(name, done, count, e.getMessage()),
             e);
       }
     }
-    api.print(result, "Changed " + count + ".");
+    api.print(result, "Changed " + count + "." + stayed);
   }
 
   /** A tag lapses after thousands of changes, so each is read just before its own. */
-  private void set(String name, ObjectNode changes, Risk risk, boolean wasRisky)
-      throws IOException {
-    JsonNode now = client.get(ApiClient.streamPath(name));
-    if (!wasRisky && risk.keepsLess(now)) {
+  private void set(String name, SettingChanges changes, boolean wasRisky) throws IOException {
+    var change = new StreamChange(name, client.get(ApiClient.streamPath(name)), changes);
+    if (!wasRisky && change.mayKeepLess()) {
       throw new IOException("it has been changed since the preview, and would now keep less.");
     }
-    client.change("PATCH", ApiClient.streamPath(name), now.path("etag"), changes);
+    change.send(client);
   }
 }

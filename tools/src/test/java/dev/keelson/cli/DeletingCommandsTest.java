@@ -7,10 +7,13 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,8 +109,7 @@ class DeletingCommandsTest {
         "--retention-size 1K",
         "--set retention.ms=1000",
         "--set retention.bytes=1000",
-        "--set cleanup.policy=compact",
-        "--reset retention.ms"
+        "--set cleanup.policy=compact"
       })
   void scriptNeedsYesToMakeAStreamKeepLess(String option) {
     assertThat(keelson("stream set scans " + option).err()).contains("delete", "--yes");
@@ -115,6 +117,68 @@ class DeletingCommandsTest {
 
     keelson("stream set scans --yes " + option).output();
     assertThat(methods).endsWith("PATCH");
+  }
+
+  @Test
+  void twoSettingsMayHaveOneValue() {
+    keelson("stream create scans --set segment.ms=1 --set flush.ms=1").output();
+
+    assertThat(methods).containsExactly("PUT");
+  }
+
+  @Test
+  void aResetThatWouldKeepLessIsNotSentAndTheCommandSaysSo() {
+    answer = "{\"settings\":{\"retention.ms\":\"-1\"}}";
+
+    assertThat(keelson("stream set scans --reset retention.ms --reset segment.ms").output())
+        .contains("retention.ms stays at -1", "give a value");
+    assertThat(bodies).endsWith("{\"settings\":{\"segment.ms\":null}}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "stream create scans --retention 90d --set retention.ms=1000",
+        "stream create scans --set segment.ms=1 --set segment.ms=2",
+        "stream set scans --max-message-size 1K --reset max.message.bytes",
+        "defaults set --retention-size 1G --set retention.bytes=1"
+      })
+  void aSettingThatIsGivenTwiceIsRefused(String line) {
+    assertThat(keelson(line).err()).contains("only once");
+    assertThat(methods).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "set=retention.ms=1000, --retention 9s",
+    "retention=1s, --set retention.ms=9000",
+    "set=retention.ms=1000, --set retention.ms=9000"
+  })
+  void aFlagBeatsTheFileThoughItsOptionIsAnother(String setting, String flag, @TempDir Path folder)
+      throws IOException {
+    Path file = Files.writeString(folder.resolve("my.conf"), setting);
+
+    keelson("stream create scans --config " + file + " " + flag).output();
+
+    assertThat(bodies).singleElement().asString().contains("\"retention.ms\":\"9000\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--retention 5s", "--set delete.retention.ms=0"})
+  void scriptNeedsYesForADefaultThatKeepsLessUnderEitherPolicy(String option) {
+    for (String policy : List.of("compact", "delete")) {
+      answer = "{\"settings\":{\"cleanup.policy\":\"" + policy + "\"}}";
+
+      assertThat(keelson("defaults set " + option).err()).contains("fewer messages", "--yes");
+    }
+    assertThat(methods).containsOnly("GET");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get scans G\ufffdteborg", "user grant ann --read scans/G\ufffdteborg"})
+  void anArgumentThatTheLocaleCouldNotDecodeIsRefused(String line) {
+    assertThat(keelson(line).err()).contains("not text in this locale");
+    assertThat(methods).isEmpty();
   }
 
   @ParameterizedTest

@@ -3,10 +3,7 @@ package dev.keelson.cli;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.command.SettingSources;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -15,15 +12,6 @@ import picocli.CommandLine.Model.OptionSpec;
 
 @Tag("long")
 class KeelsonTest {
-  @Test
-  void aNodeKnowsTheNamesOfTheOtherCommandsSettings() {
-    CommandLine root = Keelson.commandLine();
-    Set<String> names = settings(root);
-    names.removeAll(settings(requireNonNull(root.getSubcommands().get("server"))));
-
-    assertThat(names).containsExactlyInAnyOrderElementsOf(SettingSources.TOOL_SETTINGS);
-  }
-
   @Test
   void everyFlagTurnsItsOptionOnWhateverTheSettingsSay() {
     assertFlagsTurnOn(List.of());
@@ -63,16 +51,5 @@ class KeelsonTest {
       command = requireNonNull(command.getSubcommands().get(word));
     }
     return command;
-  }
-
-  private static Set<String> settings(CommandLine command) {
-    var names = new TreeSet<String>();
-    for (String name : command.getCommandSpec().optionsMap().keySet()) {
-      if (name.startsWith("--")) {
-        names.add(name.substring(2));
-      }
-    }
-    command.getSubcommands().values().forEach(child -> names.addAll(settings(child)));
-    return names;
   }
 }

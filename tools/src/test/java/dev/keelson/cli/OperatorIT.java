@@ -134,12 +134,12 @@ class OperatorIT {
 
     for (String less :
         List.of("set --retention 30d", "set --set cleanup.policy=compact", "remove")) {
-      assertThat(keelson("defaults " + less).err()).contains("MirrorMaker", "--yes");
+      assertThat(keelson("defaults " + less).err()).contains("new streams", "--yes");
     }
     assertThat(keelson("defaults show").output()).containsPattern("retention.ms +90d");
     keelson("defaults remove retention.ms --yes").output();
     assertThat(keelson("defaults show --json").output())
-        .isEqualTo("{\"settings\":{\"min.insync.replicas\":\"2\"}}\n");
+        .startsWith("{\"settings\":{\"min.insync.replicas\":\"2\"},");
     keelson("defaults remove").output();
     assertThat(keelson("defaults show").output()).contains("No defaults");
     assertThat(keelson("stream describe by-command").output()).contains(" 90d\n");
@@ -277,6 +277,24 @@ class OperatorIT {
 
     assertThat(again.err()).contains("message 4 is not a JSON object");
     assertThat(piped("tail scans --from start --json", "").output()).isEqualTo(lines.formatted(""));
+  }
+
+  @Test
+  void keysAreTheSameFromASpreadsheetsFileAndWithNoLocale() {
+    keelson("stream create scans").output();
+
+    piped("publish scans --key-separator ,", "\ufeffGöteborg,delivered\r\nOslo,loaded\r\n")
+        .output();
+
+    String get = "LC_ALL=C exec %s get scans $'G\\xc3\\xb6teborg' --server %s";
+    assertThat(
+            Ran.program(
+                    "",
+                    "bash",
+                    "-c",
+                    get.formatted(LocalCluster.launcher(), cluster.node(1).http()))
+                .output())
+        .isEqualTo("delivered\n");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.keelson.cluster.archive;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.archive.ArchiveSettings;
@@ -17,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the grace of each hidden stream, in this process's time in service. Every node does so,

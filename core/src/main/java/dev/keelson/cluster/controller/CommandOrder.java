@@ -105,7 +105,8 @@ record CommandOrder(MetadataDelta delta) {
   private boolean isHarmless(Command command) {
     if (command instanceof Command.AlterSettings(var id, var edits)) {
       Topic topic = delta.topic(id);
-      return topic != null && topic.settings().with(edits).keepsAsMuchAs(topic.settings());
+      return topic != null
+          && StreamDefaults.edited(topic.settings(), edits, delta).keepsAsMuchAs(topic.settings());
     }
     return command instanceof Command.CreateTopics;
   }

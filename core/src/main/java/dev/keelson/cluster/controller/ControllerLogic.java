@@ -373,11 +373,16 @@ final class ControllerLogic {
     }
     // Kafka reserves the lowest ids, and avoids those whose base 64 starts with a dash.
     var id = new UUID(random.nextLong(1, Long.MAX_VALUE), random.nextLong());
-    return grow(
-        new Topic(topic.name(), id, List.of(), settings, List.of(), true),
-        topic.partitions(),
-        replicas,
-        topic.placedOn());
+    verdict =
+        grow(
+            new Topic(topic.name(), id, List.of(), settings, List.of(), true),
+            topic.partitions(),
+            replicas,
+            topic.placedOn());
+    if (verdict == Verdict.DONE) {
+      PausedCleanup.onCreation(delta, requireNonNull(delta.topic(id)), topic.settings());
+    }
+    return verdict;
   }
 
   /** A restore that was interrupted is run again, and then finds some of its topics there. */

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * While a disk is full, or the nodes have no room for replicas, the oldest are <i>dropped</i>
  * sooner: they leave the nodes and the metadata, and can then be restored only from the bucket.
  *
- * <p>A stream is dropped only once the bucket has been seen to have all of it. Any other stays until
- * it is erased, whatever the shortage.
+ * <p>A stream is dropped only once the bucket has been seen to have all of it. Any other stays
+ * until it is erased, whatever the shortage.
  */
 final class HiddenStreams {
   private static final Logger LOG = LoggerFactory.getLogger(HiddenStreams.class);
@@ -145,10 +145,7 @@ final class HiddenStreams {
 
   /** Passes over those that may yet reach the bucket. Returns whether any has gone. */
   private boolean drop(List<Topic> topics, MetadataDelta delta, String reason) {
-    List<Topic> ready =
-        topics.stream()
-            .filter(graces::isInBucket)
-            .toList();
+    List<Topic> ready = topics.stream().filter(graces::isInBucket).toList();
     for (Topic topic : ready) {
       LOG.warn("Dropping the replicas of the deleted stream {}, since {}.", topic.name(), reason);
       DeletionRules.drop(topic, delta);

@@ -46,6 +46,10 @@ public record SettingEdit(TopicSetting setting, Operation operation, String text
     return new SettingEdit(setting, Operation.RESET, "");
   }
 
+  public boolean isReset() {
+    return operation == Operation.RESET;
+  }
+
   /** Sets each of the three limits that is not null. */
   public static List<SettingEdit> ofLimits(
       @Nullable Long retentionMillis,

@@ -1,9 +1,11 @@
 package dev.keelson.cluster.metadata;
 
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
+import static dev.keelson.cluster.metadata.TopicSetting.ERRORS_DEADLETTERQUEUE_GROUP_ENABLE;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +23,20 @@ public final class StreamDefaults {
     return requireNonNullElse(STORED.get(metadata, ValueFamily.ONLY), TopicSettings.DEFAULT);
   }
 
-  /** The settings of a new stream that asks for {@code own}. Keelson's own get no defaults. */
+  /**
+   * The settings of a new stream that asks for {@code own}. Keelson's own get no defaults. A stream
+   * for dead letters gets no policy, since compaction would remove letters.
+   */
   public static TopicSettings beneath(TopicSettings own, ValueFamily.Values metadata) {
     if (own.isReadOnly()) {
       return own;
     }
     TopicSettings defaults = in(metadata);
+    boolean isForLetters = Boolean.parseBoolean(own.text(ERRORS_DEADLETTERQUEUE_GROUP_ENABLE));
     return own.with(
         defaults.overridden().stream()
             .filter(setting -> !own.overridden().contains(setting))
+            .filter(setting -> !(isForLetters && setting == CLEANUP_POLICY))
             .map(setting -> SettingEdit.set(setting, defaults.text(setting)))
             .toList());
   }
@@ -44,28 +51,21 @@ public final class StreamDefaults {
   }
 
   /**
-   * A stream's settings after the edits. A setting that is reset takes the cluster's default, since
-   * MirrorMaker and other tools keep resetting all that they did not set themselves.
-   *
-   * <p>The guards against keeping less know only {@link TopicSettings#with}. So the result keeps as
-   * much as that gives, or else as much as {@code before}, unless those guards have objected. A
-   * policy is then judged by itself: to delete by time is no safe stand-in for compaction.
+   * A stream's settings after the edits. MirrorMaker and other tools keep resetting all that they
+   * did not set themselves, so a reset is nobody's word. It leaves a setting alone if that has the
+   * cluster's default, or keeps more than Keelson's own.
    */
   public static TopicSettings edited(
       TopicSettings before, List<SettingEdit> edits, ValueFamily.Values metadata) {
-    TopicSettings plain = before.with(edits);
-    TopicSettings filled = beneath(plain, metadata);
-    for (TopicSetting setting : filled.overridden()) {
-      if (!before.overridden().contains(setting)) {
-        filled = filled.withSettingOf(plain, setting);
-      }
-    }
-    if (filled.keepsAsMuchAs(before)) {
-      return filled;
-    } else if (!plain.keepsAsMuchAs(before)
-        && before.withSettingOf(filled, CLEANUP_POLICY).keepsAsMuchAs(before)) {
-      plain = plain.withSettingOf(filled, CLEANUP_POLICY);
-    }
-    return plain.withWhatKeepsMore(filled);
+    TopicSettings defaults = in(metadata);
+    Predicate<TopicSetting> hasTheDefault =
+        setting ->
+            defaults.overridden().contains(setting)
+                && defaults.text(setting).equals(before.text(setting));
+    return before.with(
+        edits.stream()
+            .filter(edit -> !before.withstands(edit))
+            .filter(edit -> !(edit.isReset() && hasTheDefault.test(edit.setting())))
+            .toList());
   }
 }

@@ -170,7 +170,7 @@ public enum TopicSetting {
     return setting;
   }
 
-  static @Nullable TopicSetting find(String key) {
+  public static @Nullable TopicSetting find(String key) {
     return BY_KEY.get(key);
   }
 
@@ -184,6 +184,19 @@ public enum TopicSetting {
           MIN_COMPACTION_LAG_MS ->
           true;
       default -> false;
+    };
+  }
+
+  /** Whether a value keeps all that another does, whatever the stream's other settings may be. */
+  boolean keepsAsMuch(Object value, Object other) {
+    return switch (this) {
+      case CLEANUP_POLICY -> itemsOf(other).containsAll(itemsOf(value));
+      // No limit is -1, which is the highest of all without a sign.
+      case RETENTION_MS, RETENTION_BYTES, DELETE_RETENTION_MS, MIN_COMPACTION_LAG_MS ->
+          Long.compareUnsigned((long) value, (long) other) >= 0;
+      case MIN_CLEANABLE_DIRTY_RATIO -> (double) value >= (double) other;
+      case REMOTE_LOG_COPY_DISABLE -> !(boolean) value || (boolean) other;
+      default -> true;
     };
   }
 

@@ -27,6 +27,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.record.RecordRules;
 import dev.keelson.store.LocalRetention;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -169,6 +170,18 @@ public final class TopicSettings {
 
   public boolean keepsAsMuchAs(TopicSettings other) {
     return cleanupPolicy().keepsAsMuchAs(other.cleanupPolicy());
+  }
+
+  /** Stricter than {@link #keepsAsMuchAs}: it counts settings that the policy leaves unused too. */
+  public boolean keepsAsMuchInEachSettingAs(TopicSettings other) {
+    return Arrays.stream(TopicSetting.values())
+        .allMatch(setting -> setting.keepsAsMuch(value(setting), other.value(setting)));
+  }
+
+  /** Whether the edit is a reset that would keep less, and so leaves its setting as it is. */
+  public boolean withstands(SettingEdit edit) {
+    TopicSetting setting = edit.setting();
+    return edit.isReset() && !setting.keepsAsMuch(setting.defaultValue(), value(setting));
   }
 
   /**

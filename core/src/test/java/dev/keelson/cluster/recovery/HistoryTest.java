@@ -751,7 +751,8 @@ class HistoryTest {
     alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
     save("scans", "parcel", 3);
     recoverWithout(() -> {});
-    create("later", List.of(4, 5, 6));
+    var given = TopicSettings.DEFAULT.with(List.of(set(RETENTION_MS, 60_000)));
+    cluster.submit(new Command.CreateTopics(List.of(new NewTopic("later", 1, 3, given))));
     alter(set(RETENTION_BYTES, 1 << 30));
     cluster.runFor(seconds(60));
     assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
@@ -766,6 +767,31 @@ class HistoryTest {
 
     assertThat(cluster.readAll("scans")).isEmpty();
     assertThat(PausedCleanup.streamsIn(cluster.metadata())).isEmpty();
+  }
+
+  @Test
+  void aResetEndsNoPauseAndANewStreamDoesNotDeleteByARecoveredDefault() {
+    resumesAtOnce = false;
+    ofNodes(7);
+    cluster.submit(
+        new Command.AlterStreamDefaults(
+            List.of(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000))));
+    create("scans", List.of(4, 5, 6));
+    recoverWithout(
+        () -> cluster.submit(new Command.AlterStreamDefaults(List.of(set(RETENTION_MS, -1)))));
+    create("later", List.of(4, 5, 6));
+    save("scans", "parcel", 3);
+    save("later", "parcel", 3);
+
+    alter(SettingEdit.reset(RETENTION_MS));
+    cluster.runFor(seconds(60));
+
+    assertThat(PausedCleanup.streamsIn(cluster.metadata())).containsOnly("scans", "later");
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+    assertThat(cluster.readAll("later")).isEqualTo(texts("parcel", 3));
+    operator.resumeCleanup(cluster.node(7));
+    cluster.runFor(seconds(10));
+    assertThat(cluster.readAll("later")).isEmpty();
   }
 
   @Test

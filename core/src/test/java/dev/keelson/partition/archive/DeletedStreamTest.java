@@ -1,6 +1,5 @@
 package dev.keelson.partition.archive;
 
-import dev.keelson.cluster.metadata.Topic;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.put;
@@ -17,6 +16,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.archive.BucketWatch;
 import dev.keelson.cluster.archive.RestoreResult;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;

@@ -1,8 +1,5 @@
 package dev.keelson.partition.archive;
 
-import java.util.UUID;
-import dev.keelson.sim.clients.SimBatches;
-import dev.keelson.cluster.metadata.SettingEdit;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.DeletedStreamTest.delete;
 import static dev.keelson.partition.archive.RestoreTest.undelete;
@@ -16,6 +13,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.archive.RestoreResult;
+import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -29,8 +27,10 @@ import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.SimBatches;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -359,7 +359,11 @@ class HiddenStreamTest {
     deleteOlder(cluster);
     cluster.runFor(seconds(60));
     String folder = "/partitions/" + hidden(cluster).partitionId(0) + "/";
-    cluster.bucket().objects.keySet().removeIf(key -> key.contains(folder) && !key.contains(Stamp.POINT));
+    cluster
+        .bucket()
+        .objects
+        .keySet()
+        .removeIf(key -> key.contains(folder) && !key.contains(Stamp.POINT));
 
     // It gets the room only if a replica mends the bucket.
     if (create(cluster, "live", 15).equals(DONE)) {

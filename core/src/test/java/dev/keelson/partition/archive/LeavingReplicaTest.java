@@ -1,11 +1,11 @@
 package dev.keelson.partition.archive;
 
-import dev.keelson.cluster.metadata.Topic;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.TieredStream.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;

@@ -172,7 +172,7 @@ public final class SimAdmin {
       List<SettingEdit> edits =
           dice.chance(0.7)
               ? someCompaction()
-              : List.of(SettingEdit.reset(TopicSetting.CLEANUP_POLICY));
+              : List.of(SettingEdit.set(TopicSetting.CLEANUP_POLICY, "delete"));
       submit(via, new Command.AlterSettings(dice.pick(topics).id(), edits), _ -> {});
     } else if (dice.chance(0.3)) {
       var alter = new Command.AlterSettings(dice.pick(topics).id(), null, someRetention(), null);

@@ -3,9 +3,12 @@ package dev.keelson.http.network;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -19,6 +22,8 @@ import java.util.Arrays;
 /** JSON as the API speaks it. Input is read strictly: a misspelt field must not pass unnoticed. */
 public final class Json {
   private static final byte[] BYTE_ORDER_MARK = "\ufeff".getBytes(UTF_8);
+
+  private static final String NOT_JSON = "The body is not valid JSON, with each field only once.";
 
   /** By default Jackson keeps the names of the fields that it has read, which clients choose. */
   public static final JsonMapper MAPPER =
@@ -56,8 +61,9 @@ public final class Json {
   /** An empty body counts as an empty object. */
   public static <T> T read(byte[] body, Class<T> type) {
     try {
-      T value =
-          body.length == 0 ? MAPPER.readValue("{}", type) : MAPPER.readValue(textOf(body), type);
+      ObjectReader reader =
+          MAPPER.readerFor(type).with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+      T value = body.length == 0 ? reader.readValue("{}") : reader.readValue(textOf(body));
       if (value == null) {
         throw Problem.badRequest("The body must be a JSON object.");
       }
@@ -67,12 +73,15 @@ public final class Json {
           "There is no field '%.100s'. The fields are %s."
               .formatted(e.getPropertyName(), e.getKnownPropertyIds()));
     } catch (JsonMappingException e) {
+      if (e.getCause() instanceof JsonParseException) {
+        throw Problem.badRequest(NOT_JSON);
+      }
       String field = e.getPath().isEmpty() ? null : e.getPath().getLast().getFieldName();
       throw Problem.badRequest(
           (field == null ? "The body" : "The field '" + field + "'")
               + " is not of the form that /openapi.yaml describes.");
     } catch (IOException e) {
-      throw Problem.badRequest("The body is not valid JSON.");
+      throw Problem.badRequest(NOT_JSON);
     }
   }
 }

@@ -9,12 +9,14 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
+import dev.keelson.http.etag.EntityTag;
+import dev.keelson.http.etag.VersionTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
-import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.schema.Feature;
 import java.util.Arrays;
@@ -23,6 +25,8 @@ import java.util.Map;
 
 /** Shows and changes the settings that new streams get. */
 public record DefaultsRoutes(Cluster cluster) {
+  record View(Map<String, String> settings) {}
+
   public List<Route> routes() {
     return List.of(
         Route.of("GET /v1/defaults", Route.onCluster(DESCRIBE_CONFIGS), this::show),
@@ -32,35 +36,49 @@ public record DefaultsRoutes(Cluster cluster) {
 
   private void show(Exchange exchange) {
     exchange.requireConfirmation(
-        () ->
-            exchange.replyFromWorker(
-                () ->
-                    Response.json(
-                        Map.of("settings", StreamDefaults.in(cluster.metadata()).byName()))));
+        () -> {
+          TopicSettings defaults = StreamDefaults.in(cluster.metadata());
+          String tag = VersionTag.of(cluster.metadata());
+          exchange.replyFromWorker(() -> EntityTag.json(new View(defaults.byName()), tag));
+        });
   }
 
   private void change(Exchange exchange) {
     exchange.offLoop(
         () -> Json.read(exchange.body().bytes(), StreamRoutes.AlterRequest.class).edits(),
-        edits -> exchange.requireConfirmation(() -> submit(exchange, edits)));
+        edits -> change(exchange, edits));
   }
 
   private void removeAll(Exchange exchange) {
-    List<SettingEdit> edits = Arrays.stream(TopicSetting.values()).map(SettingEdit::reset).toList();
-    exchange.requireConfirmation(() -> submit(exchange, edits));
+    change(exchange, Arrays.stream(TopicSetting.values()).map(SettingEdit::reset).toList());
   }
 
+  private void change(Exchange exchange, List<SettingEdit> edits) {
+    VersionTag.obey(
+        exchange,
+        cluster::metadata,
+        "A default",
+        () -> exchange.requireConfirmation(() -> submit(exchange, edits)));
+  }
+
+  /**
+   * Defaults that keep as much as the present ones need no If-Match, while those stay as they are.
+   */
   private void submit(Exchange exchange, List<SettingEdit> edits) {
     Metadata metadata = cluster.metadata();
     // A controller of the previous release could not read the command.
     if (!metadata.isOn(Feature.STREAM_DEFAULTS)) {
       throw new Problem(Problem.Kind.CONFLICT, Verdict.FEATURE_OFF.explanation());
     }
-    if (edits.stream().map(SettingEdit::setting).distinct().count() < edits.size()) {
-      throw Problem.badRequest("Give each setting only once.");
+    TopicSettings before = StreamDefaults.in(metadata);
+    TopicSettings after = before.with(edits);
+    StreamRoutes.requireAcceptable(after, Placer.defaultReplicas(metadata), metadata);
+    if (!after.keepsAsMuchInEachSettingAs(before)) {
+      EntityTag.requireGiven(
+          exchange.request(), metadata, "Making new streams keep less", "/v1/defaults");
+    } else if (!EntityTag.isGivenIn(exchange.request())) {
+      exchange.onlyIfUnchangedSince(metadata.version());
     }
-    StreamRoutes.requireAcceptable(
-        StreamDefaults.in(metadata).with(edits), Placer.defaultReplicas(metadata), metadata);
     new CommandSubmitter(cluster)
         .carryOut(
             exchange,

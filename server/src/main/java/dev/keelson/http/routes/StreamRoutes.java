@@ -39,6 +39,7 @@ import dev.keelson.status.streams.StreamView;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,7 +88,7 @@ public final class StreamRoutes {
   /**
    * The body of a PATCH. What it leaves out stays as it is.
    *
-   * @param settings by Kafka's names. A null value restores the default.
+   * @param settings by Kafka's names. A null value is a reset.
    */
   record AlterRequest(
       @Nullable Long retentionMillis,
@@ -100,6 +101,12 @@ public final class StreamRoutes {
           new ArrayList<>(SettingEdit.ofLimits(retentionMillis, retentionBytes, maxMessageBytes));
       if (settings != null) {
         settings.forEach((name, value) -> edits.add(edit(name, value)));
+      }
+      var named = EnumSet.noneOf(TopicSetting.class);
+      for (SettingEdit edit : edits) {
+        if (!named.add(edit.setting())) {
+          throw Problem.badRequest("Give " + edit.setting() + " only once.");
+        }
       }
       return edits;
     }
@@ -278,7 +285,9 @@ public final class StreamRoutes {
   /**
    * Settings that keep as much as the present ones need no If-Match, while those stay as they are.
    */
-  private void alterIfHarmless(Exchange exchange, Topic topic, List<SettingEdit> edits) {
+  private void alterIfHarmless(Exchange exchange, Topic topic, List<SettingEdit> asked) {
+    List<SettingEdit> edits =
+        asked.stream().filter(edit -> !topic.settings().withstands(edit)).toList();
     Command command = alteration(exchange, topic, edits);
     if (topic.settings().with(edits).keepsAsMuchAs(topic.settings())) {
       exchange.onlyIfUnchangedSince(cluster.metadata().version());
@@ -301,7 +310,7 @@ public final class StreamRoutes {
   private Command alteration(Exchange exchange, Topic topic, List<SettingEdit> edits) {
     requireChangeable(exchange, topic);
     requireAcceptable(
-        topic.settings().with(edits),
+        StreamDefaults.edited(topic.settings(), edits, cluster.metadata()),
         topic.fewestReplicas(cluster.metadata()::placement),
         cluster.metadata());
     return new Command.AlterSettings(topic.id(), edits);

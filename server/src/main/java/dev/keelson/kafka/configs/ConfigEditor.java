@@ -159,10 +159,15 @@ public final class ConfigEditor {
     if (order.resetsOthers()) {
       Arrays.stream(QueueSetting.values()).forEach(setting -> edits.put(setting.key(), null));
     }
+    Set<String> named = new HashSet<>();
     for (Edit edit : group.edits()) {
       boolean deletes = edit.operation() == OpType.DELETE.id();
       if (!deletes && (edit.operation() != OpType.SET.id() || edit.value() == null)) {
         throw new IllegalArgumentException("A group's setting can be given a value, or deleted.");
+      }
+      if (!named.add(edit.name())) {
+        throw new IllegalArgumentException(
+            "The request names %.100s twice.".formatted(edit.name()));
       }
       edits.put(edit.name(), deletes ? null : edit.value());
     }

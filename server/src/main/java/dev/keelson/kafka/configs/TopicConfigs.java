@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.record.Refusal;
@@ -68,7 +69,8 @@ public final class TopicConfigs {
     if (refusal != null) {
       return refusal;
     }
-    String objection = before.with(edits()).objection(replicas, metadata);
+    String objection =
+        StreamDefaults.edited(before, edits(), metadata).objection(replicas, metadata);
     return objection == null ? null : new Refusal(Errors.INVALID_CONFIG, objection);
   }
 }

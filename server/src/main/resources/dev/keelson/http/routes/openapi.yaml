@@ -370,11 +370,13 @@ paths:
                 type: object
                 properties:
                   settings: {$ref: "#/components/schemas/KafkaSettings"}
+                  etag: {type: string}
         default: {$ref: "#/components/responses/Problem"}
     patch:
       operationId: setDefaults
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Set some of the defaults; null among `settings` removes one
-      description: They are copied into each stream as it is created, and when one of its settings is reset, as MirrorMaker keeps doing to its copies. Below feature level 7 the answer is 409.
+      description: They are copied into each stream as it is created. Defaults that keep less need If-Match. Below feature level 7 the answer is 409.
       x-needs: ALTER_CONFIGS on the cluster
       requestBody:
         content:
@@ -383,6 +385,7 @@ paths:
       responses: *done
     delete:
       operationId: removeDefaults
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Remove all of the defaults
       x-needs: ALTER_CONFIGS on the cluster
       responses: *done
@@ -1873,7 +1876,7 @@ components:
         settings: {$ref: "#/components/schemas/KafkaSettings"}
     KafkaSettings:
       type: object
-      description: Topic settings under Kafka's names, as listed in docs/compatibility.md. In a request, null restores the default.
+      description: Topic settings under Kafka's names, as listed in docs/compatibility.md. In a request, null restores the default, unless the stream would then keep less.
       additionalProperties: {type: [string, "null"]}
       example: {compression.type: zstd}
     Stream:

@@ -7,6 +7,7 @@ import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.Simulation;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -22,12 +23,62 @@ class DefaultsRoutesTest {
     assertThat(set("{'settings':{'compression.type':null}}").status()).isEqualTo(204);
 
     assertThat(http.connect(cluster.node(3)).get("/v1/defaults").body())
-        .isEqualTo("{\"settings\":{\"retention.ms\":\"5000\"}}");
+        .startsWith("{\"settings\":{\"retention.ms\":\"5000\"},");
     assertThat(client.get("/v1/audit").body())
         .contains("AlterStreamDefaults", "(new streams)", "SET retention.ms 5000")
         .contains("RESET compression.type");
     assertThat(client.call("DELETE /v1/defaults", "").status()).isEqualTo(204);
-    assertThat(client.get("/v1/defaults").body()).isEqualTo("{\"settings\":{}}");
+    assertThat(client.get("/v1/defaults").body()).startsWith("{\"settings\":{},");
+  }
+
+  @Test
+  void onlyDefaultsThatKeepLessNeedATagWhichMustBeCurrent() {
+    String before = client.get("/v1/defaults").text("/etag");
+    assertThat(untagged("PATCH /v1/defaults", "{'retentionMillis':-1}")).isEqualTo(204);
+
+    for (String less :
+        List.of(
+            "{'retentionMillis':5000}",
+            "{'settings':{'cleanup.policy':'compact'}}",
+            "{'settings':{'delete.retention.ms':'0'}}",
+            "{'settings':{'remote.log.copy.disable':'true'}}")) {
+      assertThat(untagged("PATCH /v1/defaults", less)).as(less).isEqualTo(428);
+    }
+    assertThat(untagged("DELETE /v1/defaults", "")).isEqualTo(428);
+    SimHttpClient other = http.connect(cluster.node(2));
+    assertThat(other.call("DELETE /v1/defaults", "", "If-Match: " + before).status())
+        .isEqualTo(412);
+    String now = other.get("/v1/defaults").text("/etag");
+    assertThat(other.call("DELETE /v1/defaults", "", "If-Match: " + now).status()).isEqualTo(204);
+  }
+
+  @Test
+  void aResetNeedsNoTagAndLeavesALongerRetention() {
+    call("PUT /v1/streams/scans", "{'retentionMillis':-1}");
+
+    assertThat(untagged("PATCH /v1/streams/scans", "{'settings':{'retention.ms':null}}"))
+        .isEqualTo(204);
+
+    assertThat(client.get("/v1/streams/scans").text("/retentionMillis")).isEqualTo("-1");
+  }
+
+  @Test
+  void aSettingThatIsGivenTwiceIsRefused() {
+    call("PUT /v1/streams/old", "{}");
+
+    for (String line : List.of("PUT /v1/streams/new", "PATCH /v1/streams/old")) {
+      for (String body :
+          List.of(
+              "{'retentionMillis':-1,'settings':{'retention.ms':'5'}}",
+              "{'retentionMillis':-1,'retentionMillis':5}",
+              "{'settings':{'retention.ms':'-1','retention.ms':'5'}}")) {
+        assertRefused(call(line, body), 400, "only once");
+      }
+    }
+  }
+
+  private int untagged(String line, String body) {
+    return client.send(SimHttpClient.bareRequest(line, body.replace('\'', '"'))).answer().status();
   }
 
   @Test
@@ -58,7 +109,7 @@ class DefaultsRoutesTest {
         .forEach((body, reason) -> assertRefused(set(body), 400, reason));
 
     assertThat(client.get("/v1/defaults").body())
-        .isEqualTo("{\"settings\":{\"max.compaction.lag.ms\":\"5\"}}");
+        .startsWith("{\"settings\":{\"max.compaction.lag.ms\":\"5\"},");
   }
 
   @Test
@@ -79,7 +130,7 @@ class DefaultsRoutesTest {
     SimHttpClient early = new SimHttp(held).connect(held.node(1));
 
     assertRefused(early.call("PATCH /v1/defaults", "{}"), 409, "keelson feature raise");
-    assertThat(early.get("/v1/defaults").body()).isEqualTo("{\"settings\":{}}");
+    assertThat(early.get("/v1/defaults").body()).startsWith("{\"settings\":{},");
   }
 
   private static void assertRefused(ReceivedResponse answer, int status, String... words) {

@@ -122,7 +122,7 @@ export class StreamSettings {
       title: `Change ${name}`,
       body: ({ reset }) => [
         field(label, control(Boolean(reset)), hint),
-        isSet && h('label', { class: 'check' }, h('input', { type: 'checkbox', name: 'reset' }), `Go back to the default, ${defaultText || 'none'}, or the cluster's if it has one`),
+        isSet && h('label', { class: 'check' }, h('input', { type: 'checkbox', name: 'reset' }), `Go back to the default, ${defaultText || 'none'}, unless that keeps less or the present value is the cluster's default`),
         /^(retention\.|cleanup\.)/.test(name) && h('p', { class: 'quiet' }, `Messages that the new value does not keep are soon deleted${wayBack(stream)}`),
       ],
       action: () => 'Save',
