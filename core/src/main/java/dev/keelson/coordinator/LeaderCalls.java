@@ -6,8 +6,6 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.transport.PeerRpc;
-import dev.keelson.schema.Decoder;
-import dev.keelson.schema.Encoder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -93,13 +91,7 @@ public final class LeaderCalls<Q, R> {
           }
         };
     if (node == cluster.self() || rpc.pathTo(node) != null) {
-      rpc.call(
-          node,
-          protocol.service(),
-          protocol.writeRequest().apply(asked, new Encoder().bits(partitionId)).end().written(),
-          timeoutNanos,
-          in -> protocol.readReply().apply(new Decoder(in)),
-          take);
+      protocol.call(rpc, node, partitionId, asked, timeoutNanos, take);
     } else {
       take.accept(null); // A link is being opened, but the node may be dead.
     }

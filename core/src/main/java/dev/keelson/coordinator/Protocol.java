@@ -7,6 +7,7 @@ import dev.keelson.schema.Encoder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one kind of coordinator's requests and replies travel. A request follows its partition's ID.
@@ -27,6 +28,23 @@ public record Protocol<Q, R>(
   }
 
   private record Addressed<Q>(long partitionId, Q request) {}
+
+  /** Asks one node, once. See {@link PeerRpc#call}. */
+  public void call(
+      PeerRpc rpc,
+      int node,
+      long partitionId,
+      Q request,
+      long timeoutNanos,
+      Consumer<@Nullable R> done) {
+    rpc.call(
+        node,
+        service,
+        writeRequest.apply(request, new Encoder().bits(partitionId)).end().written(),
+        timeoutNanos,
+        in -> readReply.apply(new Decoder(in)),
+        done);
+  }
 
   /** Answers the {@link LeaderCalls} that reach one shard. Only for start-up. */
   public void serve(PeerRpc rpc, Server<Q, R> server) {

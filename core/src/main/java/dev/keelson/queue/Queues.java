@@ -49,6 +49,12 @@ public interface Queues {
   void release(String group, long partitionId, Holder holder, Consumer<QueueOutcome> done);
 
   /**
+   * Must follow the last take of a holder that is tied to this node. Any lock that it still has
+   * then ends soon, also in a partition that has no leader now.
+   */
+  void endSession(Holder holder);
+
+  /**
    * Finds the offset at which a new queue would begin now. It is empty if no leader has answered
    * for much longer than an election takes.
    *

@@ -68,6 +68,19 @@ public final class QuotaMeter {
     charge(Quota.CONSUMER_BYTE_RATE, bytes);
   }
 
+  /**
+   * Charges for jobs, and returns the debt in nanoseconds. The connection does not wait for it,
+   * since their locks are running. Only its next take must.
+   */
+  public long chargeJobs(long bytes) {
+    long debtNanos =
+        allowance == null ? 0 : allowance.charge(Quota.CONSUMER_BYTE_RATE, bytes, loop.nanos());
+    if (debtNanos > 0 && bytes > 0) {
+      quotas.countThrottled(Quota.CONSUMER_BYTE_RATE);
+    }
+    return debtNanos;
+  }
+
   /** How long the user's present debt will take to pay, whichever connections ran it up. */
   public long debtNanos(Quota quota) {
     return allowance == null ? 0 : allowance.debtNanos(quota, loop.nanos());

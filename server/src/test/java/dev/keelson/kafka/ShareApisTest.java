@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Quota;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.Groups;
 import dev.keelson.group.SimGroups;
 import dev.keelson.kafka.network.ClientContext;
@@ -41,10 +42,13 @@ import java.util.UUID;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ShareFetchRequestData;
 import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.message.ShareFetchResponseData.PartitionData;
@@ -297,6 +301,81 @@ class ShareApisTest implements KafkaAuthorizer {
   }
 
   @Test
+  void aClientThatIgnoresAHintIsNextRefusedWithoutOne() {
+    SimNode leader = cluster.leaderOf("jobs");
+    Client client = new Client(cluster.followersOf("jobs").getFirst());
+
+    PartitionData first = client.fetched(fetch("m", 0, id(), 0)).getFirst();
+    long againNanos = cluster.nanos();
+    PartitionData second = client.fetched(fetch("m", 1, id())).getFirst();
+
+    assertThat(first.currentLeader().leaderId()).isEqualTo(leader.id());
+    assertThat(second.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(second.currentLeader().leaderId()).isEqualTo(-1);
+    assertThat(cluster.nanos() - againNanos).isGreaterThanOrEqualTo(millis(100));
+  }
+
+  /** Partition 0 is on nodes 1, 4 and 5, and partition 1 on 1, 2 and 3. */
+  private SimNode leadTwoPartitionsOfFiveNodes() {
+    var placed = List.of(List.of(1, 4, 5), List.of(1, 2, 3));
+    cluster =
+        serve(
+            Simulation.ofNodes(5)
+                .withTopics(
+                    List.of(new Command.NewTopic("jobs", 2, 3, TopicSettings.DEFAULT, placed))));
+    SimNode door = cluster.node(1);
+    cluster.await(
+        "the preferred leaders",
+        () -> door.leadership(partitionId(0)) != null && door.leadership(partitionId(1)) != null);
+    return door;
+  }
+
+  @Test
+  void jobsDoNotWaitBehindTheSameFetchsStalledAcknowledgment() {
+    Client client = new Client(leadTwoPartitionsOfFiveNodes());
+    client.fetched(fetch("m", client.epoch++, id(), 0, 1));
+    publishTo(0, 1);
+    assertThat(client.take()).containsExactly("0#1");
+    publishTo(1, 1);
+    cluster.node(4).disk().freeze();
+    cluster.node(5).disk().freeze();
+
+    SimKafka.send(
+        client.node,
+        client.channel,
+        (short) 2,
+        fetchAndAcknowledge("m", client.epoch++, id(), 0, 0, ACCEPT));
+    cluster.runFor(millis(500));
+
+    assertThat(jobsIn(new Client(client.node).fetched(fetch("m", 0, id(), 1))))
+        .containsExactly("0#1");
+  }
+
+  @Test
+  void nowAndThenJavaIsToldOfNoDeadNodeThoughAPartitionsMajorityMayBeThere() {
+    leadTwoPartitionsOfFiveNodes();
+    cluster.node(4).crash();
+    cluster.node(5).crash();
+    cluster.runFor(seconds(20));
+    Client client = new Client(cluster.node(2));
+    client.ask(
+        new ApiVersionsRequestData()
+            .setClientSoftwareName("apache-kafka-java")
+            .setClientSoftwareVersion("4.4.0"));
+    var request =
+        new MetadataRequestData()
+            .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName("jobs")));
+
+    List<Integer> listed = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      listed.add(((MetadataResponseData) client.ask(request).data()).brokers().size());
+      cluster.runFor(millis(2_500));
+    }
+
+    assertThat(listed).containsExactly(5, 5, 3, 5);
+  }
+
+  @Test
   void aStreamThatIsMadeAgainIsAnotherQueue() {
     Client client = worker(cluster.leaderOf("jobs"));
     publish(1);
@@ -529,7 +608,7 @@ class ShareApisTest implements KafkaAuthorizer {
   }
 
   @Test
-  void jobsCountAgainstTheQuotaOfBytesRead() {
+  void aDebtOfBytesReadHoldsBackJobsAndNoAcknowledgment() {
     Client client = worker(cluster.leaderOf("jobs"));
     cluster.submit(
         new Command.AlterQuotas(
@@ -537,7 +616,22 @@ class ShareApisTest implements KafkaAuthorizer {
     cluster.await("a message", cluster.publish("jobs", "x".repeat(20_000))::isSaved);
     cluster.runFor(seconds(1));
 
-    assertThat(client.ask(fetch("m", client.epoch++, id())).throttleTimeMs()).isGreaterThan(5_000);
+    assertThat(client.take()).containsExactly("0#1");
+    long takenNanos = cluster.nanos();
+    publish(1);
+
+    AbstractResponse accepted = client.ask(acknowledge("m", client.epoch++, id(), 0, 0, ACCEPT));
+    assertThat(accepted.errorCounts()).containsOnlyKeys(Errors.NONE);
+    assertThat(accepted.throttleTimeMs()).isZero();
+    assertThat(cluster.nanos() - takenNanos).isLessThan(seconds(1));
+
+    Client other = new Client(client.node);
+    while (cluster.nanos() - takenNanos < seconds(18)) {
+      assertThat(client.take()).isEmpty();
+      assertThat(other.take()).isEmpty();
+    }
+    cluster.runFor(seconds(2));
+    assertThat(client.take()).containsExactly("1#1");
   }
 
   @Test

@@ -10,7 +10,7 @@ import dev.keelson.schema.Encoder;
  *     HTTP, which must not share it with another take. So a late request of an earlier session or
  *     take matches no lock.
  * @param node the only node through which it can acknowledge, or {@link #ANY_NODE}. If that node
- *     dies, the locks end.
+ *     dies or starts again, the locks end.
  */
 public record Holder(long id, int node) {
   public static final int ANY_NODE = -1;

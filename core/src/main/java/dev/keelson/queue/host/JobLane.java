@@ -208,7 +208,10 @@ final class JobLane {
           pause();
         }
       }
-      case QueueReply.NotHere _, QueueReply.Ended _, QueueReply.Described _ -> {
+      case QueueReply.NotHere _,
+          QueueReply.Ended _,
+          QueueReply.Described _,
+          QueueReply.EndedSessions _ -> {
         refusal = NO_LEADER;
         pause();
       }

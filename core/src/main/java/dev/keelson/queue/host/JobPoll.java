@@ -218,6 +218,7 @@ final class JobPoll implements Runnable, JobLane.Prober {
       tried.add(lane);
     }
     lane.askedAtTurn = allLanes.nextTurn();
+    long askedAtNanos = loop.nanos();
     awaitAnswers();
     lane.lock(
         new QueueRequest.LockJobs(
@@ -228,7 +229,11 @@ final class JobPoll implements Runnable, JobLane.Prober {
             Math.clamp(maxBytes, 0, MAX_BYTES_OF_PARTITION)),
         reply -> {
           locks--;
-          if (reply instanceof QueueReply.Offer offer) {
+          if (reply instanceof QueueReply.Offer offer
+              && loop.nanos() - askedAtNanos >= Nanos.millis(offer.jobs().lockMillis())) {
+            giveBack(offer.jobs()); // Their locks may have ended while they were being saved.
+            taken.remove(lane);
+          } else if (reply instanceof QueueReply.Offer offer) {
             keepOrGiveBack(lane, offer);
           } else if (reply.equals(QueueReply.NOT_HERE) && take.holder().node() == Holder.ANY_NODE) {
             undoLostLock(lane);

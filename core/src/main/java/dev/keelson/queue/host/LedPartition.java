@@ -27,9 +27,12 @@ final class LedPartition {
       Partitions partitions,
       Cluster cluster,
       QueueRoom room,
-      DeadLetters.Desk desk) {
+      DeadLetters.Desk desk,
+      Sessions sessions) {
     this.leadership = leadership;
-    shared = new LedQueue.Shared(loop, leadership, partitions, cluster, room, desk, this::hasRoom);
+    shared =
+        new LedQueue.Shared(
+            loop, leadership, partitions, cluster, room, desk, sessions, this::hasRoom);
     leadership
         .queues()
         .copyWindows()
@@ -57,6 +60,7 @@ final class LedPartition {
       case QueueRequest.Watch watch -> queueOf(watch.group()).watch(watch.waitNanos(), reply);
       case QueueRequest.Describe(var group) ->
           describe(wanted(group).iterator(), new ArrayList<>(), reply);
+      case QueueRequest.WhichHaveEnded _ -> throw new IllegalArgumentException("not for a leader");
     }
   }
 

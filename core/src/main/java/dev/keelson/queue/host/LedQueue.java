@@ -9,6 +9,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.window.Holder;
 import dev.keelson.partition.window.QueueLog.Readiness;
 import dev.keelson.partition.window.QueueWindow;
 import dev.keelson.partition.window.WindowEdit;
@@ -20,8 +21,10 @@ import dev.keelson.queue.host.QueueRequest.LockJobs;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Feature;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +46,14 @@ final class LedQueue {
       Cluster cluster,
       QueueRoom room,
       DeadLetters.Desk desk,
+      Sessions sessions,
       BooleanSupplier hasRoomForAnother) {}
 
   /** A take waits this long for the disk or the bucket. Then its poll tries other partitions. */
   private static final long READ_WAIT_NANOS = Nanos.seconds(1);
 
   private static final long KEEP_READ_NANOS = Nanos.seconds(2);
+  private static final long SESSION_CHECK_NANOS = Nanos.seconds(1);
 
   /** There are jobs, but none can be had at this moment. The asker pauses, and tries again. */
   private static final QueueReply NOT_NOW = new QueueReply.Waiting(1);
@@ -71,6 +76,8 @@ final class LedQueue {
   private final Runnable decide = this::decide;
   private final List<Asked> inbox = new ArrayList<>();
   private final List<Watcher> watchers = new ArrayList<>();
+  private final Set<Holder> endedElsewhere = new HashSet<>();
+  private long askAboutSessionsAtNanos = Long.MIN_VALUE;
   private QueueSettings settings = QueueSettings.DEFAULT;
   private @Nullable Metadata settingsFrom;
   private long settingsVersion;
@@ -209,7 +216,9 @@ final class LedQueue {
       QueueRules rules = rulesFor(window);
       if (areLocksDue) {
         areLocksDue = false;
-        rules.endLocks();
+        rules.endLocks(
+            holder -> shared.sessions.hasEnded(holder) || endedElsewhere.contains(holder));
+        endedElsewhere.clear();
         receipts.review(window);
       }
       rules.expire();
@@ -334,6 +343,7 @@ final class LedQueue {
     QueueWindow window = editor.window();
     if (window != null) {
       areLocksDue = true;
+      askAboutSessions(window);
       deadLetters.review();
     }
     if (!inbox.isEmpty()
@@ -345,6 +355,20 @@ final class LedQueue {
                 || window.startOffset() < leadership.startOffset()))) {
       decideSoon();
     }
+  }
+
+  /** A session holds jobs through another node only after a change of leader. */
+  private void askAboutSessions(QueueWindow window) {
+    if (window.held() == 0 || loop.nanos() < askAboutSessionsAtNanos) {
+      return;
+    }
+    askAboutSessionsAtNanos = loop.nanos() + SESSION_CHECK_NANOS;
+    rulesFor(window)
+        .holdersTiedElsewhere()
+        .forEach(
+            (node, holders) ->
+                shared.sessions.ask(
+                    loop, leadership.partitionId(), node, holders, endedElsewhere::addAll));
   }
 
   /** The counts, once all that they show has committed. Null if that cannot be said. */

@@ -36,6 +36,7 @@ public final class QueueHost implements Queues {
   private final QueueRoom roomForTakes;
   private final PerLoop<QueueShard> shards;
   private final QueueCalls calls;
+  private final Sessions sessions;
   private final LongAdder lettersWithoutCopies = new LongAdder();
   private final PerLoop<JobLanes> lanes;
 
@@ -57,8 +58,9 @@ public final class QueueHost implements Queues {
     loops = control.loops();
     room = new QueueRoom(roomBytes);
     roomForTakes = new QueueRoom(roomBytes);
+    sessions = new Sessions(cluster, rpcs);
     var desk = new DeadLetters.Desk(mayRead, lettersWithoutCopies);
-    shards = loops.each(loop -> new QueueShard(loop, partitions, cluster, room, desk));
+    shards = loops.each(loop -> new QueueShard(loop, partitions, cluster, room, desk, sessions));
     calls = new QueueCalls(loops, rpcs, partitions, cluster, shards);
     lanes = loops.each(loop -> new JobLanes(loop, calls, roomForTakes));
     partitions.onLeadership(
@@ -70,7 +72,13 @@ public final class QueueHost implements Queues {
 
   @Override
   public Poll take(Take take, Consumer<Taken> done) {
+    sessions.onTake(take.holder());
     return new PostedPoll(take, done);
+  }
+
+  @Override
+  public void endSession(Holder holder) {
+    sessions.end(holder);
   }
 
   /** The caller's end of a poll. It may be cancelled while its answer is on the way. */

@@ -1,5 +1,6 @@
 package dev.keelson.queue.host;
 
+import dev.keelson.partition.window.Holder;
 import dev.keelson.queue.QueueCounts;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.QueueOutcome.Reason;
@@ -32,6 +33,8 @@ sealed interface QueueReply {
 
   record Described(List<QueueCounts> queues) implements QueueReply {}
 
+  record EndedSessions(List<Holder> holders) implements QueueReply {}
+
   static QueueReply refused(Reason reason) {
     return new Ended(new QueueOutcome.Refused(reason));
   }
@@ -46,6 +49,7 @@ sealed interface QueueReply {
       case Offer(Taken.Jobs jobs, long waiting, boolean isAlone) ->
           writeJobs(jobs, out.number(5)).number(waiting).flag(isAlone);
       case Described(var queues) -> out.number(6).list(queues, each -> writeCounts(each, out));
+      case EndedSessions(var holders) -> out.number(7).list(holders, each -> each.write(out));
     };
   }
 
@@ -60,6 +64,7 @@ sealed interface QueueReply {
           case 4 -> new Waiting(in.number());
           case 5 -> new Offer(readJobs(in), in.number(), in.flag());
           case 6 -> new Described(in.list(() -> readCounts(in)));
+          case 7 -> new EndedSessions(in.list(() -> Holder.read(in)));
           default -> throw new TooNewException("reply for a queue " + kind);
         });
   }

@@ -19,6 +19,9 @@ sealed interface QueueRequest {
 
   record Describe(@Nullable String group) implements QueueRequest {}
 
+  /** The other way round: a leader asks the node to which these holders are tied. */
+  record WhichHaveEnded(List<Holder> holders) implements QueueRequest {}
+
   /**
    * Changes a queue. It is repeated until a leader answers.
    *
@@ -49,6 +52,7 @@ sealed interface QueueRequest {
           holder.write(out.number(0).text(group)).number(maxJobs).flag(fillsBatch).number(maxBytes);
       case Watch(String group, long waitNanos) -> out.number(1).text(group).number(waitNanos);
       case Describe(var group) -> out.number(2).tagged(1, group, null, out::text);
+      case WhichHaveEnded(var holders) -> out.number(4).list(holders, each -> each.write(out));
       case Change(String group, long id, boolean isRetry, Order order) ->
           write(order, out.number(3).text(group).bits(id).flag(isRetry));
     };
@@ -80,6 +84,7 @@ sealed interface QueueRequest {
           case 1 -> new Watch(in.text(), in.number());
           case 2 -> new Describe(in.tagged(1, in::text));
           case 3 -> new Change(in.text(), in.bits(), in.flag(), readOrder(in));
+          case 4 -> new WhichHaveEnded(in.list(() -> Holder.read(in)));
           default -> throw new TooNewException("request for a queue " + kind);
         });
   }

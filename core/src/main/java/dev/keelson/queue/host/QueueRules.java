@@ -1,5 +1,8 @@
 package dev.keelson.queue.host;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.partition.LeaderHandle;
@@ -12,7 +15,10 @@ import dev.keelson.partition.window.WindowEdit.State;
 import dev.keelson.queue.Acknowledgment;
 import dev.keelson.queue.QueueOutcome.Reason;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** How a job's lock begins and ends. One of these serves for one cycle of a leader. */
@@ -84,17 +90,29 @@ record QueueRules(
     }
   }
 
-  /** Ends the locks whose time is up, or whose holders' only node has died. */
-  void endLocks() {
+  /**
+   * Ends the locks whose time is up, or whose holders have ended, as by their only node's death.
+   */
+  void endLocks(Predicate<Holder> hasEnded) {
     if (window.held() > 0) {
-      window.runsThat(this::isLockOver).forEach(this::abandon);
+      window.runsThat(run -> isLockOver(run, hasEnded)).forEach(this::abandon);
     }
   }
 
-  private boolean isLockOver(Run run) {
+  /** By their nodes. */
+  Map<Integer, List<Holder>> holdersTiedElsewhere() {
+    return window.runsThat(run -> run.lock() != null).stream()
+        .map(run -> Objects.requireNonNull(run.lock()).holder())
+        .filter(this::isTiedElsewhere)
+        .distinct()
+        .collect(groupingBy(Holder::node, TreeMap::new, toList()));
+  }
+
+  private boolean isLockOver(Run run, Predicate<Holder> hasEnded) {
     Lock lock = run.lock();
     return lock != null
         && (nowMillis - lock.sinceMillis() >= lock.millis()
+            || hasEnded.test(lock.holder())
             || (isTiedElsewhere(lock.holder()) && !cluster.isUp(lock.holder().node())));
   }
 

@@ -23,13 +23,20 @@ final class QueueShard {
   private final Cluster cluster;
   private final QueueRoom room;
   private final DeadLetters.Desk desk;
+  private final Sessions sessions;
   private final Map<Long, LedPartition> led = new LinkedHashMap<>();
   private volatile List<QueueCounts> counts = List.of();
   private boolean isTicking;
   private long ticks;
 
   QueueShard(
-      Loop loop, Partitions partitions, Cluster cluster, QueueRoom room, DeadLetters.Desk desk) {
+      Loop loop,
+      Partitions partitions,
+      Cluster cluster,
+      QueueRoom room,
+      DeadLetters.Desk desk,
+      Sessions sessions) {
+    this.sessions = sessions;
     this.loop = loop;
     this.partitions = partitions;
     this.cluster = cluster;
@@ -47,6 +54,11 @@ final class QueueShard {
   /** {@code outlet} is null if this node asks. */
   void serve(
       long partitionId, QueueRequest request, @Nullable Outlet outlet, Consumer<QueueReply> reply) {
+    if (request instanceof QueueRequest.WhichHaveEnded(var holders)) {
+      reply.accept(
+          new QueueReply.EndedSessions(holders.stream().filter(sessions::hasEnded).toList()));
+      return;
+    }
     LedPartition partition = partitionOf(partitionId);
     if (partition == null) {
       reply.accept(QueueReply.NOT_HERE);
@@ -67,7 +79,7 @@ final class QueueShard {
     if (leadership == null || leadership.isOver() || partitionId == Cluster.CONTROLLER_PARTITION) {
       return null;
     }
-    var started = new LedPartition(loop, leadership, partitions, cluster, room, desk);
+    var started = new LedPartition(loop, leadership, partitions, cluster, room, desk, sessions);
     led.put(partitionId, started);
     tickLater();
     return started;

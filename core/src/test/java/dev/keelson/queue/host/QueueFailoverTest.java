@@ -12,6 +12,7 @@ import static dev.keelson.queue.host.QueueRig.JOBS;
 import static dev.keelson.queue.host.QueueRig.numbered;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -25,6 +26,8 @@ import dev.keelson.sim.queues.QueueNodes.Job;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queues while leaders change. */
 class QueueFailoverTest {
@@ -107,6 +110,30 @@ class QueueFailoverTest {
     assertThat(rig.takeOne()).extracting(Job::text, Job::delivery).containsExactly("by session", 1);
     assertThat(rig.cluster.nanos() - crashNanos).isLessThan(seconds(5));
     assertThat(rig.say(ACCEPT, byToken)).isEqualTo(DONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodesSessionsEndThoughItIsBackAtOnce(boolean allRestart) {
+    rig.set(SHARE_RECORD_LOCK_DURATION_MS, 600_000);
+    rig.publish("by token", "by session");
+    rig.via = allRestart ? rig.leader() : rig.via;
+    rig.takeOne();
+    rig.take(rig.newSession(), 1);
+    rig.cluster.runFor(seconds(5));
+    assertThat(rig.counts().held()).isEqualTo(2);
+
+    (allRestart ? rig.cluster.nodes() : List.of(rig.via))
+        .forEach(
+            node -> {
+              node.crash();
+              node.start();
+            });
+    rig.cluster.awaitReady().runFor(seconds(5));
+
+    assertThat(rig.take(5))
+        .extracting(Job::text, Job::delivery)
+        .containsExactly(tuple("by session", 1));
   }
 
   @Test

@@ -118,6 +118,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
                 call,
                 request,
                 wanted,
+                steering.listsAbsent(),
                 topic -> describe(call, topic, creatable),
                 (partitionId, partition) -> {
                   steering.amend(routing, call, partitionId, partition);
@@ -191,6 +192,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
                 call,
                 request,
                 cluster.metadata().topics(),
+                false,
                 topic -> listed(call, topic),
                 (_, partition) -> nameGateway(gateway, partition)));
   }
@@ -230,6 +232,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
       Call call,
       MetadataRequestData request,
       Collection<T> topics,
+      boolean listsAbsent,
       Function<T, @Nullable Listed> describer,
       BiConsumer<Long, MetadataResponsePartition> amend) {
     MetadataResponseData response = describeNodes(call);
@@ -256,7 +259,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
                     partitions.describe(partitionId).setPartitionIndex(index);
                 amend.accept(partitionId, partition);
                 described.partitions().add(partition);
-                if (!asksForAll(call, request)) {
+                if (listsAbsent) {
                   listOtherSide(response, partition);
                 }
               };

@@ -62,7 +62,7 @@ final class ConnectionQuota {
     hasAsked = awaitDebtOnce(Quota.REQUEST_PERCENTAGE, hasAsked);
     if (api == ApiKeys.PRODUCE) {
       hasPublished = awaitDebtOnce(Quota.PRODUCER_BYTE_RATE, hasPublished);
-    } else if (api == ApiKeys.FETCH || api == ApiKeys.SHARE_FETCH) {
+    } else if (api == ApiKeys.FETCH) {
       hasFetched = awaitDebtOnce(Quota.CONSUMER_BYTE_RATE, hasFetched);
     }
     return meter.waitNanos() > 0;

@@ -34,6 +34,11 @@ final class ShareFetch {
   /** A client asks again at once, so a fetch that could not look for jobs takes this long. */
   private static final long PAUSE_NANOS = Nanos.millis(100);
 
+  private static final long MAX_DEBT_PAUSE_NANOS = Nanos.millis(250);
+
+  /** Jobs wait no longer for the same request's acknowledgments, since their locks are running. */
+  private static final long MAX_BEHIND_ACKNOWLEDGMENTS_NANOS = Nanos.millis(250);
+
   private final ShareSessions shared;
   private final ShareSession session;
   private final Call call;
@@ -48,7 +53,9 @@ final class ShareFetch {
 
   private @Nullable WorkerPoll poll;
   private List<Taken.Jobs> taken = List.of();
+  private Loop.Timer giveBackTimer = () -> {};
   private boolean isPolling;
+  private boolean isAcknowledging = true;
 
   ShareFetch(
       ShareSessions shared,
@@ -80,6 +87,7 @@ final class ShareFetch {
                   acknowledgments,
                   results -> {
                     results.forEach(answer::acknowledged);
+                    isAcknowledging = false;
                     parts.end();
                   });
               if (!closes && request.maxRecords() > 0) {
@@ -99,13 +107,25 @@ final class ShareFetch {
         answer.refused(partition, resolved.error());
       } else if (other == null) {
         asked.put(id, partition);
-      } else if (!session.holdsAnyIn(id)) {
+      } else if (session.holdsAnyIn(id)) {
+        continue;
+      } else if (session.sendAway(partition, other.epoch())) {
         answer.redirect(partition, other);
         redirects = true;
+      } else {
+        // Java 4.4 ignores a hint whose epoch it has paired with this node. With none, it asks for
+        // metadata.
+        answer.refused(partition, Errors.NOT_LEADER_OR_FOLLOWER);
       }
     }
     if (asked.isEmpty() || shared.responses().isFull()) {
       pauseUnless(redirects);
+      return;
+    }
+    if (session.debtNanos() > 0) {
+      // The connection is not muted and the client is told of no throttle, or its acknowledgments
+      // would wait too.
+      pause(redirects ? 0 : Math.min(session.debtNanos(), MAX_DEBT_PAUSE_NANOS));
       return;
     }
     int maxBytes = shared.responses().isHalfFull() ? MAX_BYTES_IF_SCARCE : MAX_BYTES;
@@ -152,17 +172,29 @@ final class ShareFetch {
 
   private void pauseUnless(boolean hasNews) {
     if (!hasNews) {
-      parts.begin();
-      loop.schedule(Math.min(PAUSE_NANOS, waitNanos()), () -> call.attempt(parts::end));
+      pause(PAUSE_NANOS);
     }
+  }
+
+  private void pause(long nanos) {
+    parts.begin();
+    loop.schedule(Math.min(nanos, waitNanos()), () -> call.attempt(parts::end));
   }
 
   private void onResult(WorkerPoll.Result result) {
     isPolling = false;
     taken = result.jobs();
+    if (isAcknowledging && !taken.isEmpty()) {
+      giveBackTimer = loop.schedule(MAX_BEHIND_ACKNOWLEDGMENTS_NANOS, this::giveAllBack);
+    }
     result.errors().forEach((id, error) -> answer.failed(partitionWith(id), error));
     pauseUnless(result.errors().isEmpty());
     parts.end();
+  }
+
+  private void giveAllBack() {
+    taken.forEach(jobs -> Objects.requireNonNull(poll).giveBack(jobs, 0));
+    taken = List.of();
   }
 
   private SharePartition partitionWith(long id) {
@@ -170,6 +202,7 @@ final class ShareFetch {
   }
 
   private void end() {
+    giveBackTimer.cancel();
     boolean isWanted =
         taken.isEmpty()
             || (!call.isAbandoned() && !session.isClosed() && session.mayStillRead(call));
@@ -183,7 +216,8 @@ final class ShareFetch {
         Objects.requireNonNull(poll).giveBack(jobs, 0);
       }
     }
-    call.chargeFetched(answer.recordBytes(), answer.jobCount(), answer.recordBytes());
+    call.session().client().fetched(answer.jobCount(), answer.recordBytes());
+    session.chargeJobs(answer.recordBytes());
     int lockMillis = taken.isEmpty() ? session.lockMillis() : taken.getFirst().lockMillis();
     Runnable reply = () -> call.reply(answer.response(lockMillis));
     if (closes) {

@@ -1,6 +1,7 @@
 package dev.keelson.kafka.share;
 
 import dev.keelson.cluster.metadata.QueueSettings;
+import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
@@ -13,11 +14,13 @@ import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
 import dev.keelson.queue.Taken;
 import dev.keelson.queue.directory.QueueErrors;
+import dev.keelson.quota.QuotaMeter;
 import dev.keelson.record.Refusal;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -51,11 +54,24 @@ final class ShareSession {
   /** By partition ID. It outlasts the partition's place above, as the acknowledgments do. */
   private final Map<Long, HeldJobs> held = new HashMap<>();
 
+  /**
+   * The leader epoch that the client was last told of, for the partitions from which it was sent
+   * away.
+   */
+  private final Map<SharePartition, Integer> sentAway = new HashMap<>();
+
+  private final QuotaMeter quota;
+
+  /** No job is locked until then, so that the user's connections take turns at its quota. */
+  private long paidAtNanos;
+
   private int nextEpoch = ShareRequestMetadata.nextEpoch(ShareRequestMetadata.INITIAL_EPOCH);
   private long chargedBytes;
   private boolean isClosed;
 
-  ShareSession(ShareSessions shared, Loop loop, String group, String member) {
+  ShareSession(ShareSessions shared, Loop loop, QuotaMeter quota, String group, String member) {
+    this.quota = quota;
+    paidAtNanos = loop.nanos() + quota.debtNanos(Quota.CONSUMER_BYTE_RATE);
     this.shared = shared;
     this.loop = loop;
     this.group = group;
@@ -94,6 +110,7 @@ final class ShareSession {
     partitions.addAll(added);
     for (SharePartition each : forgotten) {
       Topic topic = topicOf(each);
+      sentAway.remove(each);
       if (partitions.remove(each) && topic != null) {
         releaseIfMoved(topic.partitionId(each.number()));
       }
@@ -147,6 +164,22 @@ final class ShareSession {
     long untilNanos = loop.nanos() + Nanos.millis(jobs.lockMillis());
     jobs.locked().forEach(range -> own.add(range.firstOffset(), range.lastOffset(), untilNanos));
     recharge();
+  }
+
+  void chargeJobs(int bytes) {
+    if (bytes > 0) {
+      paidAtNanos = loop.nanos() + quota.chargeJobs(bytes);
+    }
+  }
+
+  /** For how much longer the jobs that it was sent are unpaid for. A quota may have been lifted. */
+  long debtNanos() {
+    return Math.clamp(paidAtNanos - loop.nanos(), 0, quota.debtNanos(Quota.CONSUMER_BYTE_RATE));
+  }
+
+  /** Notes that the client is sent to this epoch's leader. False if it has been, and has stayed. */
+  boolean sendAway(SharePartition partition, int leaderEpoch) {
+    return !Objects.equals(sentAway.put(partition, leaderEpoch), leaderEpoch);
   }
 
   boolean holdsAnyIn(long partitionId) {
@@ -240,7 +273,12 @@ final class ShareSession {
 
   /** Releases all that the member holds. */
   void close(Runnable done) {
-    var releases = new Countdown(done);
+    var releases =
+        new Countdown(
+            () -> {
+              queues.endSession(holder);
+              done.run();
+            });
     for (long partitionId : held.keySet()) {
       releases.begin();
       queues.release(group, partitionId, holder, _ -> releases.end());
@@ -248,6 +286,7 @@ final class ShareSession {
     isClosed = true;
     held.clear();
     partitions.clear();
+    sentAway.clear();
     recharge();
     releases.seal();
   }

@@ -98,7 +98,7 @@ public record ShareSessions(
     if (room.isFull()) {
       refuser.refuse(Errors.SHARE_SESSION_LIMIT_REACHED, "This node has too many share sessions.");
     } else {
-      var session = new ShareSession(this, call.loop(), group, member);
+      var session = new ShareSession(this, call.loop(), call.session().quota(), group, member);
       slot.session = session;
       then.accept(session);
     }
