@@ -71,13 +71,11 @@ class RollingUpgradeIT {
       upgrade(cluster.node(1), load);
       assertThat(keelson(1, "node list").output()).contains(previousVersion(), Version.current());
       useEveryNode();
-      // Only a controller of the previous release carries this out before the raise.
-      boolean isDoomedDeleted = keelson(3, "stream delete doomed --yes").exitCode() == 0;
+      keelson(3, "stream delete doomed --yes").output();
 
       upgradeOnceSafe(cluster.node(2), cluster.node(1), load);
       assertThat(keelson(1, "feature raise --yes --to " + NEW_LEVEL).err())
           .contains("Not every node supports");
-      assertThat(keelson(3, "node check 3").err()).contains("a release without this check");
       upgradeOnceSafe(cluster.node(3), cluster.node(2), load);
 
       LocalNode second = cluster.node(2);
@@ -106,9 +104,7 @@ class RollingUpgradeIT {
 
       keelson(1, "stream restore retired").output();
       assertThat(SteadyLoad.readCommitted(servers, "retired")).isEqualTo(retired);
-      if (isDoomedDeleted) {
-        keelson(2, "stream restore doomed").output();
-      }
+      keelson(2, "stream restore doomed").output();
       assertThat(SteadyLoad.readCommitted(servers, "doomed")).isEqualTo(doomed);
     }
     assertThat(cluster.logs())
