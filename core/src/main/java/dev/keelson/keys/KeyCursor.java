@@ -5,6 +5,9 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -52,7 +55,10 @@ public final class KeyCursor {
 
   public String text() {
     var out = new Encoder().number(FORMAT).number(streamTag).number(questionTag);
-    out.list(partitions.entrySet(), each -> each.getValue().write(out.number(each.getKey()))).end();
+    out.list(partitions.entrySet(), each -> each.getValue().write(out.number(each.getKey())));
+    List<Horizon> horizons = partitions.values().stream().map(SearchProgress::horizon).toList();
+    List<Horizon> none = Collections.nCopies(horizons.size(), Horizon.NONE);
+    out.ignorable(1, horizons, none, all -> out.list(all, each -> each.write(out))).end();
     return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
   }
 
@@ -63,6 +69,10 @@ public final class KeyCursor {
     var cursor = new KeyCursor(in.integer(), in.integer(), new TreeMap<>());
     in.list(() -> Map.entry(in.integer(), SearchProgress.read(in)))
         .forEach(each -> cursor.partitions.put(each.getKey(), each.getValue()));
+    List<Horizon> horizons = in.tagged(1, () -> in.list(() -> Horizon.read(in)), List.of());
+    Iterator<Horizon> next = horizons.iterator();
+    cursor.partitions.replaceAll(
+        (_, progress) -> next.hasNext() ? progress.with(next.next()) : progress);
     return in.end(cursor);
   }
 }

@@ -44,19 +44,22 @@ record PartitionAnswer(
         .flag(wasRewound)
         .flag(missedExpired)
         .flag(isWhole)
+        .ignorable(1, progress.horizon(), Horizon.NONE, each -> each.write(out))
         .end()
         .written();
   }
 
   static PartitionAnswer decode(ByteBuffer bytes) {
     var in = new Decoder(bytes);
+    Ending ending = in.constant(Ending.values());
+    SearchProgress progress = SearchProgress.read(in);
+    List<KeyMessage> messages = in.list(() -> KeyMessage.read(in));
+    boolean wasRewound = in.flag();
+    boolean missedExpired = in.flag();
+    boolean isWhole = in.flag();
+    Horizon horizon = in.tagged(1, () -> Horizon.read(in), Horizon.NONE);
     return in.end(
         new PartitionAnswer(
-            in.constant(Ending.values()),
-            SearchProgress.read(in),
-            in.list(() -> KeyMessage.read(in)),
-            in.flag(),
-            in.flag(),
-            in.flag()));
+            ending, progress.with(horizon), messages, wasRewound, missedExpired, isWhole));
   }
 }

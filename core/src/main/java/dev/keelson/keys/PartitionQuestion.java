@@ -14,17 +14,22 @@ record PartitionQuestion(
 
   ByteBuffer encode() {
     Encoder out = question.write(new Encoder().number(partitionId));
-    return progress.write(out).number(budgetNanos).flag(wantsSpreads).end().written();
+    progress.write(out).number(budgetNanos).flag(wantsSpreads);
+    return out.ignorable(1, progress.horizon(), Horizon.NONE, each -> each.write(out))
+        .end()
+        .written();
   }
 
   static PartitionQuestion decode(ByteBuffer bytes) {
     var in = new Decoder(bytes);
+    long partitionId = in.number();
+    KeyQuestion question = KeyQuestion.read(in);
+    SearchProgress progress = SearchProgress.read(in);
+    long budgetNanos = Math.clamp(in.number(), 0, KeyReads.BUDGET_NANOS);
+    boolean wantsSpreads = in.flag();
+    Horizon horizon = in.tagged(1, () -> Horizon.read(in), Horizon.NONE);
     return in.end(
         new PartitionQuestion(
-            in.number(),
-            KeyQuestion.read(in),
-            SearchProgress.read(in),
-            Math.clamp(in.number(), 0, KeyReads.BUDGET_NANOS),
-            in.flag()));
+            partitionId, question, progress.with(horizon), budgetNanos, wantsSpreads));
   }
 }

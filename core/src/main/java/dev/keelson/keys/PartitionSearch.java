@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  * its offsets.
  *
  * <ol>
- *   <li>It learns where the log ends. All that was acknowledged before the call lies before that.
+ *   <li>It learns where the log ends. All that was acknowledged before the first call lies before
+ *       where it ended then, which is its {@link Horizon}.
  *   <li>For the latest message, it goes back from the stable offset until it meets the key.
  *   <li>It goes forward. For the latest message it goes on until a read reaches the end that the
  *       same read reports: compaction may have removed the message behind the search's back, but
  *       only in favour of a later one.
- *   <li>If an open transaction has stopped it short of the log's end, it looks for the key in what
- *       lies between.
+ *   <li>If an open transaction has stopped it short of that end, it looks for the key in what lies
+ *       between.
  * </ol>
  */
 final class PartitionSearch {
@@ -90,6 +91,7 @@ final class PartitionSearch {
   private long low;
   private long high;
   private long hit;
+  private Horizon horizon;
 
   // What this call has learned of the partition.
   private int lastEpoch;
@@ -97,7 +99,12 @@ final class PartitionSearch {
   private long stableOffset;
   private long logEndOffset;
   private boolean hasReachedEnd;
+  private boolean isHeldBack;
+
+  /** The oldest open transaction, as of the stable offset {@code undecidedAt}. */
   private BlockScan.@Nullable Writer undecided;
+
+  private long undecidedAt = -1;
 
   PartitionSearch(
       Means means, Topic topic, PartitionQuestion asked, Consumer<PartitionAnswer> done) {
@@ -111,6 +118,7 @@ final class PartitionSearch {
     deadlineNanos = loop.nanos() + asked.budgetNanos();
     overtime = loop.schedule(asked.budgetNanos() + OVERTIME_NANOS, this::runOutOfTime);
     resume(asked.progress());
+    horizon = asked.progress().horizon();
   }
 
   private void resume(SearchProgress progress) {
@@ -124,9 +132,10 @@ final class PartitionSearch {
   }
 
   private SearchProgress progress() {
+    Horizon ahead = horizon.goal() >= 0 && high >= horizon.goal() ? Horizon.REACHED : horizon;
     return question.wantsLatest()
-        ? new SearchProgress(historyId, epoch, from, at, low, high, hit)
-        : SearchProgress.upTo(historyId, epoch, high);
+        ? new SearchProgress(historyId, epoch, from, at, low, high, hit, ahead)
+        : SearchProgress.upTo(historyId, epoch, high).with(ahead);
   }
 
   void begin() {
@@ -167,6 +176,10 @@ final class PartitionSearch {
       drop();
       resume(question.wantsLatest() ? SearchProgress.NONE : progress().backTo(shared));
     }
+    if (history.id() != historyId || Math.max(horizon.goal(), horizon.scannedTo()) > end) {
+      horizon = Horizon.NONE;
+    }
+    horizon = horizon.goal() < 0 ? horizon.towards(end) : horizon;
     historyId = history.id();
     var _ = isStillIn(history, start);
   }
@@ -373,7 +386,7 @@ final class PartitionSearch {
       Runnable again,
       Scanned then) {
     if (reads >= MIN_READS && loop.nanos() >= deadlineNanos) {
-      end(isolation == Isolation.STORED ? Ending.HELD_BACK : Ending.MORE);
+      endUnfinished();
       return;
     }
     int bytes = known == null ? BLOCK_BYTES : Math.max(1, known.storedBytes());
@@ -453,6 +466,7 @@ final class PartitionSearch {
               : read.batches().stream().map(PartitionSearch::copyOf).toList();
       if (isStored && range.from() == stableOffset) {
         undecided = openAtStableOffset(BlockScan.headerOf(batches.getFirst()));
+        undecidedAt = stableOffset;
       }
       var scan =
           question.wantsLatest() || isStored
@@ -500,14 +514,15 @@ final class PartitionSearch {
   }
 
   private void endRound() {
-    if (high >= logEndOffset) {
+    if (high >= horizon.goal()) {
       end(Ending.COMPLETE);
     } else if (high == stableOffset) {
-      searchUnstable(high, null);
+      horizon = horizon.stableOffset() == high ? horizon : horizon.scanningFrom(high);
+      searchUnstable();
     } else if (++rounds < MIN_READS) {
       beginRound(); // The stable offset has moved meanwhile.
     } else {
-      awaitTransaction();
+      awaitNextRound();
     }
   }
 
@@ -515,39 +530,67 @@ final class PartitionSearch {
    * The leader gave the stable offset only because the oldest open transaction was undecided, so
    * its messages do not count. Any other message of the key may have been acknowledged. If the last
    * of them is in no transaction it is the latest, however the others end.
-   *
-   * @param last the last such message so far. It has no content if it is in a transaction.
    */
-  private void searchUnstable(long offset, @Nullable KeyMessage last) {
-    if (last != null
-        && (!question.wantsLatest() || (offset >= logEndOffset && !last.hasContent()))) {
-      awaitTransaction();
-    } else if (offset >= logEndOffset) {
-      if (last != null) {
-        keep(last);
-      }
+  private void searchUnstable() {
+    long seen = horizon.lastSeen();
+    boolean isScanned = horizon.scannedTo() >= horizon.goal();
+    isHeldBack = seen >= 0 && (isHeldBack || !question.wantsLatest());
+    if (isHeldBack && (!question.wantsLatest() || isScanned)) {
+      awaitNextRound();
+    } else if (!isScanned) {
+      scanUnstable();
+    } else if (seen < 0) {
       end(Ending.COMPLETE);
     } else {
-      read(
-          new BlockScan.Range(offset, logEndOffset, logEndOffset),
-          null,
-          Isolation.STORED,
-          this::beginRound,
-          (scan, _) -> {
-            KeyMessage seen = scan.found.isEmpty() ? null : scan.found.getLast();
-            searchUnstable(
-                scan.searchedTo,
-                seen == null ? last : scan.isLastTransactional ? seen.withoutContent() : seen);
-          });
+      readUnstable(seen, seen + 1, (scan, _) -> judgeLastSeen(scan));
     }
   }
 
-  private void awaitTransaction() {
+  private void scanUnstable() {
+    if (undecidedAt != stableOffset && horizon.scannedTo() > stableOffset) {
+      // An earlier call began the scan, and this one has yet to learn which transaction is oldest.
+      readUnstable(stableOffset, stableOffset + 1, (_, _) -> searchUnstable());
+      return;
+    }
+    readUnstable(
+        horizon.scannedTo(),
+        horizon.goal(),
+        (scan, _) -> {
+          long seen = scan.found.isEmpty() ? -1 : scan.found.getLast().offset();
+          horizon = horizon.scannedUpTo(scan.searchedTo, seen);
+          isHeldBack = false;
+          searchUnstable();
+        });
+  }
+
+  private void judgeLastSeen(BlockScan scan) {
+    if (scan.found.isEmpty()) {
+      horizon = horizon.scanningFrom(stableOffset); // The cursor was wrong.
+      searchUnstable();
+    } else if (scan.isLastTransactional) {
+      isHeldBack = true;
+      awaitNextRound();
+    } else {
+      keep(scan.found.getLast());
+      end(Ending.COMPLETE);
+    }
+  }
+
+  private void readUnstable(long fromOffset, long toOffset, Scanned then) {
+    var range = new BlockScan.Range(fromOffset, toOffset, toOffset);
+    read(range, null, Isolation.STORED, this::beginRound, then);
+  }
+
+  private void awaitNextRound() {
     if (loop.nanos() >= deadlineNanos || (!question.wantsLatest() && !found.isEmpty())) {
-      end(Ending.HELD_BACK);
+      endUnfinished();
     } else {
       loop.schedule(RETRY_NANOS, this::beginRound);
     }
+  }
+
+  private void endUnfinished() {
+    end(isHeldBack && horizon.lastSeen() >= stableOffset ? Ending.HELD_BACK : Ending.MORE);
   }
 
   private void keep(KeyMessage message) {

@@ -221,8 +221,12 @@ final class StreamSearch {
     boolean lacksEnd =
         question.kind() == KeyQuestion.Kind.NEWS
             && !progresses.values().stream().allMatch(SearchProgress::hasBegun);
+    Ending ending = lacksEnd ? Ending.UNAVAILABLE : ofMerge.or(troubled.getValue().ending());
+    if (ending == Ending.COMPLETE) {
+      progresses.replaceAll((_, progress) -> progress.withoutGoal());
+    }
     return new KeyAnswer(
-        lacksEnd ? Ending.UNAVAILABLE : ofMerge.or(troubled.getValue().ending()),
+        ending,
         troubled.getKey(),
         messages,
         certainty,

@@ -38,8 +38,9 @@ final class OrphanSweeper {
   private static final int UNWATCHED_PER_SWEEP = 1_000;
 
   /**
-   * Only a partition's oldest open transactions are asked about, since only those hold readers
-   * back.
+   * While readers are held back, so many of a partition's oldest transactions are asked about
+   * early. The others are asked about only often enough to keep their leases, since any may soon be
+   * oldest.
    */
   private static final int INQUIRIES_PER_PARTITION = 32;
 
@@ -77,7 +78,7 @@ final class OrphanSweeper {
   private void onLeadership(LeaderHandle leadership) {
     unwatched.add(leadership);
     if (!leadership.reader().isStableOffsetKnown()) {
-      forEachOpen(leadership, open -> inquire(leadership, open, _ -> {}));
+      leadership.openTransactions(all -> all.forEach(open -> inquire(leadership, open, _ -> {})));
     }
   }
 
@@ -103,22 +104,27 @@ final class OrphanSweeper {
     long stableOffset = leadership.reader().stableOffset();
     if (leadership.isOver()) {
       heldAt.remove(leadership);
-    } else if (stableOffset < endOffset
-        && (Objects.equals(heldAt.put(leadership, stableOffset), stableOffset)
-            || stableOffset == leadership.startOffset())) {
+    } else if (stableOffset < endOffset) {
       // At the start, retention may be moving the stable offset along.
-      forEachOpen(
-          leadership,
-          open -> {
-            if (isDue(inquiryOf(leadership, open), 1)) {
-              inquire(leadership, open, reply -> endIfOpen(leadership, open, reply));
-            }
-          });
+      boolean standsStill =
+          Objects.equals(heldAt.put(leadership, stableOffset), stableOffset)
+              || stableOffset == leadership.startOffset();
+      leadership.openTransactions(all -> inquireIfDue(leadership, all, standsStill));
     }
   }
 
-  private static void forEachOpen(LeaderHandle leadership, Consumer<Transaction.Open> action) {
-    leadership.openTransactions(all -> all.stream().limit(INQUIRIES_PER_PARTITION).forEach(action));
+  private void inquireIfDue(
+      LeaderHandle leadership, List<Transaction.Open> all, boolean standsStill) {
+    boolean lacksEnd = !leadership.reader().isStableOffsetKnown();
+    for (int place = 0; place < all.size(); place++) {
+      Transaction.Open open = all.get(place);
+      int sweeps = countSweep(inquiryOf(leadership, open));
+      if (isDue(sweeps, standsStill && place < INQUIRIES_PER_PARTITION)) {
+        inquire(leadership, open, reply -> endIfOpen(leadership, open, reply));
+      } else if (lacksEnd && (place == 0 || sweeps == 0)) {
+        inquire(leadership, open, _ -> {});
+      }
+    }
   }
 
   private static TransactionRequest.Inquire inquiryOf(
@@ -127,11 +133,17 @@ final class OrphanSweeper {
         open.transaction(), Participants.ofPartitions(List.of(leadership.partitionId())));
   }
 
-  private boolean isDue(TransactionRequest.Inquire inquiry, int earlierSweeps) {
-    int sweeps = seenBefore.getOrDefault(inquiry, earlierSweeps);
+  /** Returns in how many sweeps before this one the transaction has been seen. */
+  private int countSweep(TransactionRequest.Inquire inquiry) {
+    int sweeps = seenBefore.getOrDefault(inquiry, 0);
     seen.put(inquiry, sweeps + 1);
+    return sweeps;
+  }
+
+  private static boolean isDue(int sweeps, boolean isEarly) {
     return sweeps > 0
-        && (Integer.bitCount(sweeps) == 1 || sweeps % MAX_SWEEPS_BETWEEN_INQUIRIES == 0);
+        && ((isEarly && Integer.bitCount(sweeps) == 1)
+            || sweeps % MAX_SWEEPS_BETWEEN_INQUIRIES == 0);
   }
 
   private void inquire(
@@ -153,7 +165,7 @@ final class OrphanSweeper {
    */
   private void lookAtGroup(String group, Transaction transaction) {
     var inquiry = new TransactionRequest.Inquire(transaction, Participants.ofGroup(group));
-    if (!isDue(inquiry, 0)) {
+    if (!isDue(countSweep(inquiry), true)) {
       return;
     }
     coordinators.accept(

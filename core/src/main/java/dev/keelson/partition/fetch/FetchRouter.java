@@ -430,8 +430,8 @@ public final class FetchRouter {
   }
 
   /**
-   * Serves the messages before a transaction that may have committed. Nobody is told that the
-   * partition ends there: a page gives the end of all that is saved.
+   * Serves the messages before a transaction that may have committed. Nobody is told where the
+   * partition ends.
    */
   private void readWithoutEnd(
       PartitionReader reader, long ticket, Request request, Consumer<ReadResult> done) {
@@ -439,9 +439,9 @@ public final class FetchRouter {
         result ->
             done.accept(
                 switch (result) {
-                  case Batches(var batches, long start, _, boolean mayKeep, var history)
+                  case Batches(var batches, long start, _, boolean mayKeep, var history, _)
                       when !batches.isEmpty() ->
-                      new Batches(batches, start, reader.endOffset(), mayKeep, history);
+                      new Batches(batches, start, reader.endOffset(), mayKeep, history, false);
                   case ReadResult.OutOfRange _ when request.offset != Long.MAX_VALUE -> result;
                   default -> new Unavailable();
                 });

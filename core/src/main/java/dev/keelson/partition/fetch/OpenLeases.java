@@ -5,6 +5,8 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * For how long one reader knows that its oldest open transaction has not been acknowledged as
@@ -19,13 +21,18 @@ final class OpenLeases {
   private static final long SHARED_FOR_NANOS = Nanos.seconds(1);
   private static final long NONE_OPEN = Long.MAX_VALUE;
 
-  /** For the transactions whose first offsets are in this range, ends included. */
-  private record Lease(long fromOffset, long toOffset, long endNanos) {}
+  /** For the transactions that begin at the offset or later. */
+  private record Lease(long fromOffset, long endNanos) {}
 
   private final Loop loop;
   private final Confirmer confirmer;
   private final List<Lease> leases = new ArrayList<>(0);
+
+  /** When each coordinator's word runs out, by its transaction's first offset. */
+  private final NavigableMap<Long, Long> renewed = new TreeMap<>();
+
   private long sharedUntilNanos = Long.MIN_VALUE;
+  private long tidyAtNanos = Long.MIN_VALUE;
   private long firstOpenOffset = NONE_OPEN;
   private volatile long endNanos = Long.MAX_VALUE;
 
@@ -46,7 +53,8 @@ final class OpenLeases {
     if (firstOpen != NONE_OPEN && loop.nanos() >= sharedUntilNanos) {
       sharedUntilNanos = loop.nanos() + SHARED_FOR_NANOS;
       long beganAfterNanos = confirmer.currentAsOfNanos(loop.nanos());
-      add(new Lease(newFromOffset, Long.MAX_VALUE, beganAfterNanos + LEASE_NANOS));
+      leases.removeIf(each -> each.endNanos <= loop.nanos());
+      leases.add(new Lease(newFromOffset, beganAfterNanos + LEASE_NANOS));
     }
     if (firstOpen != firstOpenOffset) {
       firstOpenOffset = firstOpen;
@@ -55,19 +63,24 @@ final class OpenLeases {
   }
 
   void renew(long firstOffset, long askedNanos) {
-    add(new Lease(firstOffset, firstOffset, askedNanos + LEASE_NANOS));
+    if (loop.nanos() >= tidyAtNanos) {
+      tidyAtNanos = loop.nanos() + LEASE_NANOS;
+      renewed.values().removeIf(end -> end <= loop.nanos());
+    }
+    renewed.merge(firstOffset, askedNanos + LEASE_NANOS, Math::max);
     publish();
   }
 
-  private void add(Lease lease) {
-    leases.removeIf(each -> each.endNanos <= loop.nanos());
-    leases.add(lease);
-  }
-
   private void publish() {
-    long latest = firstOpenOffset == NONE_OPEN ? Long.MAX_VALUE : Long.MIN_VALUE;
+    long latest =
+        firstOpenOffset == NONE_OPEN
+            ? Long.MAX_VALUE
+            : renewed.getOrDefault(firstOpenOffset, Long.MIN_VALUE);
+    if (!renewed.isEmpty()) {
+      renewed.headMap(firstOpenOffset).clear();
+    }
     for (Lease each : leases) {
-      if (each.fromOffset <= firstOpenOffset && firstOpenOffset <= each.toOffset) {
+      if (each.fromOffset <= firstOpenOffset) {
         latest = Math.max(latest, each.endNanos);
       }
     }

@@ -21,14 +21,17 @@ final class ReadResultCodec {
 
   private static final int HAS_HISTORY = 2;
 
+  /** 0.6.0 neither sets nor reads this. */
+  private static final int END_IS_UNKNOWN = 4;
+
   private static final int RECOVERY_BYTES = 28;
 
   private ReadResultCodec() {}
 
   static ByteBuffer encode(ReadResult result) {
     return switch (result) {
-      case Batches(var batches, long start, long end, _, var history) ->
-          encode(HAS_HISTORY, start, end, history, batches);
+      case Batches(var batches, long start, long end, _, var history, boolean isEndKnown) ->
+          encode(HAS_HISTORY | (isEndKnown ? 0 : END_IS_UNKNOWN), start, end, history, batches);
       case OutOfRange(long start, long end, var history) ->
           encode(HAS_HISTORY | OUT_OF_RANGE, start, end, history, List.of());
       case Unavailable _ -> ByteBuffer.allocate(0);
@@ -65,7 +68,7 @@ final class ReadResultCodec {
       batches.add(RaftCodec.sized(in));
       Payload.requireValidBatch(batches.getLast());
     }
-    return new Batches(batches, start, end, false, history);
+    return new Batches(batches, start, end, false, history, (flags & END_IS_UNKNOWN) == 0);
   }
 
   private static ReadHistory decodeHistory(ByteBuffer in) {

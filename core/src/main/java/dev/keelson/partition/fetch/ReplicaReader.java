@@ -194,7 +194,7 @@ final class ReplicaReader implements PartitionReader {
     if (over) {
       done.accept(new ReadResult.Unavailable());
     } else if (offset < start) {
-      done.accept(readBefore(start, offset));
+      done.accept(readBefore(start, offset, isolation));
     } else if (offset > endOffset()) {
       readIndex(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, isolation, done));
     } else if (offset >= end) {
@@ -331,12 +331,12 @@ final class ReplicaReader implements PartitionReader {
    * A reader that has only a recovery's jump between itself and the start has missed nothing, so it
    * gets an empty batch like those that were deleted.
    */
-  private ReadResult readBefore(long start, long offset) {
+  private ReadResult readBefore(long start, long offset, Isolation isolation) {
     if (history.afterJumps(Math.max(offset, firstOffset)) < start || offset < 0) {
       return new ReadResult.OutOfRange(start, endOffset(), history);
     }
     ByteBuffer gap = Payload.batch(BatchFilter.gap(offset, start));
-    return new ReadResult.Batches(List.of(gap), start, endOffset(), false, history);
+    return new ReadResult.Batches(List.of(gap), start, endOffset(isolation), false, history);
   }
 
   @Override

@@ -356,7 +356,7 @@ public final class ResponseChecker {
   /** {@code endAtCall} is where the partition ended when the read was asked for. */
   public void checkRead(long offset, long endAtCall, ReadResult result) {
     switch (result) {
-      case ReadResult.Batches(var batches, long startOffset, long endOffset, _, _) -> {
+      case ReadResult.Batches(var batches, long startOffset, long endOffset, _, _, _) -> {
         checkRange(startOffset, endOffset);
         long nextOffset = offset;
         for (ByteBuffer batch : batches) {
@@ -391,7 +391,7 @@ public final class ResponseChecker {
 
   /** A search by time must skip no batch that is late enough and still kept. */
   public void checkSearch(long timeMillis, long endAtCall, ReadResult result) {
-    if (result instanceof ReadResult.Batches(var batches, long startOffset, _, _, _)) {
+    if (result instanceof ReadResult.Batches(var batches, long startOffset, _, _, _, _)) {
       long found = batches.isEmpty() ? endAtCall : SimBatches.offsetOf(batches.getFirst());
       checkRead(found, endAtCall, result);
       for (long offset = startOffset;

@@ -229,20 +229,26 @@ public final class ReadRoutes {
       }
     }
 
-    /**
-     * Begins {@code messages} before the end. It finds the end by reading at an impossible offset,
-     * since the refusal gives the valid range.
-     */
     private void beginBeforeEnd(long messages) {
+      findEnd(
+          range -> {
+            long offset = Math.max(range.startOffset(), range.endOffset() - messages);
+            position = positionIn(range.history(), offset);
+            approximate = true;
+            read();
+          },
+          () -> beginBeforeEnd(messages));
+    }
+
+    /** Reads at an impossible offset, since the refusal gives the range that a reader can get. */
+    private void findEnd(Consumer<ReadResult.OutOfRange> then, Runnable again) {
       ask(
           Long.MAX_VALUE,
           result -> {
-            if (result instanceof ReadResult.OutOfRange(long start, long end, var history)) {
-              position = positionIn(history, Math.max(start, end - messages));
-              approximate = true;
-              read();
+            if (result instanceof ReadResult.OutOfRange range) {
+              then.accept(range);
             } else {
-              retry(() -> beginBeforeEnd(messages));
+              retry(again);
             }
           });
     }
@@ -307,7 +313,7 @@ public final class ReadRoutes {
       exchange.attempt(
           () -> {
             checkStillWanted();
-            if (!(shared.result() instanceof ReadResult.Batches copy)) {
+            if (!(shared.result() instanceof ReadResult.Batches copy) || lacksEnd(copy)) {
               leaveTail();
               retry(this::read);
             } else if (holdsIn(copy)
@@ -320,6 +326,7 @@ public final class ReadRoutes {
 
     private void received(ReadResult result) {
       switch (result) {
+        case ReadResult.Batches found when lacksEnd(found) -> retry(this::read);
         case ReadResult.Batches found -> {
           if (holdsIn(found) && !keepsPolling(found) && reserveFor(found, this::read)) {
             render(TailWaiters.copyOf(found));
@@ -328,23 +335,34 @@ public final class ReadRoutes {
         case ReadResult.Unavailable _ -> retry(this::read);
         case ReadResult.OutOfRange(long start, long end, var history) -> {
           if (holdsIn(history, start, end)) {
-            outOfRange(start, end);
+            outOfRange(start);
           }
         }
       }
     }
 
-    private void outOfRange(long start, long end) {
+    /** A page says where the partition ends, and events do not. */
+    private boolean lacksEnd(ReadResult.Batches found) {
+      return !events && !found.isEndKnown();
+    }
+
+    private void outOfRange(long start) {
       long offset = position.offset();
-      if (!approximate || offset >= start) {
-        throw new Problem(
-                Problem.Kind.OUT_OF_RANGE,
-                "There is no offset %d. Read from %d to %d.".formatted(offset, start, end))
-            .with("startOffset", start)
-            .with("endOffset", end);
+      if (approximate && offset < start) {
+        position = position.at(start);
+        read();
+        return;
       }
-      position = position.at(start);
-      read();
+      findEnd(
+          range -> {
+            throw new Problem(
+                    Problem.Kind.OUT_OF_RANGE,
+                    "There is no offset %d. Read from %d to %d."
+                        .formatted(offset, range.startOffset(), range.endOffset()))
+                .with("startOffset", range.startOffset())
+                .with("endOffset", range.endOffset());
+          },
+          this::read);
     }
 
     private boolean holdsIn(ReadResult.Batches found) {

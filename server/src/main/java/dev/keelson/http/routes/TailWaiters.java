@@ -118,7 +118,12 @@ final class TailWaiters {
     var joined = ByteBuffer.allocate(sizeOf(found));
     found.batches().forEach(batch -> joined.put(batch.duplicate()));
     return new ReadResult.Batches(
-        List.of(joined.flip()), found.startOffset(), found.endOffset(), true, found.history());
+        List.of(joined.flip()),
+        found.startOffset(),
+        found.endOffset(),
+        true,
+        found.history(),
+        found.isEndKnown());
   }
 
   static int sizeOf(ReadResult.Batches found) {

@@ -43,6 +43,8 @@ import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads by key, through a node that does not lead the first partition. */
 class KeyRoutesTest {
@@ -262,9 +264,50 @@ class KeyRoutesTest {
 
     ReceivedResponse held = client.get(LATEST + "p7");
 
-    assertThat(held.status()).isIn(202, 503);
+    assertThat(held.status()).isEqualTo(202);
+    assertThat(held.text("/heldBack")).isEqualTo("true");
     store(TransactionalBatches.marker(new Transaction(16, 0), true, 5000));
     assertThat(latest("p7&cursor=" + held.text("/cursor"))).isEqualTo("key:p7=b");
+  }
+
+  /** Each call finds a message of the key behind the other producer's open transaction. */
+  @ParameterizedTest
+  @ValueSource(strings = {LATEST, HISTORY})
+  void aSearchEndsThoughTransactionsOfTheKeyAlwaysOverlap(String route) {
+    store(SimBatches.transactional(16, (short) 0, 0, 1000, "key:p7=0"));
+    store(SimBatches.transactional(32, (short) 0, 0, 1000, "key:p7=1"));
+    ReceivedResponse answer = client.get(route + "p7");
+    assertThat(answer.text("/heldBack")).isEqualTo("true");
+
+    for (int turn = 1; turn <= 2; turn++) {
+      store(SimBatches.transactional(16 * (turn + 2), (short) 0, 0, 1000, "key:p7=later"));
+      store(TransactionalBatches.marker(new Transaction(16 * turn, 0), true, 5000));
+    }
+    answer = client.get(route + "p7&cursor=" + answer.text("/cursor"));
+
+    assertThat(answer.text("/complete")).isEqualTo("true");
+    assertThat(answer.body()).contains("key:p7=1").doesNotContain("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LATEST, HISTORY})
+  void aBacklogBehindAnOpenTransactionHoldsNoOtherKeyBack(String route) {
+    save("p7", "a");
+    store(SimBatches.transactional(16, (short) 0, 0, 1000, "key:p8=open"));
+    for (int i = 0; i < 60; i++) {
+      save("p9", "x".repeat(150_000));
+    }
+    store(SimBatches.transactional(16, (short) 0, 1, 1000, "key:p7=open"));
+    cluster.leaderOf("scans").disk().setReadNanos(millis(40));
+
+    var answers = new ArrayList<>(List.of(client.get(route + "p7")));
+    while (answers.getLast().text("/complete").equals("false") && answers.size() < 9) {
+      answers.add(client.get(route + "p7&cursor=" + answers.getLast().text("/cursor")));
+    }
+
+    assertThat(answers).hasSizeGreaterThan(1).noneMatch(each -> each.body().contains("heldBack"));
+    assertThat(answers.getLast().text("/complete")).isEqualTo("true");
+    assertThat(answers).filteredOn(each -> each.body().contains("\"value\":\"a\"")).hasSize(1);
   }
 
   @Test

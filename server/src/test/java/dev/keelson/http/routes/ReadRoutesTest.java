@@ -117,6 +117,21 @@ class ReadRoutesTest {
         .containsExactly("3000", "4000");
   }
 
+  /** Nothing here confirms that the transaction is undecided, so it may have committed. */
+  @Test
+  void noAnswerPutsTheEndBeyondAnOpenTransaction() {
+    save("a", "b");
+    store(SimBatches.transactional(16, (short) 0, 0, 1000, "open"));
+    assertThat(reader.get(MESSAGES + "?from=0").text("/endOffset")).isEqualTo("2");
+    assertThat(reader.get(MESSAGES + "?from=9").text("/endOffset")).isEqualTo("2");
+
+    cluster.runFor(seconds(20));
+
+    assertThat(reader.get(MESSAGES + "?from=0").status()).isEqualTo(503);
+    store(TransactionalBatches.marker(new Transaction(16, 0), true, 5000));
+    assertThat(reader.get(MESSAGES + "?from=0").values()).containsExactly("a", "b", "open");
+  }
+
   private void store(ByteBuffer batch) {
     long scans = cluster.partitionOf("scans");
     follower.loop().execute(() -> follower.core().partitions().publish(scans, 0, batch, _ -> {}));

@@ -1,0 +1,73 @@
+package dev.keelson.transaction;
+
+import static dev.keelson.loop.Nanos.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.partition.PartitionReader.Isolation;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.transactions.TransactionNodes;
+import dev.keelson.transaction.TransactionRequest.Holder;
+import dev.keelson.transaction.TransactionRequest.Origin;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Transactions that overlap, and each outlast the lease with which they begin. */
+class LongTransactionsTest {
+  private final Simulation cluster = Simulation.ofNodes(3);
+  private final TransactionNodes nodes = new TransactionNodes(cluster, 64 << 20);
+  private final long orders = cluster.withStream("orders").partitionOf("orders");
+  private final TransactionNodes.Connection via = nodes.connect(cluster.node(1));
+
+  @ParameterizedTest
+  @CsvSource({"45, 400", "500, 40"})
+  void thePartitionAlwaysKnowsItsEnd(int producers, long gapMillis) {
+    cluster.isolation = Isolation.STORED;
+    var open = new ArrayDeque<Holder>();
+    for (int turn = 0; turn < 3 * producers; turn++) {
+      open.add(beginTransaction("p" + turn));
+      if (open.size() > producers) {
+        ask(new TransactionRequest.End(open.remove(), true, true, Origin.NONE));
+      }
+      assertThat(readEnd()).as("in turn %d", turn).isInstanceOf(ReadResult.OutOfRange.class);
+      cluster.runFor(millis(gapMillis));
+    }
+  }
+
+  private Holder beginTransaction(String id) {
+    TransactionReply begun =
+        ask(new TransactionRequest.Init(new Holder(id, -1, (short) -1), "", 600_000));
+    var holder = new Holder(id, begun.current().producerId(), begun.current().epoch());
+    TransactionReply written = await(done -> via.publish(holder, true, orders, 0, id, done));
+    assertThat(written.error()).isEqualTo(Errors.NONE);
+    return holder;
+  }
+
+  private TransactionReply ask(TransactionRequest request) {
+    TransactionReply reply = await(done -> via.ask(request, done));
+    assertThat(reply.error()).isEqualTo(Errors.NONE);
+    return reply;
+  }
+
+  private ReadResult readEnd() {
+    return await(
+        done ->
+            cluster
+                .node(1)
+                .<ReadResult>request(
+                    (core, reply) -> core.partitions().read(orders, Long.MAX_VALUE, 1, 0, reply),
+                    new ReadResult.Unavailable(),
+                    done));
+  }
+
+  private <T> T await(Consumer<Consumer<T>> call) {
+    var answers = new ArrayList<T>();
+    call.accept(answers::add);
+    cluster.await("an answer", () -> !answers.isEmpty());
+    return answers.getFirst();
+  }
+}
