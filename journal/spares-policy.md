@@ -73,5 +73,5 @@ In the first two runs that was when the first spares were made. In the first, th
 - A move that waits so, and also keeps a node with no room for producers, stays on that node's budget of eight moves.
 - A partition has one wanted spare at most. With two bad replicas it has two sound voters, and no slack.
 - A slow node is never rebuilt unasked, so its spares stay as long as it is slow.
-- A recovery does not join a spare's log to an older whole one. What only the spare has comes back in a stream of its own.
+- A recovery [joins a spare's log](bugs/sr6-recovery-drops-a-spare.md) to the best whole one only if no gap lies between them. Otherwise what the spare has comes back in a stream of its own.
 - A spare avoids nodes with under half the median free space, by a survey that may be 20 s old. Nothing compares that space with how fast the spare will grow.

@@ -44,7 +44,7 @@ public interface Recoveries {
   /** Some partitions may have been recovered. A new plan has those that are left. */
   record Interrupted() implements Outcome {}
 
-  /** Asks every node for its logs, and changes nothing. */
+  /** Asks every node for its logs, and gives nothing up. A replica may catch up with a spare. */
   void plan(Scope scope, Consumer<Outcome> done);
 
   /**

@@ -8,6 +8,12 @@ import java.util.function.Consumer;
 public interface ReplicaRecovery {
   void logs(Consumer<List<LogSummary>> done);
 
+  /**
+   * Says true once the receiver's disk has all that can be joined to its log. It says false if a
+   * donor is silent or the disk is full, and if a later call takes over.
+   */
+  void join(LogJoin join, Consumer<Boolean> done);
+
   /** The highest term that this node has heard of, in any partition. */
   long highestTerm();
 

@@ -160,7 +160,7 @@ final class Election {
         && !asking.hasAnswerFrom(rival);
   }
 
-  private int compareWithOwnLog(long lastTerm, long lastIndex) {
+  int compareWithOwnLog(long lastTerm, long lastIndex) {
     return lastTerm != raft.lastTerm()
         ? Long.compare(lastTerm, raft.lastTerm())
         : Long.compare(lastIndex, raft.log.lastIndex());

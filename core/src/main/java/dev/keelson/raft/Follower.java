@@ -87,17 +87,37 @@ final class Follower implements Role {
       }
       return;
     }
+    if (take(append)) {
+      acknowledge(append.probe());
+    }
+  }
+
+  /** See {@link Raft#copyFromBetterLog}. */
+  Raft.Copied copy(AppendEntries append) {
+    boolean fits =
+        holds(append.prevIndex(), append.prevTerm())
+            && append.entries().stream()
+                .allMatch(
+                    each -> each.index() > log.commitIndex() || holds(each.index(), each.term()));
+    if (!fits) {
+      return Raft.Copied.DOES_NOT_FIT;
+    }
+    return take(append) ? Raft.Copied.ALL : Raft.Copied.NOT_YET;
+  }
+
+  /** Returns whether the log now has all of the entries. It must hold the one before them. */
+  private boolean take(AppendEntries append) {
     for (int i = 0; i < append.entries().size(); i++) {
       Entry entry = append.entries().get(i);
       if (!holds(entry.index(), entry.term())) {
         if (contradictsCommitted(entry.index())) {
-          return;
+          return false;
         }
         if (entry.index() <= log.lastIndex()) {
           long kept = entry.index() - 1;
           if (!raft.stateMachine.mayTruncateAfter(kept)) {
             dropped = new AppendRejected(raft.term(), entry.index(), kept, log.termAt(kept));
-            return;
+            return false;
           }
           dropped = null;
           raft.truncateAfter(kept);
@@ -105,10 +125,10 @@ final class Follower implements Role {
         raft.append(entry);
       }
     }
-    verified = Math.max(verified, prevIndex + append.entries().size());
+    verified = Math.max(verified, append.prevIndex() + append.entries().size());
     // Beyond the verified index, this log may hold other entries than the leader's (safety rule 7).
     raft.commit(Math.min(append.commit(), verified));
-    acknowledge(append.probe());
+    return true;
   }
 
   private void reject(long prevIndex, long prevTerm) {

@@ -96,6 +96,31 @@ public final class Raft {
     host.changed();
   }
 
+  /** What has become of entries from another replica's log. */
+  public enum Copied {
+    ALL,
+    /** See {@link StateMachine#mayTruncateAfter}. */
+    NOT_YET,
+    DOES_NOT_FIT
+  }
+
+  /**
+   * Takes entries from a more up-to-date log, while there is no leader. That log is part of the log
+   * of the leader that wrote its last entry, so this is as safe as a late message from that leader.
+   * Nothing is acknowledged.
+   *
+   * @param append its term is that of the other log's last entry, which has {@code lastIndex}
+   */
+  public Copied copyFromBetterLog(Message.AppendEntries append, long lastIndex) {
+    check(leader() == NOBODY, "only a leader's entries replace those of its follower");
+    if (election.compareWithOwnLog(append.term(), lastIndex) <= 0) {
+      return Copied.DOES_NOT_FIT;
+    }
+    stepDown();
+    assumeVotedIn(append.term());
+    return new Follower(this, NOBODY, host.nanos()).copy(append);
+  }
+
   /** Goes on to a term in which this replica may have voted, and have forgotten that. */
   public void assumeVotedIn(long usedTerm) {
     if (usedTerm > term) {

@@ -7,6 +7,7 @@ import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -133,6 +135,44 @@ class OffsetsAfterRecoveryTest {
     assertThat(rig.await(consumer.fetch(displaced, 1)))
         .as("after the group's deletion")
         .isEqualTo(-1);
+  }
+
+  @Test
+  void offsetThatOnlyASpareHasIsKept() {
+    assertThat(offsetAfterARecoveryBesideASpare(false)).isEqualTo(3);
+  }
+
+  /** A log cannot have a hole, and nothing is returned to an internal topic. */
+  @Test
+  @KnownBug(id = "SR9", failsWith = "the group's offset")
+  void offsetThatOnlyASpareBeyondAGapHasIsKept() {
+    assertThat(offsetAfterARecoveryBesideASpare(true)).as("the group's offset").isEqualTo(3);
+  }
+
+  /** Only the old replica and its spare are left, and only the spare has the last commit. */
+  private static long offsetAfterARecoveryBesideASpare(boolean hasGap) {
+    var rig = new GroupCluster(Simulation.setup(7).smallController().start());
+    Simulation cluster = rig.cluster;
+    var move = new Command.Reassignment(rig.partitionId, List.of(5, 6, 7));
+    cluster.submit(new Command.Reassign(List.of(move)));
+    cluster.runFor(seconds(20));
+    rig.await(rig.consumer().commit(1));
+    cluster.runFor(seconds(1));
+    cluster.node(7).crash();
+    if (hasGap) {
+      rig.await(rig.consumer().commit(2));
+    }
+    cluster.runFor(seconds(10));
+    assertThat(rig.await(rig.consumer().commit(3))).isEqualTo(Errors.NONE);
+    cluster.runFor(seconds(1));
+    cluster.nodes().subList(4, 6).forEach(SimNode::crash);
+    cluster.node(7).start();
+    cluster.runFor(seconds(10));
+
+    new Operator(cluster).recover(cluster.node(1));
+    cluster.runFor(seconds(10));
+
+    return rig.await(rig.consumer().fetch(0));
   }
 
   private static void create(

@@ -378,12 +378,41 @@ public final class RecoveryRun {
   /** The operator gives up only what the plan says may be lost. */
   private void accept(RecoveryPlan.Partition planned) {
     if (planned.loss() != Loss.NONE_KNOWN) {
+      long keptOffset = Math.max(planned.savedOffset(), endOfSparesBehind(planned));
       mustSurvive.removeIf(
           sent ->
               sent.stream.equals(planned.stream())
                   && !(sent.publish.outcome() instanceof Saved(long offset, _)
-                      && offset < planned.savedOffset()));
+                      && offset < keptOffset));
     }
+  }
+
+  /**
+   * No plan may give up what a spare within reach has saved, if it continues the survivor's log.
+   */
+  private long endOfSparesBehind(RecoveryPlan.Partition planned) {
+    String stream = planned.stream();
+    if (stream == null || !STREAMS.contains(stream)) {
+      return 0;
+    }
+    long id = cluster.partitionOf(stream);
+    Replica survivor = replicaOn(cluster.node(planned.survivor()), id);
+    if (survivor == null || planned.savedOffset() == 0) {
+      return 0;
+    }
+    return cluster.nodes().stream()
+        .filter(node -> !planned.unreachable().contains(node.id()))
+        .map(node -> replicaOn(node, id))
+        .filter(spare -> spare != null && spare.lacksHistory() && !spare.isFenced())
+        .filter(spare -> spare.log().baseIndex() <= survivor.log().commitIndex())
+        .mapToLong(spare -> Math.min(spare.state().endOffset(), spare.log().endOffset()))
+        .reduce(0, Math::max);
+  }
+
+  private @Nullable Replica replicaOn(SimNode node, long partitionId) {
+    return node.isRunning() && !node.loop().isPaused() && !outOfReach.contains(node)
+        ? ((ReplicaHost) node.core().partitions()).replica(partitionId)
+        : null;
   }
 
   private void check() {

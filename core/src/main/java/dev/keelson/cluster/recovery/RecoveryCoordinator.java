@@ -14,6 +14,8 @@ import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.recovery.RecoveryPlanner.Planned;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.LogJoin;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.peer.Address;
@@ -26,10 +28,12 @@ import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +53,8 @@ public final class RecoveryCoordinator implements Recoveries {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
 
   private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(5);
+  private static final long SPREAD_TIMEOUT_NANOS = Nanos.seconds(10);
+  private static final long ASK_AGAIN_NANOS = Nanos.millis(100);
   private static final int ORDERS_PER_COMMAND = 500;
 
   /** The first search finds a seed that has moved, and the second all nodes that have called it. */
@@ -58,7 +64,9 @@ public final class RecoveryCoordinator implements Recoveries {
   enum Kind {
     LIST_LOGS,
     RECOVER_CONTROLLER,
-    MERGE
+    MERGE,
+    /** It takes wire version 8. */
+    JOIN_LOGS
   }
 
   private sealed interface PeerRequest {}
@@ -68,6 +76,8 @@ public final class RecoveryCoordinator implements Recoveries {
 
   private record RecoverController(ControllerRecovery.Start start, RecoveryOrder order, Actor actor)
       implements PeerRequest {}
+
+  private record JoinLogs(LogJoin join) implements PeerRequest {}
 
   private record PassOn(ControllerRequest.Merge merge) implements PeerRequest {}
 
@@ -150,8 +160,47 @@ public final class RecoveryCoordinator implements Recoveries {
                     carryOut(
                         actor,
                         planned,
-                        finished ->
-                            done.accept(finished ? new Done(planned.plan()) : new Interrupted())));
+                        finished -> {
+                          if (finished) {
+                            answerOnceKnown(planned, done);
+                          } else {
+                            done.accept(new Interrupted());
+                          }
+                        }));
+          }
+        });
+  }
+
+  /**
+   * A coordinator refuses to commit a transaction of which a recovery may have dropped a part. It
+   * goes by its own node's metadata, so the recovery is not done until every node has that.
+   */
+  private void answerOnceKnown(Planned planned, Consumer<Outcome> done) {
+    awaitVersion(
+        planned.start().present(),
+        cluster.metadata().lastRecoveryVersion(),
+        controllerRecovery.loop().nanos() + SPREAD_TIMEOUT_NANOS,
+        isKnown -> done.accept(isKnown ? new Done(planned.plan()) : new Interrupted()));
+  }
+
+  /** A node that has stopped answering hears of the recovery before it commits again. */
+  private void awaitVersion(
+      List<Integer> nodes, long version, long deadlineNanos, Consumer<Boolean> done) {
+    Loop loop = controllerRecovery.loop();
+    askForLogs(
+        nodes,
+        new ListLogs(false, null),
+        answers -> {
+          List<Integer> behind =
+              answers.stream()
+                  .filter(answer -> answer.metadataVersion() < version)
+                  .map(NodeLogs::node)
+                  .toList();
+          if (behind.isEmpty() || loop.nanos() >= deadlineNanos) {
+            done.accept(behind.isEmpty());
+          } else {
+            loop.schedule(
+                ASK_AGAIN_NANOS, () -> awaitVersion(behind, version, deadlineNanos, done));
           }
         });
   }
@@ -168,8 +217,74 @@ public final class RecoveryCoordinator implements Recoveries {
       refused.accept(new NotNow("This node is making another plan."));
       return;
     }
-    planning = true;
     movedNodes.callSeeds();
+    survey(
+        scope,
+        refused,
+        planned -> {
+          List<LogJoin> joins =
+              planned.joins().stream()
+                  .filter(join -> !isAnyPeerOf(join, this::isTooOldToJoin))
+                  .toList();
+          if (joins.isEmpty()) {
+            then.accept(planned);
+          } else {
+            join(joins, refused, () -> survey(scope, refused, then));
+          }
+        });
+  }
+
+  private boolean isAnyPeerOf(LogJoin join, IntPredicate condition) {
+    return Stream.concat(Stream.of(join.receiver()), join.donors().stream())
+        .mapToInt(ReplicaSlot::nodeOf)
+        .anyMatch(node -> node != peers.self() && condition.test(node));
+  }
+
+  private boolean isTooOldToJoin(int node) {
+    return peers.isUp(node) && peers.wireVersionWith(node) < LogJoin.WIRE_VERSION;
+  }
+
+  /**
+   * A join gives nothing up, and needs no operator's word. It comes before the plan, so that the
+   * plan tells of real logs: only the receiver can find out whether a donor's log fits its own.
+   */
+  private void join(List<LogJoin> joins, Consumer<Outcome> refused, Runnable then) {
+    planning = true;
+    var awaited = new HashSet<>(joins);
+    var unfinished = new ArrayList<LogJoin>();
+    for (LogJoin join : joins) {
+      Consumer<@Nullable Boolean> answered =
+          hasTakenAll -> {
+            if (!Boolean.TRUE.equals(hasTakenAll)) {
+              unfinished.add(join);
+            }
+            if (awaited.remove(join) && awaited.isEmpty()) {
+              planning = false;
+              if (unfinished.isEmpty()) {
+                then.run();
+              } else {
+                refused.accept(awaiting(unfinished.getFirst()));
+              }
+            }
+          };
+      int node = ReplicaSlot.nodeOf(join.receiver());
+      if (isAnyPeerOf(join, peer -> !peers.isUp(peer))) {
+        answered.accept(false);
+      } else {
+        call(node, join.write(request(Kind.JOIN_LOGS)), RecoveryCoordinator::decodeFlag, answered);
+      }
+    }
+  }
+
+  private static NotNow awaiting(LogJoin join) {
+    return new NotNow(
+        "Node %d has yet to copy messages that only node %d has. If this lasts, look at their disks and the link between them."
+            .formatted(
+                ReplicaSlot.nodeOf(join.receiver()), ReplicaSlot.nodeOf(join.donors().getLast())));
+  }
+
+  private void survey(Scope scope, Consumer<Outcome> refused, Consumer<Planned> then) {
+    planning = true;
     askEveryNode(
         MAX_SEARCHES,
         List.of(),
@@ -288,10 +403,7 @@ public final class RecoveryCoordinator implements Recoveries {
     call(
         planned.plan().partitions().getFirst().survivor(),
         request,
-        reply -> {
-          var in = new Decoder(reply);
-          return in.end(in.flag());
-        },
+        RecoveryCoordinator::decodeFlag,
         recovered -> {
           if (Boolean.TRUE.equals(recovered)) {
             // Even with no further orders, the answer shows that the new controller works.
@@ -329,6 +441,15 @@ public final class RecoveryCoordinator implements Recoveries {
   private boolean isCarriedOut(RecoveryOrder order) {
     Placement placement = cluster.metadata().placement(order.partitionId());
     return placement != null && placement.recovery().term() == order.point().term();
+  }
+
+  private static ByteBuffer encodeFlag(boolean flag) {
+    return new Encoder().flag(flag).end().written();
+  }
+
+  private static boolean decodeFlag(ByteBuffer reply) {
+    var in = new Decoder(reply);
+    return in.end(in.flag());
   }
 
   static Encoder request(Kind kind) {
@@ -370,6 +491,7 @@ public final class RecoveryCoordinator implements Recoveries {
               new ListLogs(
                   in.tagged(9, in::flag, false), in.tagged(10, () -> in.list(in::integer)));
           case RECOVER_CONTROLLER -> readRecoverController(in);
+          case JOIN_LOGS -> new JoinLogs(LogJoin.read(in));
           case MERGE -> new PassOn(ControllerRequest.Merge.read(in));
         };
     return in.end(decoded);
@@ -417,6 +539,7 @@ public final class RecoveryCoordinator implements Recoveries {
                             movedNodes.newAddresses())
                         .encode()));
       }
+      case JoinLogs(var join) -> replicaRecovery.join(join, all -> reply.accept(encodeFlag(all)));
       case PassOn(var merge) ->
           history.passOn(merge, isTaken -> reply.accept(ByteBuffer.allocate(isTaken ? 1 : 0)));
       case RecoverController(var start, var order, var actor) ->
@@ -424,9 +547,7 @@ public final class RecoveryCoordinator implements Recoveries {
               actor,
               start,
               order,
-              recovered ->
-                  reply.accept(
-                      new Encoder().flag(recovered || isCarriedOut(order)).end().written()));
+              recovered -> reply.accept(encodeFlag(recovered || isCarriedOut(order))));
     }
   }
 }

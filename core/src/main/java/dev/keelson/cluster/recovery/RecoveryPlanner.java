@@ -16,6 +16,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.placement.ControllerReplicas;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.LogJoin;
 import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.raft.Membership;
@@ -42,9 +43,13 @@ final class RecoveryPlanner {
 
   /**
    * The orders are those of the plan's partitions, in the same order. {@code start} counts only if
-   * the controller is among them.
+   * the controller is among them. After the {@code joins} a new plan may keep more.
    */
-  record Planned(RecoveryPlan plan, List<RecoveryOrder> orders, ControllerRecovery.Start start) {}
+  record Planned(
+      RecoveryPlan plan,
+      List<RecoveryOrder> orders,
+      ControllerRecovery.Start start,
+      List<LogJoin> joins) {}
 
   private final Metadata metadata;
   private final LongToIntFunction announcedEpoch;
@@ -55,6 +60,7 @@ final class RecoveryPlanner {
   private final List<RecoveryPlan.Partition> partitions = new ArrayList<>();
   private final List<RecoveryPlan.Skipped> skipped = new ArrayList<>();
   private final List<RecoveryOrder> orders = new ArrayList<>();
+  private final List<LogJoin> joins = new ArrayList<>();
   private final RandomGenerator random;
   private long certainOffset;
   private long highestTerm;
@@ -145,7 +151,8 @@ final class RecoveryPlanner {
                 .flatMap(answer -> answer.unknownLogs().stream())
                 .distinct()
                 .toList(),
-            plan.pausesCleanup()));
+            plan.pausesCleanup()),
+        joins);
   }
 
   private void consider(long partitionId, @Nullable String topic, int partition) {
@@ -177,6 +184,7 @@ final class RecoveryPlanner {
     // Of equal logs the first survives, so that leaders stay spread as the placements have them.
     LogSummary survivor =
         logs.stream().filter(LogSummary::complete).max(UP_TO_DATE).orElse(emptied(logs.getFirst()));
+    noteJoin(survivor, logs);
     RecoveryOrder order = orderFor(placement, logs, survivor);
     // A log that was kept through the last recovery may still name the voters from before it.
     Membership membership =
@@ -229,6 +237,18 @@ final class RecoveryPlanner {
           Hash.of(described.loss().name())
         }) {
       digest = Hash.of(digest, part);
+    }
+  }
+
+  private void noteJoin(LogSummary survivor, List<LogSummary> logs) {
+    List<Long> donors =
+        logs.stream()
+            .filter(log -> UP_TO_DATE.compare(log, survivor) > 0)
+            .sorted(UP_TO_DATE)
+            .map(LogSummary::member)
+            .toList();
+    if (!donors.isEmpty() && logs.stream().anyMatch(LogSummary::complete)) {
+      joins.add(new LogJoin(survivor.partitionId(), survivor.member(), donors));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.Slices;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.LogJoin;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
@@ -265,6 +266,10 @@ final class Shard {
     hosted.reviewLinks();
     active.wake(hosted);
     return hosted;
+  }
+
+  void join(LogJoin join, Consumer<Boolean> done) {
+    repairs.join(join, done);
   }
 
   /** See {@link ReplicaManager#assign}. */

@@ -2,6 +2,7 @@ package dev.keelson.partition.host;
 
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.ShardLoop;
+import dev.keelson.partition.LogJoin;
 import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.partition.replica.Replica;
@@ -29,6 +30,13 @@ record ShardedRecovery(Loops loops, Links links, List<Shard> shards) implements 
             reply.accept(
                 shards.get(loop.index()).replicas().stream().map(ReplicaReports::summary).toList()),
         logs -> done.accept(logs.stream().flatMap(List::stream).toList()));
+  }
+
+  @Override
+  public void join(LogJoin join, Consumer<Boolean> done) {
+    Consumer<Boolean> reply = loops.replyHere(done);
+    ShardLoop owner = loops.shardOf(join.partitionId());
+    owner.execute(() -> shards.get(owner.index()).join(join, reply));
   }
 
   @Override

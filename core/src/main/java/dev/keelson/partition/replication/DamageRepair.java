@@ -3,6 +3,7 @@ package dev.keelson.partition.replication;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
+import dev.keelson.partition.LogJoin;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.RaftCodec;
@@ -68,6 +69,7 @@ public final class DamageRepair {
   private final RetainedDataCopier copier;
   private final HoleFiller holes;
   private final SpareFiller spares;
+  private final LogJoiner joiner;
   private final Set<Long> underWay = new HashSet<>();
 
   public DamageRepair(
@@ -86,6 +88,7 @@ public final class DamageRepair {
     this.copier = new RetainedDataCopier(loop, store, links, calls, replicas);
     this.holes = new HoleFiller(loop, links, directory, copier);
     this.spares = new SpareFiller(loop, links, directory, copier);
+    this.joiner = new LogJoiner(loop, links, calls, replicas);
     links.rpc().respond(Service.LOG_RANGE, LogRange.Question::decode, this::answerRange);
     calls.respond(
         Service.REPAIR,
@@ -103,6 +106,11 @@ public final class DamageRepair {
   public void lookForHole(Replica replica) {
     holes.review(replica);
     spares.review(replica);
+  }
+
+  /** See {@link LogJoiner}. */
+  public void join(LogJoin join, Consumer<Boolean> done) {
+    joiner.join(join, done);
   }
 
   /** How many voters here are not whole. No partition counts on a learner or a deleted replica. */

@@ -61,7 +61,9 @@ public enum Service {
   /** Asks a leader to search its partition for a key. Only feature level 7 sends it. */
   KEY_SEARCH,
   /** Takes and acknowledgments, for a partition's leader. Only feature level 7 sends it. */
-  QUEUES(0);
+  QUEUES(0),
+  /** Asks a spare for the entries that only it has, before a recovery. It takes wire version 8. */
+  LOG_TO_JOIN(0);
 
   private final int partitionIdAt;
 

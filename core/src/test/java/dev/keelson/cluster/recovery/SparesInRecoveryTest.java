@@ -10,6 +10,7 @@ import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.cluster.RecoveryPlan.Loss;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,35 @@ class SparesInRecoveryTest {
     operator.save("scans", "after");
     assertThat(cluster.readAll("scans")).containsExactly("on the three whole replicas", "after");
     assertThat(operator.returnedOf("scans")).containsExactly("on two and the spare");
+  }
+
+  /** The leader has saved the last messages with the spare alone, and then stays away. */
+  @Test
+  void whatOnlyTheSpareHasIsJoinedToTheBestWholeLog() {
+    SimNode leader = cluster.leaderOf("scans");
+    SimNode trailing =
+        whole.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    SimNode spare = cover.spareOf("scans");
+    var saved = new ArrayList<>(cluster.readAll("scans"));
+    trailing.disk().freeze();
+    for (int i = 0; i < 20; i++) {
+      saved.add(i + " on the leader and the spare".repeat(2_000));
+      operator.save("scans", saved.getLast());
+    }
+    whole.forEach(SimNode::cutPower);
+    trailing.disk().thaw();
+    trailing.start();
+    old.start();
+    cluster.runFor(seconds(25));
+
+    RecoveryPlan plan = operator.recover(spare);
+
+    assertThat(partOf(plan, "scans").endOffset()).isEqualTo(saved.size());
+    assertThat(partOf(plan, "scans").loss()).isNotEqualTo(Loss.CERTAIN);
+    assertThat(cluster.readAll("scans")).isEqualTo(saved);
+    leader.start();
+    operator.awaitWhole();
+    assertThat(operator.returnedOf("scans")).isEmpty();
   }
 
   @Test
