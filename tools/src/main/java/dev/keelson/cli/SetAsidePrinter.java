@@ -11,6 +11,7 @@ import dev.keelson.command.CommandFailure;
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.TransactionalBatches;
+import dev.keelson.raft.Entry;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.decode.DecodeLimits;
 import dev.keelson.record.decode.RecordReader;
@@ -21,14 +22,11 @@ import java.io.PrintStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -46,12 +44,20 @@ final class SetAsidePrinter {
       new PrintStream(new BufferedOutputStream(System.out), false, UTF_8);
   private boolean sound = true;
 
-  /** A transaction in the files that one recovery has made of one partition. */
-  private record Part(long log, long recoveryVersion, Transaction transaction) {
+  /** A transaction in one partition. */
+  private record Part(long log, Transaction transaction) {
     Part(SetAsideFile file, ByteBuffer payload) {
-      this(file.log(), file.recoveryVersion(), TransactionalBatches.transactionOf(payload));
+      this(file.log(), TransactionalBatches.transactionOf(payload));
     }
   }
+
+  /** Files overlap: they may be from several nodes, and a node may set a log aside twice. */
+  private static final Comparator<SetAsideFile> BY_OFFSET =
+      Comparator.comparingLong(SetAsideFile::log)
+          .thenComparingLong(SetAsideFile::fromOffset)
+          .thenComparing(SetAsideFile.ORDER);
+
+  private final SeenEntries seen = new SeenEntries();
 
   /** Whether each marker commits, by its offset. */
   private final Map<Part, NavigableMap<Long, Boolean>> markers = new HashMap<>();
@@ -88,39 +94,38 @@ final class SetAsidePrinter {
 
   private List<Path> withMessages(List<Path> paths) throws IOException {
     var files = new ArrayList<Path>();
-    var seen = new HashSet<>();
     for (Path path :
-        paths.stream().sorted(Comparator.comparing(this::fileAt, SetAsideFile.ORDER)).toList()) {
+        paths.stream().sorted(Comparator.comparing(this::fileAt, BY_OFFSET)).toList()) {
       if (fileAt(path).log() == Cluster.CONTROLLER_PARTITION) {
         api.err()
             .println("keelson: " + path + " is the controller's old log, and has no messages.");
-        continue;
-      }
-      // A node that crashes while it sets a segment aside may give it a second name.
-      Object file = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
-      if (file == null || seen.add(List.of(file, fileAt(path).fromOffset()))) {
+      } else {
         files.add(path);
       }
     }
     return files;
   }
 
-  /** Gives each entry's payload, and returns how many bytes were damaged. */
-  private long visit(Path path, BiConsumer<SetAsideFile, ByteBuffer> visitor) throws IOException {
+  /** Gives each entry, and returns how many bytes were damaged. */
+  private long visit(Path path, BiConsumer<SetAsideFile, Entry> visitor) throws IOException {
     SetAsideFile file = fileAt(path);
     try (var channel = FileChannel.open(path)) {
       ByteBuffer contents = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
-      return file.read(contents, entry -> visitor.accept(file, entry.payload()));
+      return file.read(contents, entry -> visitor.accept(file, entry));
     }
   }
 
   /** Past damage, a message of any length may pose as an entry. */
-  private static boolean isTransactional(ByteBuffer payload) {
-    return Payload.batch(payload).remaining() >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD
-        && Payload.isTransactional(payload);
+  private static boolean isBatch(ByteBuffer payload) {
+    return Payload.batch(payload).remaining() >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
   }
 
-  private void noteMarker(SetAsideFile file, ByteBuffer payload) {
+  private static boolean isTransactional(ByteBuffer payload) {
+    return isBatch(payload) && Payload.isTransactional(payload);
+  }
+
+  private void noteMarker(SetAsideFile file, Entry entry) {
+    ByteBuffer payload = entry.payload();
     if (isTransactional(payload) && Payload.isMarker(payload)) {
       markers
           .computeIfAbsent(new Part(file, payload), _ -> new TreeMap<>())
@@ -128,7 +133,11 @@ final class SetAsidePrinter {
     }
   }
 
-  private void printUnlessAborted(SetAsideFile file, ByteBuffer payload) {
+  private void printUnlessAborted(SetAsideFile file, Entry entry) {
+    ByteBuffer payload = entry.payload();
+    if (isBatch(payload) && !seen.add(file.log(), entry)) {
+      return;
+    }
     if (!isTransactional(payload)) {
       print(Payload.batch(payload), false);
     } else if (!Payload.isMarker(payload)) {
@@ -170,7 +179,7 @@ final class SetAsidePrinter {
       ArrayNode headers = json.putArray("headers");
       for (RecordReader.Header header : fields.headers()) {
         put(
-            headers.addObject().put("key", Utils.utf8(header.name())),
+            headers.addObject().put("name", Utils.utf8(header.name())),
             "value",
             Utils.toNullableArray(header.value()));
       }

@@ -23,11 +23,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SetAsidePrinterTest {
   private final List<ByteBuffer> bodies = new ArrayList<>();
+  private final ByteArrayOutputStream printed = new ByteArrayOutputStream();
+  private long term = 1;
 
   @Test
   void leavesOutMarkersAndAbortedMessagesAndNamesTheUndecided(@TempDir Path folder)
@@ -40,18 +43,44 @@ class SetAsidePrinterTest {
     addMessage(0, "late");
     add(0, TransactionalBatches.marker(new Transaction(16, 0), false, 0));
 
-    var printed = new ByteArrayOutputStream();
-    PrintStream console = System.out;
-    System.setOut(new PrintStream(printed, true, UTF_8));
-    Ran ran;
-    try {
-      ran = Ran.keelson("recover", "--read", writeIn(folder).toString());
-    } finally {
-      System.setOut(console);
-    }
+    Ran ran = read(write(folder, 1, 0, 0, bodies.size()));
 
     assertThat(printed.toString(UTF_8)).isEqualTo("committed\nundecided\n");
     assertThat(ran.err()).contains("1 of these messages, the first at offset 2,");
+  }
+
+  @Test
+  void printsEachMessageOnceAndInOrderThoughFilesOverlap(@TempDir Path folder) throws IOException {
+    List.of("a", "b", "c", "d", "e").forEach(text -> addMessage(0, text));
+
+    read(write(folder, 1, 8, 3, 5), write(folder, 2, 9, 1, 4), write(folder, 3, 9, 0, 2));
+
+    assertThat(printed.toString(UTF_8)).isEqualTo("a\nb\nc\nd\ne\n");
+  }
+
+  @Test
+  void printsWhatRivalLeadersWroteAtOneOffset(@TempDir Path folder) throws IOException {
+    addMessage(0, "ours");
+    Path ours = write(folder, 1, 9, 0, 1);
+    bodies.clear();
+    term++;
+    addMessage(0, "theirs");
+
+    read(ours, write(folder, 2, 9, 0, 1));
+
+    assertThat(printed.toString(UTF_8)).isEqualTo("ours\ntheirs\n");
+  }
+
+  private Ran read(Path... files) {
+    PrintStream console = System.out;
+    System.setOut(new PrintStream(printed, true, UTF_8));
+    try {
+      return Ran.keelson(
+          Stream.concat(Stream.of("recover", "--read"), Stream.of(files).map(Path::toString))
+              .toArray(String[]::new));
+    } finally {
+      System.setOut(console);
+    }
   }
 
   private void addMessage(long serial, String text) {
@@ -62,17 +91,24 @@ class SetAsidePrinterTest {
     long offset = bodies.size();
     ByteBuffer payload = Payload.of(serial, batch);
     Payload.stamp(payload, offset, 1);
-    bodies.add(EntryBody.encode(new Entry(offset + 1, 1, Entry.Kind.DATA, 1, 0, payload), offset));
+    bodies.add(
+        EntryBody.encode(new Entry(offset + 1, term, Entry.Kind.DATA, 1, 0, payload), offset));
   }
 
-  private Path writeIn(Path folder) throws IOException {
-    var start = new Segment.Point(0, 1, 0, 0);
-    var segment = new Segment(7, 1, start, start, 0, 0, null);
+  private Path write(Path folder, long serial, long recoveryVersion, int from, int end)
+      throws IOException {
+    var start = new Segment.Point(0, from + 1, from, 0);
+    var segment = new Segment(7, serial, start, start, 0, 0, null);
     try (FileDisk disk = FileDisk.lock(folder)) {
       new SegmentFiles(disk, StoreSettings.of(1, 256 << 20))
-          .append(segment, Bodies.of(bodies), ByteBuffer.allocate(4_096), 0);
+          .append(
+              segment,
+              Bodies.of(bodies.subList(from, end).stream().map(ByteBuffer::duplicate).toList()),
+              ByteBuffer.allocate(4_096),
+              0);
     }
     return Files.move(
-        folder.resolve(segment.fileName()), folder.resolve(new SetAsideFile(7, 1, 1, 0, 0).name()));
+        folder.resolve(segment.fileName()),
+        folder.resolve(new SetAsideFile(7, serial, recoveryVersion, from, 0).name()));
   }
 }
