@@ -72,7 +72,14 @@ final class Diagnosis {
     findLostZones();
     divergences.stream().limit(MAX_DIVERGENCES).forEach(finding -> find(Health.DEGRADED, finding));
     if (partitions.leaderless() > 0) {
-      find(Health.UNAVAILABLE, have(partitions.leaderless(), "partition") + " no leader");
+      // A replica with an empty log cannot tell whether its partition has lost its majority.
+      boolean isUnexplained =
+          !majorityIsLost && awaiting.isEmpty() && nodes.stream().allMatch(NodeView::up);
+      find(
+          Health.UNAVAILABLE,
+          have(partitions.leaderless(), "partition")
+              + " no leader"
+              + (isUnexplained ? ": if that lasts, run 'keelson recover'" : ""));
     }
     if (partitions.stuck() > 0) {
       String are = partitions.stuck() == 1 ? " is" : " are";

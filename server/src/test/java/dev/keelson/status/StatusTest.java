@@ -248,6 +248,17 @@ class StatusTest {
     assertThat(verdict()).contains("it is empty", "keelson init");
   }
 
+  /** So is one that an overruled history made, if the merge has renewed all its slots. */
+  @Test
+  void aPartitionWhoseLogsAreAllEmptyIsSaidToNeedARecovery() {
+    SimNode holder = cluster.withStream("single", 1).leaderOf("single");
+    holder.wipe();
+    holder.start();
+    cluster.runFor(seconds(20));
+
+    assertThat(verdict()).startsWith("unavailable: ").contains("run 'keelson recover'");
+  }
+
   @Test
   void aPartitionWhoseOnlyReplicaIsDownMakesItUnavailable() {
     SimNode holder = cluster.withStream("single", 1).leaderOf("single");
