@@ -38,6 +38,8 @@ An operator who drops the recovered stream before that drops those messages too.
 
 Since sending is harmless, a node keeps no durable place. It renames a file that it has gone through, and goes through it again after a further recovery, which may have lost what the stream had.
 
+From level 8 a batch's producer fields do hold its old place, though [only for the order](bugs/ot4-returned-out-of-order.md).
+
 ## What counts as lost
 
 A log that is set aside whole also has what the stream has since expired, compacted or deleted, and that must not come back. A batch is returned unless the stream has it at that offset,

@@ -22,6 +22,7 @@ public enum Feature {
       7, "with five nodes, the controller, groups, transactions and MQTT get five replicas"),
   PACKED_HISTORY(7, "segments and the bucket's objects are compressed"),
   STREAM_DEFAULTS(7, "an operator chooses the settings that new streams get"),
+  FIRST_PLACES(8, "returned messages can be read in the order that they first had"),
   ;
 
   /** The level of the oldest data folders. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
@@ -601,8 +602,8 @@ class TransactionsTest {
     cluster.runFor(seconds(2));
     via = nodes.connect(cluster.node(2));
     Holder next = after(end(holder, true));
-    cluster.node(2).crash();
-    cluster.node(3).crash();
+    cluster.node(2).wipe();
+    cluster.node(3).wipe();
     cluster.node(1).start();
     cluster.runFor(seconds(5));
     new Operator(cluster).recover(cluster.node(1));
@@ -953,6 +954,58 @@ class TransactionsTest {
 
     assertThat(read()).containsExactly("kept");
     assertThat(operator.returnedOf("placed")).containsExactly("lost");
+  }
+
+  /** The spare begins after the transaction's batch, and after one that the survivor lacks. */
+  @Test
+  void aTransactionInDoubtCommitsByItselfIfOnlyASpareHasItsMarker() {
+    Holder holder = initAwayFromTheStreamsMajority(Simulation.setup(6));
+    var operator = new Operator(cluster);
+    write(holder, 0, "kept");
+    cluster.runFor(seconds(1));
+    cluster.node(4).crash();
+    operator.save("placed", "lost");
+    cluster.runFor(seconds(10));
+    after(end(holder, true));
+    cluster.runFor(seconds(1));
+    cluster.nodes().subList(4, 6).forEach(SimNode::crash);
+    cluster.node(4).start();
+    cluster.runFor(seconds(5));
+
+    operator.recover(cluster.node(1));
+    cluster.runFor(seconds(30));
+
+    assertThat(inDoubt()).isEmpty();
+    assertThat(read()).containsExactly("kept");
+    assertThat(operator.returnedOf("placed")).isEmpty();
+  }
+
+  @Test
+  void aCommitIsRefusedAsSoonAsTheRecoveryOfItsPartitionIsDone() {
+    use(Simulation.setup(7).withoutSpares().start());
+    Holder holder = init("a", 10 * TIMEOUT_MILLIS);
+    cluster.runFor(seconds(20));
+    List<Integer> deciding = cluster.votersOf(Cluster.CONTROLLER_PARTITION).getFirst();
+    SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    List<SimNode> lost = cluster.nodes().stream().filter(n -> !deciding.contains(n.id())).toList();
+    List<SimNode> others =
+        deciding.stream().filter(id -> id != controller.id()).map(cluster::node).toList();
+    SimNode lagging = others.getFirst();
+    SimNode survivor = others.getLast();
+    reassign(nodes.on(controller).partitionOf("a"), List.of(lagging.id()));
+    reassign(orders, List.of(lost.getFirst().id(), lost.getLast().id(), survivor.id()));
+    via = nodes.connect(lagging);
+    survivor.crash();
+    cluster.runFor(seconds(3));
+    write(holder, 0, "dropped");
+    lost.forEach(SimNode::crash);
+    survivor.start();
+    cluster.runFor(seconds(10));
+    lagging.host().setLagNanos(millis(40));
+
+    new Operator(cluster).recoverWithoutResuming(controller, Recoveries.Scope.ALL);
+
+    assertThat(end(holder, true).error()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
   }
 
   /** Nodes 5 and 6 are the majority of the stream, and have no coordinator. */

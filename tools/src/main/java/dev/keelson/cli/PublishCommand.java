@@ -205,7 +205,7 @@ final class PublishCommand implements Callable<Integer> {
     if (message.path("timestamp").asLong() == NO_TIMESTAMP) {
       message.remove("timestamp");
     }
-    return message.remove(List.of("offset", "partition"));
+    return message.remove(List.of("offset", "partition", FirstOrder.FIELD));
   }
 
   private Map<String, byte[]> split(ApiClient client, byte[] message, byte[] separator)

@@ -38,7 +38,8 @@ import picocli.CommandLine.Parameters;
     name = "tail",
     description = {
       "Print a stream's newest messages, one a line.",
-      "Each partition's messages keep their order. Those already saved are merged by timestamp."
+      "Each partition's messages keep their order. Those already saved are merged by timestamp.",
+      "With --from or --since, a returned stream's saved messages come in the order that they first had."
     })
 final class TailCommand implements Callable<Integer> {
   /** Each partition has a page that is being merged, and one read ahead. Each set gets so much. */
@@ -125,6 +126,11 @@ final class TailCommand implements Callable<Integer> {
         numbers.stream().map(n -> new Cursor(client, n, first, pageBytes)).toList();
 
     List<Cursor> opened = open(cursors);
+    for (Cursor cursor : opened) {
+      if ((from != null || sinceMillis != null) && isReturned(cursor)) {
+        cursor.restoreFirstOrder();
+      }
+    }
     if (!printSaved(opened, from == null && sinceMillis == null && cursors.size() > 1)) {
       return 0;
     }
@@ -134,6 +140,12 @@ final class TailCommand implements Callable<Integer> {
       throw new CommandFailure("some partitions could not be read. See 'keelson status'.");
     }
     return 0;
+  }
+
+  /** Those that an earlier release has returned come first, and say nothing of their places. */
+  private boolean isReturned(Cursor cursor) {
+    return stream.contains(".returned")
+        || cursor.unprinted.stream().anyMatch(message -> message.has(FirstOrder.FIELD));
   }
 
   private String firstPosition() {
@@ -261,6 +273,7 @@ final class TailCommand implements Callable<Integer> {
     private final long pageBytes;
     private int limit;
     private @Nullable Future<JsonNode> pageAhead;
+    private @Nullable FirstOrder firstOrder;
     private String position;
     private long nextOffset;
     private long firstEndOffset = -1;
@@ -288,6 +301,9 @@ final class TailCommand implements Callable<Integer> {
 
     /** Whether a message is left from before the first read, which it reads if need be. */
     boolean hasSaved() throws Exception {
+      while (unprinted.isEmpty() && firstOrder != null && firstOrder.hasMore()) {
+        firstOrder.next().forEach(this::addUnprinted);
+      }
       readAhead();
       while (unprinted.isEmpty() && pageAhead != null) {
         take(pageAhead.get());
@@ -295,6 +311,21 @@ final class TailCommand implements Callable<Integer> {
         readAhead();
       }
       return !unprinted.isEmpty();
+    }
+
+    /** Call this after the first read. */
+    void restoreFirstOrder() throws Exception {
+      long offset = unprinted.isEmpty() ? nextOffset : unprinted.getFirst().path("offset").asLong();
+      firstOrder =
+          new FirstOrder(
+              at -> api.persist(() -> get(Long.toString(at), 0)), offset, firstEndOffset);
+      unprinted.clear();
+      nextOffset = firstEndOffset;
+      position = Long.toString(nextOffset);
+    }
+
+    private void addUnprinted(JsonNode message) {
+      unprinted.add(((ObjectNode) message).put("partition", number));
     }
 
     /** The partitions of a merge run out at about the same time, so their reads must overlap. */
@@ -416,7 +447,7 @@ final class TailCommand implements Callable<Integer> {
         if (surplus > 0) {
           surplus--;
         } else {
-          unprinted.add(((ObjectNode) each).put("partition", number));
+          addUnprinted(each);
         }
       }
       nextOffset = page.path("next").asLong();

@@ -109,6 +109,12 @@ class RecoverIT {
       Thread.onSpinWait();
     }
 
+    String returned = piped("tail scans.returned --from start --json", "").output();
+    assertThat(returned).containsPattern("\"first\":\\{\"epoch\":\\d+,\"offset\":2}.*parcel 3");
+    keelson("stream create again").output();
+    piped("publish again --from-json", returned).output();
+    assertThat(piped("tail again --from start", "").output()).endsWith("parcel 3\n");
+
     var command = new ArrayList<>(List.of(LocalCluster.launcher().toString(), "recover", "--read"));
     try (var files = Files.newDirectoryStream(ahead.dataDirectory(), "*.set-aside-*")) {
       files.forEach(file -> command.add(file.toString()));

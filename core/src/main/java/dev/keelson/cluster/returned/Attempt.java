@@ -16,7 +16,9 @@ import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The steps of one attempt at a copy. Each goes on by its callback, or else ends the attempt by
@@ -71,6 +73,39 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
                     () -> read(partitionId, offset, isolation, readsLeft - 1, done));
             case ReadResult.Unavailable _ -> fail("A partition cannot be read.");
           }
+        });
+  }
+
+  /** Only a read from between the start and the stable offset is told the latter. */
+  void findStableOffset(long partitionId, LongConsumer done) {
+    read(
+        partitionId,
+        0,
+        first -> read(partitionId, first.nextOffset(), page -> done.accept(page.endOffset())));
+  }
+
+  /**
+   * Gives {@code visitor} each page that begins between the offsets, with what goes on to the next.
+   */
+  void scan(
+      long partitionId,
+      long fromOffset,
+      long endOffset,
+      Isolation isolation,
+      BiConsumer<List<ByteBuffer>, Runnable> visitor,
+      Runnable done) {
+    if (fromOffset >= endOffset) {
+      done.run();
+      return;
+    }
+    read(
+        partitionId,
+        fromOffset,
+        isolation,
+        page -> {
+          long next = page.isLast() ? endOffset : page.nextOffset();
+          visitor.accept(
+              page.batches(), () -> scan(partitionId, next, endOffset, isolation, visitor, done));
         });
   }
 

@@ -192,6 +192,10 @@ public final class Ledger {
         });
   }
 
+  boolean hasUnclaimed(ByteBuffer batch) {
+    return unclaimed.contains(Chunks.fingerprintOf(batch));
+  }
+
   boolean has(Span span) {
     Span first = firstPlaceOf(span);
     return copies.stream().anyMatch(copy -> copy.has(first));

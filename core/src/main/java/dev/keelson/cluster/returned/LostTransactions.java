@@ -35,13 +35,14 @@ import org.slf4j.LoggerFactory;
 final class LostTransactions {
   private static final Logger LOG = LoggerFactory.getLogger(LostTransactions.class);
 
-  private static final String UNDECIDED = "A transaction has yet to end.";
+  static final String UNDECIDED = "A transaction has yet to end.";
 
   private final StreamComparison comparison;
   private final Attempt attempt;
   private final Name file;
   private final SetAsideFiles folder;
   private final Coordinators coordinators;
+  private final LostCommits lostCommits;
   private final SetAsideFiles.Part part;
   private final Consumer<List<Parcel.Item>> done;
 
@@ -61,6 +62,7 @@ final class LostTransactions {
       StreamComparison comparison,
       SetAsideFiles folder,
       Coordinators coordinators,
+      LostCommits lostCommits,
       SetAsideFiles.Part part,
       Consumer<List<Parcel.Item>> done) {
     this.comparison = comparison;
@@ -68,6 +70,7 @@ final class LostTransactions {
     file = comparison.file();
     this.folder = folder;
     this.coordinators = coordinators;
+    this.lostCommits = lostCommits;
     this.part = part;
     this.done = done;
   }
@@ -146,6 +149,10 @@ final class LostTransactions {
   }
 
   private void onMarkerInFiles(Entry entry) {
+    long offset = Payload.baseOffset(entry.payload());
+    if (lost.containsKey(offset + 1) && TransactionalBatches.commits(entry.payload())) {
+      lostCommits.add(TransactionalBatches.transactionOf(entry.payload()), offset);
+    }
     List<Parcel.Item> kept = onMarker(entry.payload()).stream().filter(this::isKept).toList();
     if (!kept.isEmpty() && TransactionalBatches.commits(entry.payload())) {
       Parcel.Item marker = itemOf(entry);

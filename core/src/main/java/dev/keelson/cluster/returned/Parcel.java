@@ -1,6 +1,7 @@
 package dev.keelson.cluster.returned;
 
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.state.FirstPlace;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -10,7 +11,13 @@ import java.util.UUID;
 
 /** One chunk of set-aside batches, on its way to the leader of a returned stream's partition. */
 record Parcel(UUID returned, int partition, List<Item> items) {
-  record Item(Ledger.Span span, ByteBuffer batch) {}
+  record Item(Ledger.Span span, ByteBuffer batch) {
+    /** The span of compacted data may begin before its batch does. */
+    FirstPlace firstPlace() {
+      long offsets = RecordBatches.offsetAfter(batch) - RecordBatches.view(batch).baseOffset();
+      return new FirstPlace(span.epoch(), span.endOffset() - offsets);
+    }
+  }
 
   /** Whether the bytes are one batch. Past damage, a message may pose as an entry. */
   static boolean isBatch(ByteBuffer bytes) {

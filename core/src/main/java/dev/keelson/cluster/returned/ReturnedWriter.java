@@ -4,6 +4,7 @@ import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -64,12 +65,30 @@ final class ReturnedWriter {
         () -> {
           var batches = new ArrayList<ByteBuffer>();
           for (Parcel.Item item : parcel.items()) {
-            if (ledger.add(item.span(), item.batch(), leader.epoch())) {
-              batches.add(item.batch());
+            ByteBuffer batch = toSave(item, attempt.cluster().metadata(), ledger);
+            if (ledger.add(item.span(), batch, leader.epoch())) {
+              batches.add(batch);
             }
           }
           attempt.append(leader, batches, () -> attempt.submit(ledger.nextRevision(), done));
         };
     attempt.flush(leader, () -> ledger.catchUp(attempt, saveWhatIsNew));
+  }
+
+  /**
+   * What a returned stream has lost itself keeps its first place. A writer that failed as the level
+   * rose may have saved the batch in either form.
+   */
+  private static ByteBuffer toSave(Parcel.Item item, Metadata metadata, Ledger ledger) {
+    Topic source = metadata.topicOf(item.span().partitionId());
+    if (source == null
+        || source.settings().returnedFrom() != null
+        || ledger.hasUnclaimed(item.batch())) {
+      return item.batch();
+    }
+    ByteBuffer stamped = item.firstPlace().stamp(item.batch());
+    return metadata.isOn(Feature.FIRST_PLACES) || ledger.hasUnclaimed(stamped)
+        ? stamped
+        : item.batch();
   }
 }

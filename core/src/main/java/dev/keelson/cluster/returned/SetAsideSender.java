@@ -42,8 +42,14 @@ final class SetAsideSender {
   private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(30);
   private static final int MAX_NAME_CHARS = 249;
 
+  private static final long AT_END = -1;
+
   /** How far a file has been compared with its partition as that recovery left it. */
-  private record Progress(long recoveryVersion, long position) {}
+  private record Progress(long recoveryVersion, long position, LostCommits commits) {
+    Progress at(long next) {
+      return new Progress(recoveryVersion, next, commits);
+    }
+  }
 
   private final Loop loop;
   private final Cluster cluster;
@@ -139,7 +145,10 @@ final class SetAsideSender {
     return requireNonNull(cluster.metadata().placement(file.log())).recovery();
   }
 
-  /** A partition's later files wait for one that has failed, so that its messages stay in order. */
+  /**
+   * A partition's later files wait until all of this one is sent, so that its messages stay in
+   * order. They do not wait for its commits, since they may have those that it waits for.
+   */
   private void sendFiles(Iterator<? extends Name> left, long failedLog, Runnable done) {
     while (left.hasNext()) {
       Name file = left.next();
@@ -150,12 +159,17 @@ final class SetAsideSender {
             attempts.begin(
                 why -> {
                   obstacles.put(file.log(), why);
-                  sendFiles(left, file.log(), done);
+                  Progress reached = progress.get(file);
+                  boolean isSent = reached != null && reached.position == AT_END;
+                  sendFiles(left, isSent ? -1 : file.log(), done);
                 });
         sendFrom(
             attempt,
             file,
-            known != null && known.recoveryVersion == version ? known : new Progress(version, 0),
+            known != null && known.recoveryVersion == version
+                ? known
+                : new Progress(
+                    version, 0, new LostCommits(file.log(), recoveryOf(file).resumeOffset())),
             () -> sendFiles(left, -1, done));
         return;
       }
@@ -165,6 +179,18 @@ final class SetAsideSender {
 
   private void sendFrom(Attempt attempt, Name file, Progress from, Runnable done) {
     progress.put(file, from);
+    if (from.position == AT_END) {
+      from.commits.settle(
+          attempt,
+          coordinators,
+          (items, sent) -> send(attempt, file, items, sent),
+          () -> {
+            obstacles.remove(file.log());
+            progress.remove(file);
+            folder.markCompared(file, from.recoveryVersion, done);
+          });
+      return;
+    }
     Consumer<SetAsideFiles.Part> goOnAfter =
         part -> {
           obstacles.remove(file.log());
@@ -172,10 +198,9 @@ final class SetAsideSender {
             LOG.warn("{} bytes of {} are damaged", part.damagedBytes(), file.name());
           }
           if (part.isLast()) {
-            progress.remove(file);
-            folder.markCompared(file, from.recoveryVersion, done);
+            sendFrom(attempt, file, from.at(AT_END), done);
           } else {
-            var next = new Progress(from.recoveryVersion, part.nextPosition());
+            Progress next = from.at(part.nextPosition());
             loop.schedule(Chunks.REST_NANOS, () -> sendFrom(attempt, file, next, done));
           }
         };
@@ -196,6 +221,7 @@ final class SetAsideSender {
                   comparison,
                   folder,
                   coordinators,
+                  from.commits,
                   part.get(),
                   lost -> send(attempt, file, lost, () -> goOnAfter.accept(part.get())))
               .settle(files);

@@ -8,6 +8,8 @@ import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Cut;
 import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
+import java.util.Objects;
+import java.util.stream.LongStream;
 
 /**
  * The entries of one replica that a recovery has given up. They may have been acknowledged, and be
@@ -74,8 +76,12 @@ final class GivenUpEntries {
 
   /** Goes through the entries that are to go, as far as they can be read. */
   private void readFrom(long index, PartitionState.Undo undo, Cut cut, Runnable done) {
-    boolean mayHaveMarkers = replica.state().hasHadTransactions();
-    if (index > (mayHaveMarkers ? replica.log().lastIndex() : replica.log().commitIndex())) {
+    if (index > replica.log().commitIndex()) {
+      // No read gives entries that are not known to be committed. They are all in memory.
+      LongStream.rangeClosed(index, replica.log().lastIndex())
+          .mapToObj(replica.log()::cached)
+          .filter(Objects::nonNull)
+          .forEach(entry -> see(entry, undo));
       apply(undo, cut, done);
       return;
     }

@@ -208,6 +208,12 @@ public final class Payload {
     return copy;
   }
 
+  static void replaceProducer(ByteBuffer payload, long producerId, short epoch, int sequence) {
+    int start = payload.position();
+    payload.putLong(start + PRODUCER_ID, producerId).putShort(start + PRODUCER_EPOCH, epoch);
+    updateChecksum(payload.putInt(start + BASE_SEQUENCE, sequence));
+  }
+
   private static void updateChecksum(ByteBuffer payload) {
     var sum = new CRC32C();
     sum.update(payload.slice(payload.position() + ATTRIBUTES, payload.remaining() - ATTRIBUTES));

@@ -26,6 +26,7 @@ import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Transaction;
+import dev.keelson.partition.state.FirstPlace;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Encoder;
@@ -33,10 +34,12 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.sim.clients.SimConsumer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -161,6 +164,112 @@ class ReturnedMessagesTest {
     bringBack();
 
     assertThat(operator.returnedOf(stream)).containsExactly("kept", "lost");
+  }
+
+  /** Such a replica has not stored that the marker is committed. The stream's batch is gone. */
+  @Test
+  void markerAtTheVeryEndOfACrashedLogReturnsItsMessages() {
+    cluster = Simulation.setup(5).withoutSpares().start();
+    operator = new Operator(cluster);
+    create(TopicSettings.DEFAULT);
+    saveInTransaction(0, SimBatches.transactional(16, (short) 0, 0, 0, "committed"));
+    cluster.runFor(seconds(2));
+    giveUp(() -> endTransaction(0, true));
+    endTransaction(0, false);
+    cluster.trimBefore(origin().partitionId(0), 1);
+
+    cluster.node(5).start();
+    cluster.runFor(seconds(10));
+
+    assertThat(operator.returnedOf(stream)).containsExactly("committed");
+  }
+
+  @Test
+  void markerThatOnlyASpareHasReturnsTheMessagesThatWereAbortedSince() {
+    create(TopicSettings.DEFAULT);
+    saveInTransaction(0, SimBatches.transactional(16, (short) 0, 0, 0, "committed"));
+    saveInTransaction(1, SimBatches.transactional(16, (short) 0, 1, 0, "aborted in both"));
+    giveUpBesideASpare(
+        List.of("never returns"),
+        () -> {
+          endTransaction(0, true);
+          endTransaction(1, false);
+        });
+    endTransaction(0, false);
+    endTransaction(1, false);
+
+    assertThat(operator.returnedOf(stream)).containsExactly("committed");
+  }
+
+  @Test
+  void returnedMessagesTellTheirFirstOrderThoughASpareBroughtTheNewerOnesFirst() {
+    create(TopicSettings.DEFAULT);
+    giveUpBesideASpare(List.of("first", "second"), () -> saveAtOnce(List.of("third", "fourth")));
+    assertThat(operator.returnedOf(stream)).containsExactly("third", "fourth");
+    bringBack();
+
+    var byFirstOffset = new TreeMap<Long, String>();
+    var reader =
+        new SimConsumer(
+                cluster,
+                returned().partitionId(0),
+                batch ->
+                    byFirstOffset.put(
+                        requireNonNull(FirstPlace.of(RecordBatches.view(batch))).offset(),
+                        SimBatches.texts(batch).getFirst()))
+            .start();
+    cluster.await("the reader", reader::isAtEnd);
+
+    assertThat(byFirstOffset.values()).containsExactly("first", "second", "third", "fourth");
+  }
+
+  /** The spare's log cannot be joined to the survivor's, since neither has {@code between}. */
+  private void giveUpBesideASpare(List<String> between, Runnable getAhead) {
+    cluster.runFor(seconds(10));
+    cluster.node(1).crash();
+    saveAtOnce(between);
+    cluster.runFor(seconds(8));
+    giveUp(getAhead);
+  }
+
+  /** Each recovery of the controller may take a partition's ledger back. */
+  @Test
+  @KnownBug(id = "J20", failsWith = "what is returned")
+  void messagesReturnOnceThoughTheLedgerIsLost() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveVia(4, "lost"));
+    List<SimNode> informed = List.of(cluster.node(1), cluster.node(2), cluster.node(4));
+    cluster.node(3).crash();
+    cluster.node(4).start();
+    cluster.runFor(seconds(15));
+    var all = new ArrayList<>(operator.returnedOf(stream));
+    cluster.submit(new Command.DeleteTopics(List.of(returned().id())));
+    informed.forEach(SimNode::wipe);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+    operator.recover(cluster.node(3));
+    bringBack();
+
+    all.addAll(operator.returnedOf(stream));
+    assertThat(all).as("what is returned").doesNotHaveDuplicates();
+  }
+
+  /** Only a marker shows that a transaction has committed, and no node reads another's files. */
+  @Test
+  @KnownBug(id = "J4", failsWith = "what is returned")
+  void committedMessageReturnsThoughItsMarkerIsOnlyInAnotherNodesFile() {
+    create(TopicSettings.DEFAULT);
+    cluster.runFor(seconds(10));
+    cluster.node(1).crash();
+    saveInTransaction(0, SimBatches.transactional(16, (short) 0, 0, 0, "committed"));
+    cluster.runFor(seconds(8));
+    cluster.node(5).crash();
+    giveUp(() -> endTransaction(0, true));
+
+    cluster.node(5).start();
+    cluster.runFor(seconds(10));
+
+    assertThat(operator.returnedOf(stream)).as("what is returned").containsExactly("committed");
   }
 
   private void endTransaction(int serial, boolean commits) {

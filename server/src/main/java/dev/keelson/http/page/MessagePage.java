@@ -6,6 +6,7 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.state.FirstPlace;
 import dev.keelson.record.decode.RecordReader;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -184,7 +185,7 @@ public final class MessagePage {
         }
         if (records.offset() >= nextOffset) {
           if (!isEmpty() || records.timeMillis() >= notBeforeMillis) {
-            add(records, batch.isCompressed());
+            add(records, batch);
           }
           nextOffset = records.offset() + 1;
         }
@@ -204,7 +205,8 @@ public final class MessagePage {
     }
   }
 
-  private void add(RecordReader record, boolean isCompressed) throws IOException {
+  private void add(RecordReader record, DefaultRecordBatch batch) throws IOException {
+    boolean isCompressed = batch.isCompressed();
     int length = record.recordBytes();
     if (length > Partitions.MAX_BATCH_BYTES) {
       throw new IOException("a message unpacks to more than 8 MiB");
@@ -213,18 +215,25 @@ public final class MessagePage {
     if (isCompressed && neededBytes() > roomBytes) {
       out.skip(2L * length + FRAMING_BYTES);
     } else {
-      render(record.offset(), record.timeMillis(), record.fields());
+      render(batch, record.offset(), record.timeMillis(), record.fields());
     }
     messages++;
   }
 
-  private void render(long offset, long timeMillis, RecordReader.Fields fields) {
+  private void render(
+      DefaultRecordBatch batch, long offset, long timeMillis, RecordReader.Fields fields) {
     if (events) {
       out.write(ID).writeNumber(offset).write(restOfId);
     } else if (messages > 0) {
       out.write(',');
     }
-    MessageJson.write(out.write('{'), offset, timeMillis, fields);
+    out.write('{');
+    FirstPlace first = FirstPlace.of(batch);
+    if (first != null) {
+      out.write("\"first\":{\"epoch\":").writeNumber(first.leaderEpoch()).write(",\"offset\":");
+      out.writeNumber(first.offset() + offset - batch.baseOffset()).write("},");
+    }
+    MessageJson.write(out, offset, timeMillis, fields);
     if (events) {
       out.write('\n').write('\n');
     }

@@ -1833,6 +1833,12 @@ components:
       properties:
         offset: {type: integer}
         timestamp: {type: integer}
+        first:
+          type: object
+          description: Only in a returned stream. Sorting by `epoch` and then by `offset` gives the order that the messages first had.
+          properties:
+            epoch: {type: integer}
+            offset: {type: integer}
         key: {type: string}
         keyBase64: *base64
         value: {type: [string, "null"]}

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
@@ -60,6 +61,15 @@ class MqttMergeTest {
 
     assertThat(retainedAfterTheReturn(broker)).containsExactly("PUBLISH orders/limit 80");
     assertThat(broker.values("orders.returned")).containsExactly("50");
+  }
+
+  /** Nothing that returns is merged into live state, since a later removal cannot be told. */
+  @Test
+  @KnownBug(id = "LE20", failsWith = "the retained messages")
+  void retainedMessageThatARecoveryGaveUpReturnsWithItsDisks() {
+    assertThat(retainedAfterTheReturn("orders/limit", false, List.of()))
+        .as("the retained messages")
+        .containsExactly("PUBLISH orders/limit 50");
   }
 
   @ParameterizedTest
