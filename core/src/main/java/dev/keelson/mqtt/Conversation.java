@@ -28,6 +28,8 @@ import dev.keelson.mqtt.state.StateReply;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.ReasonCode;
+import dev.keelson.mqtt.topic.RuleHistory;
+import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.quota.QuotaMeter;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -189,8 +191,12 @@ public final class Conversation {
       long willDelaySeconds) {}
 
   public void connect(Opening asked) {
+    connect(asked, broker.loop().loops().nanos());
+  }
+
+  private void connect(Opening asked, long beganNanos) {
     phase = Phase.CONNECTING;
-    connectNanos = broker.loop().loops().nanos();
+    connectNanos = beganNanos;
     clientId =
         asked.clientId().isEmpty()
             ? "keelson-" + Long.toHexString(broker.loop().random().nextLong())
@@ -214,6 +220,8 @@ public final class Conversation {
                     .allowKey(AclOperation.WRITE, to.stream(), requireNonNullElse(to.key(), ""));
     if (!broker.parts().door().hasCaughtUp()) {
       close(ReasonCode.UNAVAILABLE);
+    } else if (broker.announcement.isAwaited()) {
+      connectSoon(asked);
     } else if (will != null && to == null) {
       close(UNMAPPED);
     } else if (will != null && !will.arePropertiesPrintable()) {
@@ -234,6 +242,17 @@ public final class Conversation {
     } else {
       oncePaid(Quota.PRODUCER_BYTE_RATE, () -> withState(this::claim));
     }
+  }
+
+  private void connectSoon(Opening asked) {
+    long beganNanos = connectNanos;
+    Runnable again =
+        () -> {
+          if (phase != Phase.CLOSED) {
+            connect(asked, beganNanos);
+          }
+        };
+    broker.loop().schedule(RulesAnnouncement.RETRY_NANOS, () -> peer.execute(again));
   }
 
   /** Runs {@code task} once the user's present debt is paid, whichever connections ran it up. */
@@ -354,6 +373,7 @@ public final class Conversation {
             subscriber == null ? null : subscriber.coverageWriter(),
             null,
             each -> each.accept(out))
+        .ignorable(4, unreleased.rules(), null, all -> out.list(all, out::bits))
         .end()
         .written();
   }
@@ -369,6 +389,7 @@ public final class Conversation {
     if (found != null) {
       found.setCoverage(in.tagged(SavedSubscriptions.COVERAGE_TAG, () -> Coverage.read(in)));
     }
+    unreleased.setRules(in.tagged(4, () -> in.list(in::bits), List.of()));
     in.end();
     return found;
   }
@@ -461,7 +482,8 @@ public final class Conversation {
   public void publish(int packetId, ApplicationMessage sent, int packetBytes) {
     door.quota().chargeRequest(packetBytes);
     door.quota().chargePublished(packetBytes);
-    Destination to = broker.topics.destinationOf(sent.topic());
+    TopicMap rules = sent.qos() == 2 ? rulesFor(packetId, sent) : broker.topics;
+    Destination to = rules.destinationOf(sent.topic());
     Numbering numbering = producer.numberingOf(sent);
     if (to == null || numbering == null) {
       inflow.refuse(packetId, sent, to == null ? UNMAPPED : ProducerProperties.INVALID);
@@ -470,15 +492,29 @@ public final class Conversation {
       inflow.refuse(packetId, sent, UNPRINTABLE);
       return;
     }
-    ApplicationMessage message =
-        broker.topics.withTopic(subscriber == null ? sent : subscriber.marked(sent), to);
+    ApplicationMessage message = rules.withTopic(marked(sent), to);
     if (message.retain() && !broker.state().exists()) {
       publishWithState(packetId, sent);
     } else if (message.qos() == 2) {
-      publishOnce(packetId, message, to, numbering);
+      publishOnce(packetId, message, rules, numbering);
     } else {
       inflow.add(packetId, message, to, numbering);
     }
+  }
+
+  private ApplicationMessage marked(ApplicationMessage sent) {
+    return subscriber == null ? sent : subscriber.marked(sent);
+  }
+
+  /** A repeat at QoS 2 goes where its original went, whatever rules this node has. */
+  private TopicMap rulesFor(int packetId, ApplicationMessage sent) {
+    long digest = unreleased.rulesOf(packetId);
+    TopicMap earlier =
+        digest == RuleHistory.NO_LIST ? broker.topics : broker.rules.history().withDigest(digest);
+    Destination to = earlier.equals(broker.topics) ? null : earlier.destinationOf(sent.topic());
+    return to != null && unreleased.isRepeat(packetId, earlier.withTopic(marked(sent), to), name())
+        ? earlier
+        : broker.topics;
   }
 
   private void publishWithState(int packetId, ApplicationMessage sent) {
@@ -495,7 +531,7 @@ public final class Conversation {
 
   /** These go one at a time, so that a refusal leaves no gap in the numbers of later ones. */
   private void publishOnce(
-      int packetId, ApplicationMessage message, Destination to, Numbering clients) {
+      int packetId, ApplicationMessage message, TopicMap rules, Numbering clients) {
     if (!unreleased.has(packetId)
         && unreleased.size() >= (isVersion5 ? Inflow.WINDOW : MAX_UNRELEASED)) {
       close(ReasonCode.RECEIVE_MAXIMUM_EXCEEDED);
@@ -503,19 +539,21 @@ public final class Conversation {
     }
     isBusy = true;
     if (clients.isNone()) {
-      numberAndPublish(packetId, message, to);
+      numberAndPublish(packetId, message, rules);
     } else {
       unreleased.add(packetId);
-      inflow.add(packetId, message, to, clients);
+      inflow.add(packetId, message, requireNonNull(rules.destinationOf(message.topic())), clients);
     }
   }
 
-  private void numberAndPublish(int packetId, ApplicationMessage message, Destination to) {
+  private void numberAndPublish(int packetId, ApplicationMessage message, TopicMap rules) {
+    Destination to = requireNonNull(rules.destinationOf(message.topic()));
     Topic stream = broker.metadata().topic(to.stream());
     Unreleased.Numbered numbered =
         unreleased.number(
             packetId,
             message,
+            rules.equals(broker.topics) ? broker.rulesDigest : rules.digest(),
             stream,
             broker.parts().door().partitionFor(to.stream(), to.keyBytes()),
             name(),
@@ -549,7 +587,7 @@ public final class Conversation {
       if (reason.equals(Inflow.NEEDS_NEW_NUMBER)) {
         unreleased.renumber(packetId);
         numberAndPublish(
-            packetId, message, requireNonNull(broker.topics.destinationOf(message.topic())));
+            packetId, message, rulesFor(packetId, message.without(ApplicationMessage.TOPIC)));
         return;
       }
       (reason.isFailure() ? broker.refused : broker.saved).increment();
@@ -598,6 +636,11 @@ public final class Conversation {
       if (farewell != null && inflow.isIdle()) {
         leave();
       }
+    }
+
+    @Override
+    public List<TopicMap> otherRules() {
+      return broker.rules.history().since(0).others().toList();
     }
 
     @Override

@@ -18,6 +18,7 @@ import dev.keelson.mqtt.publish.Wills;
 import dev.keelson.mqtt.state.KeptSessions;
 import dev.keelson.mqtt.state.MqttState;
 import dev.keelson.mqtt.state.SessionDesk;
+import dev.keelson.mqtt.topic.KnownRules;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.transport.PeerRpc;
@@ -43,6 +44,9 @@ public final class MqttBroker {
       Executor workers) {}
 
   final TopicMap topics;
+  final long rulesDigest;
+  final KnownRules rules;
+  final RulesAnnouncement announcement;
   final Inflow.Shared inflows;
   final Sources sources;
   final LongAdder delivered = new LongAdder();
@@ -64,7 +68,9 @@ public final class MqttBroker {
     this.parts = parts;
     Loop control = parts.control();
     topics = settings.topics();
-    new RulesAnnouncement(control, parts.cluster(), topics).start();
+    rulesDigest = topics.digest();
+    rules = new KnownRules(parts.cluster(), topics);
+    announcement = new RulesAnnouncement(parts, rules);
     var creator = new StreamCreator(control, parts.cluster(), settings.newStreamPartitions());
     Loops loops = control.loops();
     Accounts accounts = parts.accounts();
@@ -93,7 +99,7 @@ public final class MqttBroker {
             loops,
             parts.cluster(),
             parts.partitions(),
-            topics,
+            rules,
             parts.workers(),
             heap.share(messageBytes));
     sources =
@@ -103,11 +109,17 @@ public final class MqttBroker {
             state.settled(),
             parts.partitions(),
             topics,
+            rules,
             feeds,
             new PageRoom(control, feeds.memory()),
             state,
             heap.lastingShare(2 * messageBytes),
             new AtomicInteger());
+  }
+
+  /** Says that this node takes MQTT's connections. Call it before the node's loops start. */
+  public void listen() {
+    announcement.listens = true;
   }
 
   public Parts parts() {

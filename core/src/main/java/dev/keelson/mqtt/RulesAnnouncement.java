@@ -5,51 +5,91 @@ import static dev.keelson.cluster.metadata.ValueFamily.TOPIC_RULES;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.Actor;
-import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.topic.KnownRules;
+import dev.keelson.mqtt.topic.RuleHistory;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.schema.Feature;
+import java.util.List;
 
 /**
- * Tells the controller if this node was started with new topic rules, which makes a {@link
- * LastOpening}. It does so once, or nodes with different rules would undo each other for ever.
+ * Notes this node's topic rules in the {@link RuleHistory}. If they are new to the cluster, it then
+ * makes a {@link LastOpening}. It does that once, or nodes with different rules would undo each
+ * other for ever.
  */
 final class RulesAnnouncement {
-  private static final long RETRY_NANOS = Nanos.millis(250);
+  static final long RETRY_NANOS = Nanos.millis(50);
 
-  private final Loop loop;
-  private final Cluster cluster;
-  private final long digest;
+  private static final long RECHECK_NANOS = Nanos.seconds(1);
 
-  RulesAnnouncement(Loop loop, Cluster cluster, TopicMap topics) {
-    this.loop = loop;
-    this.cluster = cluster;
-    digest = topics.digest();
+  boolean listens;
+
+  private final MqttBroker.Parts parts;
+  private final KnownRules rules;
+  private volatile boolean isKnown;
+  private boolean hasOpened;
+
+  RulesAnnouncement(MqttBroker.Parts parts, KnownRules rules) {
+    this.parts = parts;
+    this.rules = rules;
+    goOnAfter(RETRY_NANOS);
   }
 
-  void start() {
-    loop.schedule(RETRY_NANOS, this::announceIfNew);
+  /**
+   * Whether connections must wait, since other nodes' subscribers would not know where this node
+   * puts a message. Any loop may ask.
+   */
+  boolean isAwaited() {
+    return !isKnown && rules.history().since(0).areSeveral();
   }
 
-  private void announceIfNew() {
-    Metadata metadata = cluster.metadata();
-    if (!metadata.isOn(Feature.OPENINGS)) {
-      start();
-    } else if (digest
-        != requireNonNullElse(TOPIC_RULES.get(metadata, ONLY), TopicMap.DEFAULT.digest())) {
-      var put = new Command.PutValue(TOPIC_RULES.key(ONLY), TOPIC_RULES.encode(digest), false);
-      cluster.submit(Actor.KEELSON, put, this::retryUnlessDecided);
+  private void goOnAfter(long nanos) {
+    parts.control().schedule(nanos, this::goOn);
+  }
+
+  private void goOn() {
+    if (!parts.door().hasCaughtUp()) {
+      goOnAfter(RETRY_NANOS);
+      return;
+    }
+    Metadata metadata = parts.cluster().metadata();
+    List<Command.PutValue> notes =
+        rules.history().notesOf(parts.cluster().self(), listens, metadata);
+    if (!notes.isEmpty()) {
+      submit(notes.getFirst(), () -> {});
+    } else if (lacksOpening(metadata)) {
+      var digest = TOPIC_RULES.encode(rules.history().own().digest());
+      submit(new Command.PutValue(TOPIC_RULES.key(ONLY), digest, false), () -> hasOpened = true);
+    } else {
+      isKnown = true;
+      hasOpened |= metadata.isOn(Feature.OPENINGS);
+      goOnAfter(RECHECK_NANOS); // The level may be raised, or a recovery may undo the note.
     }
   }
 
-  private void retryUnlessDecided(CommandResult result) {
-    if (!(result instanceof CommandResult.Decided)) {
-      start();
-    }
+  private boolean lacksOpening(Metadata metadata) {
+    return listens
+        && !hasOpened
+        && metadata.isOn(Feature.OPENINGS)
+        && rules.history().own().digest()
+            != requireNonNullElse(TOPIC_RULES.get(metadata, ONLY), TopicMap.DEFAULT.digest());
+  }
+
+  private void submit(Command.PutValue put, Runnable onDecided) {
+    parts
+        .cluster()
+        .submit(
+            Actor.KEELSON,
+            put,
+            result -> {
+              if (result instanceof CommandResult.Decided) {
+                onDecided.run();
+              }
+              goOnAfter(RETRY_NANOS);
+            });
   }
 }

@@ -243,6 +243,7 @@ final class Listeners {
       monitor.expectUsers();
     }
     if (settings.listen().mqtt() != null) {
+      broker.listen();
       monitor.reportMqttRules(settings.mqtt().topics().digest());
     }
     var returned =

@@ -175,6 +175,17 @@ public final class ValueFamily<V> {
   public static final ValueFamily<Long> TOPIC_RULES =
       of("topic-rules", Codec.LONG, MergeRule.OF_ONE_HISTORY);
 
+  /** {@code NODE/VERSION}: the digest of the {@code --mqtt-rules} that it has had since then. */
+  public static final ValueFamily<Long> NODE_RULES = of("node-rules/", Codec.LONG, MergeRule.NOTE);
+
+  /** {@code DIGEST/PIECE}: some of the rules of that list. */
+  public static final ValueFamily<List<String>> RULE_LISTS =
+      of(
+          "rule-lists/",
+          Codec.of(
+              (rules, out) -> out.list(rules, out::text).end(), in -> in.end(in.list(in::text))),
+          MergeRule.NOTE);
+
   /** A {@link LastOpening}. */
   static final ValueFamily<ByteBuffer> LAST_OPENING =
       of("last-opening", Codec.BYTES, MergeRule.OF_ONE_HISTORY);

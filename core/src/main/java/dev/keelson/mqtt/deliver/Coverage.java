@@ -8,6 +8,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.mqtt.topic.Destination;
+import dev.keelson.mqtt.topic.RuleLists;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.schema.Decoder;
@@ -26,6 +27,7 @@ import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which streams a session's subscriptions follow.
@@ -106,13 +108,15 @@ public final class Coverage {
   }
 
   /** {@code exists} says whether the session has this subscription already. */
-  Reach reachOf(Interest interest, boolean exists) {
+  Reach reachOf(Interest interest, boolean exists, RuleLists lists) {
     boolean isWhole =
         (exists && !narrowed.containsKey(interest.text())) || mayReadEach(interest.filter());
     return new Reach(
         isWhole,
         partitionsOf(
-            isWhole ? streamsOf(interest.filter()) : readableStreamsOf(interest.filter())));
+            isWhole
+                ? streamsNamed(lists.streamsFor(interest.filter()))
+                : readableStreamsOf(interest.filter())));
   }
 
   void onSubscribed(Interest interest, Reach reach, boolean isNew) {
@@ -188,13 +192,13 @@ public final class Coverage {
   }
 
   /** The partitions that these subscriptions follow, with their streams' names. */
-  NavigableMap<Long, String> partitionsOf(Collection<Interest> interests) {
+  NavigableMap<Long, String> partitionsOf(Collection<Interest> interests, RuleLists lists) {
     var names = new TreeSet<String>();
     for (Interest each : interests) {
       Set<String> named = narrowed.get(each.text());
-      named = named == null ? topics.streamsFor(each.filter()) : named;
+      named = named == null ? lists.streamsFor(each.filter()) : named;
       if (named == null) {
-        return partitionsOf(streamsOf(each.filter()));
+        return partitionsOf(streamsNamed(null));
       }
       names.addAll(named);
     }
@@ -231,15 +235,16 @@ public final class Coverage {
   }
 
   private Stream<Topic> streamsOf(TopicFilter filter) {
-    Set<String> names = topics.streamsFor(filter);
-    return names == null
-        ? served(cluster.metadata().topicsInAnyOrder().stream())
-        : streamsNamed(names);
+    return streamsNamed(topics.streamsFor(filter));
   }
 
-  private Stream<Topic> streamsNamed(Set<String> names) {
+  /** Null stands for all. */
+  private Stream<Topic> streamsNamed(@Nullable Set<String> names) {
     Metadata metadata = cluster.metadata();
-    return served(names.stream().map(metadata::topic).filter(Objects::nonNull));
+    return served(
+        names == null
+            ? metadata.topicsInAnyOrder().stream()
+            : names.stream().map(metadata::topic).filter(Objects::nonNull));
   }
 
   private static Stream<Topic> served(Stream<Topic> streams) {

@@ -211,6 +211,27 @@ final class KeyOrder {
     return true;
   }
 
+  /**
+   * Whether a node has put the message where its key does not belong by this node's metadata, which
+   * may then lack added partitions.
+   */
+  boolean hintsAtGrowth(StoredMessage stored) {
+    Topic stream = metadata().topicOf(stored.partitionId());
+    if (stream == null
+        || stream.partitions() == 1
+        || stored.place().key() == null
+        || !stored.message().cameByMqtt()) {
+      return false;
+    }
+    byte[] key = Utils.toNullableArray(stored.place().keyBytes());
+    int number = stream.numberOf(stored.partitionId());
+    if (Home.of(key, stream.partitions()).partition() == number) {
+      return false;
+    }
+    Backlog backlog = backlogs.get(stored.partitionId());
+    return backlog == null || stored.offset() >= backlog.endOffset;
+  }
+
   private @Nullable Backlog unsentBacklogOf(long partitionId) {
     Backlog backlog = backlogs.get(partitionId);
     Reading.Cursor cursor = reading.cursors.get(partitionId);

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class Outflow {
   final Unacknowledged unacknowledged;
   final RetainedSearch retained;
   final KeyOrder keyOrder;
+  final RuleChange ruleChange;
 
   /** Stands for the session in its own messages. */
   final String ownMark;
@@ -44,12 +46,16 @@ final class Outflow {
   /** While a SUBSCRIBE is being carried out. */
   boolean isPaused;
 
-  /** Whether a message has been sent since the session was last written. */
+  /** Whether a message has been sent or refused since the session was last written. */
   boolean hasSent;
 
   private final Sources sources;
   private final Recipient client;
   private final Rights rights;
+
+  /** Whether the session has dealt with what this node knows of the rules and a cursor's stream. */
+  private final Predicate<Reading.Cursor> isUpToDate;
+
   private final SequencedSet<Reading.Cursor> stopped = new LinkedHashSet<>();
 
   /** Those that have been opened again, and have yet to bring anything. */
@@ -69,7 +75,13 @@ final class Outflow {
   private boolean hasMoved;
   private boolean isClosed;
 
-  Outflow(Sources sources, Recipient client, Rights rights, SessionName name, int window) {
+  Outflow(
+      Sources sources,
+      Recipient client,
+      Rights rights,
+      SessionName name,
+      int window,
+      Predicate<Reading.Cursor> isUpToDate) {
     this.sources = sources;
     this.client = client;
     this.rights = rights;
@@ -79,6 +91,8 @@ final class Outflow {
     unacknowledged = new Unacknowledged(client, window, sources.state().historyOf(name));
     retained = new RetainedSearch(sources, client, name.user(), this::onPage);
     keyOrder = new KeyOrder(sources, own);
+    ruleChange = new RuleChange(sources, own, heldBack::containsKey);
+    this.isUpToDate = isUpToDate;
   }
 
   private void onPage() {
@@ -171,12 +185,19 @@ final class Outflow {
       return false;
     }
     var cursor = (Reading.Cursor) item.tap().owner;
-    StoredMessage stored = item.message();
+    StoredMessage stored =
+        item.message() == null ? null : cursor.reading().withTopic(item.message());
     if (!cursor.reads(item.tap())
         || stored == null
         || (!cursor.isLive() && stored.offset() >= cursor.sentBelow)) {
       drop(item);
       return true;
+    }
+    if (!isUpToDate.test(cursor)
+        || (cursor.reading().equals(own)
+            && keyOrder.hintsAtGrowth(stored)
+            && !isConfirmed(inbox.removed() < confirmedItems))) {
+      return false;
     }
     if (!isInTurn(cursor, stored.offset(), stored.place(), stored.message().topic())) {
       holdBack(item, stored.offset(), stored.place(), stored.message().topic());
@@ -193,6 +214,7 @@ final class Outflow {
     }
     Unacknowledged.Sent left = isNew ? null : unacknowledged.leftAt(cursor, stored.offset());
     cursor.moveTo(stored.offset() + 1);
+    hasSent |= !mayRead;
     reopening.remove(cursor);
     retained.onBrought(cursor, stored.offset());
     inbox.remove();
@@ -209,6 +231,7 @@ final class Outflow {
     boolean isInOrder =
         !cursor.reading().equals(own)
             || (!retained.holdsBack(topic)
+                && ruleChange.allows(cursor, place, topic)
                 && keyOrder.allows(cursor.partitionId, offset, place, onlyRepeats));
     return isInOrder && (offset < cursor.sentBelow || !onlyRepeats);
   }
@@ -248,6 +271,11 @@ final class Outflow {
    * metadata that was confirmed after the message was read. Until then the message waits.
    */
   private boolean isRefusalFinal(boolean isConfirmed) {
+    return isConfirmed(isConfirmed) && client.areRightsKnown();
+  }
+
+  /** Unless the metadata has been confirmed since a message was read, asks for that. */
+  private boolean isConfirmed(boolean isConfirmed) {
     if (!isConfirmed && !isConfirming) {
       isConfirming = true;
       long items = inbox.added();
@@ -267,7 +295,7 @@ final class Outflow {
             }
           });
     }
-    return isConfirmed && client.areRightsKnown();
+    return isConfirmed;
   }
 
   private static boolean keepsFlag(StoredMessage stored, List<Interest> interests) {

@@ -6,6 +6,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.mqtt.feed.Inbox;
 import dev.keelson.mqtt.feed.Tap;
 import dev.keelson.mqtt.position.Since;
+import dev.keelson.mqtt.topic.RuleLists;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.partition.ReadHistory;
@@ -79,6 +80,7 @@ final class Reading {
     final Map<String, Long> starts = new TreeMap<>();
 
     private List<TopicFilter> filters = List.of();
+    private RuleLists tappedLists = lists;
     private @Nullable Tap tap;
 
     private Cursor(long partitionId, String stream, long offset) {
@@ -94,6 +96,14 @@ final class Reading {
 
     boolean isDropped() {
       return !equals(cursors.get(partitionId));
+    }
+
+    /**
+     * Whether no filter matches its stream, under that name and the present rules. Those may change
+     * back, so the place is kept.
+     */
+    boolean isDormant() {
+      return filters.isEmpty();
     }
 
     Reading reading() {
@@ -181,7 +191,10 @@ final class Reading {
       if (tap != null || !isAssigned || !mayRead || filters.isEmpty()) {
         return false;
       }
-      tap = sources.feeds().open(this, stream, partitionId, readOffset, historyId, filters, inbox);
+      tap =
+          sources
+              .feeds()
+              .open(this, stream, partitionId, readOffset, historyId, filters, lists, inbox);
       return true;
     }
 
@@ -213,6 +226,9 @@ final class Reading {
   /** Those of ended subscriptions, whose unacknowledged messages may have to be read again. */
   final Set<String> endedFilters = new TreeSet<>();
 
+  /** The topic rules by which the messages that are ahead may have been stored. */
+  RuleLists lists;
+
   private final Sources sources;
   private final Inbox inbox;
   final boolean isShared;
@@ -221,6 +237,7 @@ final class Reading {
     this.sources = sources;
     this.inbox = inbox;
     this.isShared = isShared;
+    lists = sources.rules().history().inForce();
   }
 
   /** The weight once it has been retuned. */
@@ -290,7 +307,7 @@ final class Reading {
   /** Gives those of the filters that a stream's messages may match. */
   private Function<String, List<TopicFilter>> byStream(List<TopicFilter> filters) {
     var known = new HashMap<String, List<TopicFilter>>();
-    List<Predicate<String>> mayMatch = filters.stream().map(sources.topics()::mayMatch).toList();
+    List<Predicate<String>> mayMatch = filters.stream().map(lists::mayMatch).toList();
     return stream ->
         known.computeIfAbsent(
             stream,
@@ -309,20 +326,30 @@ final class Reading {
   /** The subscriptions that a stream's messages may match. */
   private Stream<String> matching(String stream) {
     return interests.values().stream()
-        .filter(each -> sources.topics().mayMatch(each.filter(), stream))
+        .filter(each -> lists.mayMatch(each.filter()).test(stream))
         .map(Interest::text);
   }
 
   private Stream<String> newerThan(long partitionId, String stream) {
     return interests.values().stream()
         .filter(each -> !requireNonNull(since.get(each.text())).precedes(partitionId))
-        .filter(each -> sources.topics().mayMatch(each.filter(), stream))
+        .filter(each -> lists.mayMatch(each.filter()).test(stream))
         .map(Interest::text);
   }
 
   Stream<Interest> interestsIn(String topic) {
     List<String> levels = TopicFilter.levelsOf(topic);
     return interests.values().stream().filter(each -> each.filter().matches(levels));
+  }
+
+  /** Gives a stream's message the topic by which it is read. */
+  StoredMessage withTopic(StoredMessage stored) {
+    return lists.areSeveral() ? lists.withTopic(stored, topic -> filterFor(topic) != null) : stored;
+  }
+
+  /** The version of the metadata at which the oldest subscription was made. */
+  long oldestVersion() {
+    return since.values().stream().mapToLong(Since::version).min().orElse(Long.MAX_VALUE);
   }
 
   /** One of the filters, ended or not, by which this topic is read. */
@@ -344,6 +371,7 @@ final class Reading {
   @Nullable Cursor cursorBefore(Interest interest, StoredMessage stored) {
     Cursor cursor = cursors.get(stored.partitionId());
     return cursor != null
+            && !cursor.isDormant()
             && stored.offset()
                 >= Math.max(cursor.sentBelow, cursor.starts.getOrDefault(interest.text(), 0L))
         ? cursor
@@ -355,6 +383,8 @@ final class Reading {
     Cursor cursor = cursorAt(partitionId, stream, offset);
     if (offset > cursor.readOffset) {
       cursor.starts.put(interest.text(), offset);
+    } else {
+      cursor.starts.remove(interest.text(), UNPLACED);
     }
   }
 
@@ -370,9 +400,10 @@ final class Reading {
       return false;
     }
     since.put(interest.text(), now);
-    // The end of a partition that is hidden or lost can be found only once it is back.
+    // The start in a partition that is hidden, lost or renamed is found only once it is back.
     for (Cursor cursor : cursors.values()) {
-      if (!cursor.isLive && sources.topics().mayMatch(interest.filter(), cursor.stream)) {
+      if (cursor.isDormant()
+          || (!cursor.isLive && lists.mayMatch(interest.filter()).test(cursor.stream))) {
         cursor.starts.put(interest.text(), UNPLACED);
       }
     }
@@ -405,7 +436,17 @@ final class Reading {
     return cursors.size() < before;
   }
 
-  /** Has each cursor read what the subscriptions now ask of it, and drops those of no more use. */
+  /** Drops the cursors that only ended subscriptions were using, and retunes the others. */
+  void dropUnused() {
+    List<Cursor> used = cursors.values().stream().filter(each -> !each.isDormant()).toList();
+    retune();
+    used.stream().filter(Cursor::isDormant).forEach(each -> cursors.remove(each.partitionId));
+    if (interests.isEmpty() && endedFilters.isEmpty()) {
+      cursors.clear();
+    }
+  }
+
+  /** Has each cursor read what the subscriptions now ask of it. */
   void retune() {
     Function<String, List<TopicFilter>> filtersOf = byStream(allFilters());
     for (Cursor cursor : List.copyOf(cursors.values())) {
@@ -414,15 +455,17 @@ final class Reading {
       List<TopicFilter> filters = cursor.isOver() ? List.of() : filtersOf.apply(stream);
       if (!filters.equals(cursor.filters)
           || !stream.equals(cursor.stream)
+          || !lists.equals(cursor.tappedLists)
           || isLive != cursor.isLive) {
         cursor.close();
         cursor.filters = filters;
+        cursor.tappedLists = lists;
         cursor.stream = stream;
         cursor.isLive = isLive;
         cursor.starts.keySet().retainAll(interests.keySet());
         cursor.open();
       }
-      if (filters.isEmpty()) {
+      if (cursor.isOver()) {
         cursors.remove(cursor.partitionId);
       }
     }

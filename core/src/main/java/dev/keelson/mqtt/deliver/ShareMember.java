@@ -115,7 +115,7 @@ final class ShareMember {
     reading.catchUp();
     var positions = new ArrayList<SharePosition>();
     for (Reading.Cursor cursor : reading.cursors.values()) {
-      if (!cursor.isPlaced()) {
+      if (!cursor.isPlaced() || cursor.isDormant()) {
         continue;
       }
       long doneBelow = unacknowledged.doneBelow(cursor);

@@ -6,6 +6,7 @@ import dev.keelson.loop.MemoryAccount;
 import dev.keelson.mqtt.feed.Feeds;
 import dev.keelson.mqtt.state.MqttState;
 import dev.keelson.mqtt.state.SettledMetadata;
+import dev.keelson.mqtt.topic.KnownRules;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.partition.Partitions;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,6 +23,7 @@ public record Sources(
     SettledMetadata settled,
     Partitions partitions,
     TopicMap topics,
+    KnownRules rules,
     Feeds feeds,
     PageRoom pageRoom,
     MqttState state,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.Subscriptions;
 import dev.keelson.logging.BoundedLog;
 import dev.keelson.loop.MemoryAccount;
@@ -16,6 +17,8 @@ import dev.keelson.mqtt.state.SettledMetadata;
 import dev.keelson.mqtt.state.StartSearch;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.ReasonCode;
+import dev.keelson.mqtt.topic.RuleHistory;
+import dev.keelson.mqtt.topic.RuleLists;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.partition.Partitions;
 import dev.keelson.schema.Decoder;
@@ -92,7 +95,9 @@ public final class Subscriber {
   private final Bookmarks bookmarks = new Bookmarks();
   private final StartSearch startSearch;
   private final OffsetSearch<PartitionEnd> keyEnds;
+  private final OffsetSearch<Long> ruleEnds;
   private final OffsetSearch<Map<Since, Long>> starts;
+  private final List<OffsetSearch<?>> searches;
   private final Map<String, ShareMember> shares = new TreeMap<>();
 
   /** A partition from this id on has appeared since the last review. */
@@ -102,6 +107,8 @@ public final class Subscriber {
   private long metadataVersion;
 
   private long reviewedVersion = -1;
+  private RuleHistory reviewedRules;
+  private boolean isReviewDue;
   private Weight charged = Weight.NONE;
   private long savedNanos;
   private boolean hasNews;
@@ -121,7 +128,8 @@ public final class Subscriber {
     this.client = client;
     coverage = new Coverage(sources.cluster(), sources.topics(), rights);
     this.name = name;
-    outflow = new Outflow(sources, client, rights, name, window);
+    reviewedRules = sources.rules().history();
+    outflow = new Outflow(sources, client, rights, name, window, this::isUpToDate);
     own = outflow.own;
     keyEnds =
         new OffsetSearch<>(
@@ -134,6 +142,15 @@ public final class Subscriber {
               hasNews = true;
             },
             outflow::sendMore);
+    ruleEnds =
+        new OffsetSearch<>(
+            sources,
+            client,
+            outflow.ruleChange::unknownEnds,
+            () -> (id, answer) -> PartitionEnd.findOffset(sources, id, answer),
+            outflow.ruleChange::onEnd,
+            outflow::sendMore);
+
     startSearch = new StartSearch(sources.partitions(), sources.settled());
     starts =
         new OffsetSearch<>(
@@ -143,6 +160,7 @@ public final class Subscriber {
             this::questionForStarts,
             this::place,
             outflow::sendMore);
+    searches = List.of(keyEnds, ruleEnds, starts);
     savedNanos = sources.loops().nanos();
   }
 
@@ -233,7 +251,13 @@ public final class Subscriber {
   }
 
   private Coverage.Reach reachOf(Interest interest) {
-    return coverage.reachOf(interest, has(interest.text()));
+    return coverage.reachOf(interest, has(interest.text()), listsOf(interest));
+  }
+
+  private RuleLists listsOf(Interest interest) {
+    return interest.isShared() && !has(interest.text())
+        ? sources.rules().history().inForce()
+        : readingOf(interest).lists;
   }
 
   /**
@@ -242,7 +266,9 @@ public final class Subscriber {
   private Map<Long, String> beginningsOf(Interest interest, Coverage.Reach reach) {
     var partitions = new TreeMap<>(reach.partitions());
     if (has(interest.text())) {
-      partitions.keySet().removeAll(coverage.partitionsOf(List.of(interest)).keySet());
+      partitions
+          .keySet()
+          .removeAll(coverage.partitionsOf(List.of(interest), listsOf(interest)).keySet());
       partitions.keySet().removeAll(readingOf(interest).cursors.keySet());
     }
     return partitions;
@@ -296,6 +322,9 @@ public final class Subscriber {
     }
     if (own.interests.isEmpty() && shares.isEmpty()) {
       bookmarks.clear();
+    }
+    if (own.interests.isEmpty() && !interest.isShared()) {
+      outflow.ruleChange.passedVersion = reviewedRules.version();
     }
     Reading reading = readingOf(interest);
     boolean isNew = reading.put(interest, now);
@@ -387,7 +416,7 @@ public final class Subscriber {
         member.leave(0);
       }
     }
-    own.retune();
+    own.dropUnused();
     recount();
     return codes;
   }
@@ -400,14 +429,22 @@ public final class Subscriber {
    */
   private void review() {
     SettledMetadata.Mark metadata = sources.settled().mark();
-    boolean isDue = metadata.contentVersion() != reviewedVersion;
+    RuleHistory rules = sources.rules().history();
+    boolean isDue =
+        metadata.contentVersion() != reviewedVersion
+            || lacks(rules)
+            || outflow.ruleChange.isOver(outflow.unacknowledged);
     if (isClosed || metadata.version() < metadataVersion || !isDue || !widenCoverage()) {
       return;
     }
+    hasNews |= outflow.ruleChange.follow(rules, outflow.unacknowledged, ruleEnds);
+    shares.values().forEach(each -> each.reading.lists = rules.since(each.reading.oldestVersion()));
+    reviewedRules = rules;
     var missing = new LinkedHashMap<Reading, Map<Long, String>>();
     Weight weight = Weight.NONE;
     for (Reading reading : readings()) {
-      Map<Long, String> partitions = coverage.partitionsOf(reading.interests.values());
+      Map<Long, String> partitions =
+          coverage.partitionsOf(reading.interests.values(), reading.lists);
       partitions.keySet().removeIf(reading.cursors::containsKey);
       missing.put(reading, partitions);
       Weight added = reading.weightWith(null, partitions, Map.of());
@@ -420,8 +457,7 @@ public final class Subscriber {
         return;
       }
     }
-    keyEnds.reset();
-    starts.reset();
+    searches.forEach(OffsetSearch::reset);
     own.catchUp();
     List.copyOf(own.cursors.values()).forEach(this::noteFateOf);
 
@@ -432,8 +468,37 @@ public final class Subscriber {
     nextPartitionId = metadata.nextPartitionId();
     outflow.unacknowledged.enter(sources.state().historyOf(name));
     recount();
-    keyEnds.goOn();
-    starts.goOn();
+    searches.forEach(OffsetSearch::goOn);
+  }
+
+  private boolean lacks(RuleHistory rules) {
+    return !rules.equals(reviewedRules);
+  }
+
+  /**
+   * A message may have been placed by partitions or rules that the last review did not know. It
+   * must not overtake its topic's older messages, so it waits for a review, which comes at once.
+   */
+  private boolean isUpToDate(Reading.Cursor cursor) {
+    Metadata metadata = sources.cluster().metadata();
+    Topic stream =
+        metadata.contentVersion() == reviewedVersion ? null : metadata.topicOf(cursor.partitionId);
+    boolean hasGrown = stream != null && stream.partitionIds().getLast() >= nextPartitionId;
+    if (!hasGrown && !lacks(sources.rules().history())) {
+      return true;
+    }
+    if (!isReviewDue) {
+      isReviewDue = true;
+      client.execute(this::reviewAndSend);
+    }
+    return false;
+  }
+
+  /** If the review cannot be made yet, a tick tries again. */
+  private void reviewAndSend() {
+    review();
+    outflow.sendMore();
+    isReviewDue = false;
   }
 
   /** Returns whether the review can go on. */
@@ -461,7 +526,7 @@ public final class Subscriber {
   private Stream<Reading.Cursor> unplacedCursors() {
     return readings().stream()
         .flatMap(each -> each.cursors.values().stream())
-        .filter(each -> each.isLive() && !each.isPlaced());
+        .filter(each -> each.isLive() && !each.isDormant() && !each.isPlaced());
   }
 
   /** The question may be asked on another loop, so it has its own copy of what is lacking. */
@@ -571,10 +636,9 @@ public final class Subscriber {
     if (isClosed || isBehind()) {
       return;
     }
-    keyEnds.goOn();
-    starts.goOn();
+    searches.forEach(OffsetSearch::goOn);
     if (own.endedFilters.removeIf(each -> !outflow.unacknowledged.mayNeed(each))) {
-      own.retune();
+      own.dropUnused();
       recount();
     }
     outflow.tick();
@@ -664,6 +728,7 @@ public final class Subscriber {
         .ignorable(7, unsaved, null, each -> out.number(each.version()))
         .ignorable(8, shares.isEmpty(), true, _ -> shares.values().forEach(each -> each.write(out)))
         .ignorable(9, true, false, _ -> out.list(interests(), each -> sinceOf(each).write(out)))
+        .ignorable(10, outflow.ruleChange.passedVersion, 0L, out::number)
         .end();
   }
 
@@ -747,6 +812,7 @@ public final class Subscriber {
     for (int i = 0; i < saved.size(); i++) {
       readingOf(saved.get(i)).since.put(saved.get(i).text(), moments.get(i));
     }
+    outflow.ruleChange.passedVersion = in.tagged(10, in::number, 0L);
     return in.end(this);
   }
 
@@ -764,8 +830,7 @@ public final class Subscriber {
 
   public void close() {
     isClosed = true;
-    keyEnds.reset();
-    starts.reset();
+    searches.forEach(OffsetSearch::reset);
     if (client.expirySeconds() > 0 && charged.savedBytes() > SMALL_SAVED_BYTES) {
       long bytes = charged.bytesWhileSaving();
       MemoryAccount.Share memory = sources.memory();

@@ -263,12 +263,15 @@ final class Unacknowledged {
    * are gone, or are no longer its to read. At QoS 2 the client may be holding the packet id.
    */
   void endThoseNotToRepeat(Predicate<Sent> isBeingSought) {
+    boolean isBlocked = needsARepeatFirst();
     for (Sent sent : List.copyOf(byPacketId.values())) {
       Reading.Cursor cursor = sent.cursor;
       boolean isAhead =
           cursor == null
               ? sent.retained != null && isBeingSought.test(sent)
-              : cursor.readOffset <= sent.offset && !cursor.isDropped();
+              : cursor.readOffset <= sent.offset
+                  && !cursor.isDropped()
+                  && !(isBlocked && cursor.isDormant());
       if (sent.isOnThisConnection || isAhead) {
         continue;
       }

@@ -2,8 +2,10 @@ package dev.keelson.mqtt.feed;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.topic.KnownRules;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
+import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadHistory;
@@ -77,6 +79,11 @@ final class Feed {
   private final Loop loop;
   private final Partitions partitions;
   private final PageMaker pages;
+  private final KnownRules rules;
+
+  /** The lists of topic rules besides this node's own by which a tap may want a message. */
+  private final Set<TopicMap> otherLists = new LinkedHashSet<>();
+
   private final String stream;
   private final long partitionId;
 
@@ -96,6 +103,7 @@ final class Feed {
       Loop loop,
       Partitions partitions,
       PageMaker pages,
+      KnownRules rules,
       String stream,
       long partitionId,
       BooleanSupplier isRenamed,
@@ -104,6 +112,7 @@ final class Feed {
     this.loop = loop;
     this.partitions = partitions;
     this.pages = pages;
+    this.rules = rules;
     this.partitionId = partitionId;
     this.isRenamed = isRenamed;
     this.onUnused = onUnused;
@@ -111,6 +120,7 @@ final class Feed {
 
   void add(Tap tap) {
     sharedHistoryId = tap.historyId == sharedHistoryId ? sharedHistoryId : -1;
+    tap.lists.others().forEach(otherLists::add);
     cohorts.computeIfAbsent(tap.offset(), Cohort::new).add(tap);
     readOn();
   }
@@ -195,6 +205,8 @@ final class Feed {
     Map<Long, Cohort> passed = cohorts.subMap(offset, Math.max(offset + 1, page.nextOffset()));
     List<Cohort> served = List.copyOf(passed.values());
     passed.clear();
+    // A tap's subscriber may have yet to hear of another node's new list.
+    otherLists.addAll(rules.ofOtherNodes());
     // Each cohort joins those behind it on the way, so a message is matched once for them all.
     Cohort all = new Cohort(offset);
     int joined = 0;
@@ -220,9 +232,13 @@ final class Feed {
     return behind.joinedWith(reached);
   }
 
-  private static void deliver(Cohort cohort, StoredMessage message) {
+  private void deliver(Cohort cohort, StoredMessage message) {
     int weightBytes = message.message().weightBytes();
-    for (Tap tap : cohort.byFilter.matching(TopicFilter.levelsOf(message.message().topic()))) {
+    Set<Tap> taps = cohort.byFilter.matching(TopicFilter.levelsOf(message.message().topic()));
+    for (TopicMap list : otherLists) {
+      taps.addAll(cohort.byFilter.matching(TopicFilter.levelsOf(list.topicOf(message))));
+    }
+    for (Tap tap : taps) {
       if (tap.inbox.hasRoom()) {
         tap.inbox.add(new Inbox.Item(tap, message, weightBytes));
       } else {

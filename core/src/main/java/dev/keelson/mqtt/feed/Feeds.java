@@ -5,8 +5,9 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.PerLoop;
+import dev.keelson.mqtt.topic.KnownRules;
+import dev.keelson.mqtt.topic.RuleLists;
 import dev.keelson.mqtt.topic.TopicFilter;
-import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.partition.Partitions;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class Feeds {
   private final Cluster cluster;
   private final Partitions partitions;
   private final PageMaker pages;
+  private final KnownRules rules;
   private final MemoryAccount.Share memory;
   private final PerLoop<Map<Source, Feed>> feeds;
 
@@ -30,14 +32,15 @@ public final class Feeds {
       Loops loops,
       Cluster cluster,
       Partitions partitions,
-      TopicMap topics,
+      KnownRules rules,
       Executor workers,
       MemoryAccount.Share memory) {
     this.loops = loops;
     this.cluster = cluster;
     this.partitions = partitions;
     this.memory = memory;
-    pages = new PageMaker(topics, workers);
+    this.rules = rules;
+    pages = new PageMaker(rules.history().own(), workers);
     feeds = loops.each(_ -> new HashMap<>());
   }
 
@@ -50,7 +53,10 @@ public final class Feeds {
     return new Inbox(memory, home, onItems);
   }
 
-  /** Puts each message from {@code offset} on that matches one of the filters in the inbox. */
+  /**
+   * Puts each message from {@code offset} on that matches one of the filters in the inbox, by any
+   * of the lists.
+   */
   public Tap open(
       Object owner,
       String stream,
@@ -58,8 +64,9 @@ public final class Feeds {
       long offset,
       long historyId,
       List<TopicFilter> filters,
+      RuleLists lists,
       Inbox inbox) {
-    var tap = new Tap(owner, stream, partitionId, offset, historyId, filters, inbox);
+    var tap = new Tap(owner, stream, partitionId, offset, historyId, filters, lists, inbox);
     var source = new Source(stream, partitionId);
     loops
         .shardOf(partitionId)
@@ -72,6 +79,7 @@ public final class Feeds {
         loops.current(),
         partitions,
         pages,
+        rules,
         source.stream,
         source.partitionId,
         () -> isRenamed(source),

@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.feed;
 
+import dev.keelson.mqtt.topic.RuleLists;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.partition.ReadHistory;
 import java.util.List;
@@ -15,6 +16,7 @@ public final class Tap {
   final String stream;
   final long partitionId;
   final List<TopicFilter> filters;
+  final RuleLists lists;
   final Inbox inbox;
 
   /** Taps that have got equally far share one, so that moving them all costs nothing. */
@@ -34,11 +36,13 @@ public final class Tap {
       long offset,
       long historyId,
       List<TopicFilter> filters,
+      RuleLists lists,
       Inbox inbox) {
     this.owner = owner;
     this.stream = stream;
     this.partitionId = partitionId;
     this.filters = filters;
+    this.lists = lists;
     this.inbox = inbox;
     this.historyId = historyId;
     position = new AtomicLong(offset);

@@ -1,5 +1,7 @@
 package dev.keelson.mqtt.publish;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.ClientSession;
 import dev.keelson.door.MessagePublication;
@@ -14,6 +16,7 @@ import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.ReasonCode;
 import dev.keelson.mqtt.topic.StoredMessage;
+import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ProducerLimits;
 import dev.keelson.partition.state.Fence;
@@ -22,11 +25,13 @@ import dev.keelson.record.SenderRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +87,11 @@ public final class Inflow {
     /** Renews the standing, and says later whether the connection still holds its session. */
     void checkStanding(long refusedFence, Consumer<Boolean> holdsSession);
 
+    /** The other lists of topic rules, by which a repeat's original may have been stored. */
+    default List<TopicMap> otherRules() {
+      return List.of();
+    }
+
     /** A will has room for being retained, and gets one attempt, since its keeper tries again. */
     default boolean isWill() {
       return false;
@@ -90,8 +100,8 @@ public final class Inflow {
 
   private static final class Pending {
     final int packetId;
-    final ApplicationMessage message;
-    final Destination to;
+    ApplicationMessage message;
+    Destination to;
     final Numbering numbering;
     final int weightBytes;
     final long arrivedNanos;
@@ -101,6 +111,9 @@ public final class Inflow {
     boolean goesAlone;
     boolean wasSent;
     boolean wasStreamRefused;
+
+    /** Null until its number has turned out to be used by what seems another message. */
+    @Nullable Iterator<TopicMap> untriedRules;
 
     /** A numbered message that is tried again once those before it are answered. */
     boolean isParked;
@@ -521,6 +534,7 @@ public final class Inflow {
             when ProducerProperties.isNumberedByNode(first.message) ->
             finish(batch, NEEDS_NEW_NUMBER);
         case Outcome.Used(int next) -> refuse(ProducerProperties.used(next));
+        case Outcome.Reused _ when tryOtherRules() -> {}
         case Outcome.Reused(_, int next) -> refuse(ProducerProperties.reused(next));
 
         case Outcome.OutOfSequence(int next) when wasOldest -> refuse(ProducerProperties.gap(next));
@@ -569,6 +583,30 @@ public final class Inflow {
           }
         }
       }
+    }
+
+    /**
+     * Compares a numbered message again, with the key and the headers that another list of rules
+     * gives it. Its number is used in this stream, so it cannot come to be stored so.
+     */
+    private boolean tryOtherRules() {
+      if (first.untriedRules == null) {
+        first.untriedRules = owner.otherRules().iterator();
+      }
+      while (first.untriedRules.hasNext()) {
+        TopicMap rules = first.untriedRules.next();
+        Destination to = rules.destinationOf(first.message.topic());
+        if (to != null
+            && to.stream().equals(first.to.stream())
+            && user.rights()
+                .allowKey(AclOperation.WRITE, to.stream(), requireNonNullElse(to.key(), ""))) {
+          first.to = to;
+          first.message = rules.withTopic(first.message.without(ApplicationMessage.TOPIC), to);
+          tryAgain(ReasonCode.BUSY);
+          return true;
+        }
+      }
+      return false;
     }
 
     /** A refusal says that the message is not stored, which must be true of every attempt. */

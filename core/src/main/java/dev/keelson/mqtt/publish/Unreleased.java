@@ -1,5 +1,7 @@
 package dev.keelson.mqtt.publish;
 
+import static dev.keelson.mqtt.topic.RuleHistory.NO_LIST;
+
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.Numbering;
 import dev.keelson.mqtt.publish.SpareProducers.Place;
@@ -35,16 +37,23 @@ public final class Unreleased {
   /** A stream that is yet to be created has no id. */
   private static final Place NEW_STREAM = new Place(new UUID(0, 0), 1, 0);
 
-  /** {@code expirySeconds} is kept since a client may lower it in a repeat. It is -1 for none. */
+  /**
+   * {@code expirySeconds} is kept since a client may lower it in a repeat. It is -1 for none.
+   * {@code rules} is the digest of the topic rules that placed the message.
+   */
   private record Ticket(
-      long producer, int sequence, int digest, long expirySeconds, int firstSpread) {
+      long producer, int sequence, int digest, long expirySeconds, int firstSpread, long rules) {
     Ticket since(int spread) {
-      return new Ticket(producer, sequence, digest, expirySeconds, spread);
+      return new Ticket(producer, sequence, digest, expirySeconds, spread, rules);
+    }
+
+    Ticket by(long digestOfRules) {
+      return new Ticket(producer, sequence, digest, expirySeconds, firstSpread, digestOfRules);
     }
 
     Ticket renumbered() {
       long successor = Home.successorOf(Home.keyOfNodesProducer(producer), sequence);
-      return new Ticket(successor, 0, digest, expirySeconds, 1);
+      return new Ticket(successor, 0, digest, expirySeconds, 1, rules);
     }
   }
 
@@ -74,28 +83,38 @@ public final class Unreleased {
     return byPacketId.containsKey(packetId);
   }
 
-  /**
-   * Numbers one message at a time. A client that has lost its own state may use a packet id for a
-   * different message, which must not pass for a repeat.
-   */
+  /** The digest of the topic rules that placed the message with this packet id, if known. */
+  public long rulesOf(int packetId) {
+    Ticket ticket = byPacketId.get(packetId);
+    return ticket == null ? NO_LIST : ticket.rules();
+  }
+
+  /** A client that has lost its own state may use a packet id for a different message. */
+  public boolean isRepeat(int packetId, ApplicationMessage message, SessionName session) {
+    Ticket ticket = byPacketId.get(packetId);
+    // In a ticket from below level 6, the digest covers No Local's mark.
+    return ticket != null
+        && (ticket.digest() == digestOf(message.without(ApplicationMessage.SESSION))
+            || ticket.digest()
+                == digestOf(
+                    message.hasHeader(ApplicationMessage.SESSION::equals)
+                        ? message
+                        : asMarked(message, session)));
+  }
+
+  /** Numbers one message at a time. {@code rules} is the digest of those that have placed it. */
   public Numbered number(
       int packetId,
       ApplicationMessage message,
+      long rules,
       @Nullable Topic stream,
       int partition,
       SessionName session,
       RandomGenerator random) {
-    // In a ticket from below level 6, the digest covers No Local's mark.
-    int digest = digestOf(message.without(ApplicationMessage.SESSION));
+
     Ticket ticket = byPacketId.get(packetId);
     busy = null;
-    if (ticket == null
-        || (ticket.digest() != digest
-            && ticket.digest()
-                != digestOf(
-                    message.hasHeader(ApplicationMessage.SESSION::equals)
-                        ? message
-                        : asMarked(message, session)))) {
+    if (ticket == null || !isRepeat(packetId, message, session)) {
       Place place =
           stream == null ? NEW_STREAM : new Place(stream.id(), stream.partitions(), partition);
       Producer idle = idleByPlace.remove(place);
@@ -104,9 +123,10 @@ public final class Unreleased {
           new Ticket(
               busy.id(),
               busy.next(),
-              digest,
+              digestOf(message.without(ApplicationMessage.SESSION)),
               ApplicationMessage.number(message.text(ApplicationMessage.EXPIRY_SECONDS)),
-              place.partitions());
+              place.partitions(),
+              rules);
       byPacketId.put(packetId, ticket);
     }
     String user = session.user();
@@ -134,7 +154,7 @@ public final class Unreleased {
   /** For a message that its client has numbered. */
   public void add(int packetId) {
     busy = null;
-    byPacketId.put(packetId, new Ticket(0, 0, 0, -1, 1));
+    byPacketId.put(packetId, new Ticket(0, 0, 0, -1, 1, NO_LIST));
   }
 
   /** It is never 0. */
@@ -188,7 +208,7 @@ public final class Unreleased {
             () ->
                 Map.entry(
                     in.integer(),
-                    new Ticket(in.bits(), in.integer(), in.integer(), in.number(), 1)))
+                    new Ticket(in.bits(), in.integer(), in.integer(), in.number(), 1, NO_LIST)))
         .forEach(each -> byPacketId.put(each.getKey(), each.getValue()));
   }
 
@@ -202,5 +222,16 @@ public final class Unreleased {
   public void setSpreads(List<Integer> spreads) {
     Iterator<Integer> next = spreads.iterator();
     byPacketId.replaceAll((_, ticket) -> next.hasNext() ? ticket.since(next.next()) : ticket);
+  }
+
+  /** Each ticket's rules, in their order. Null if there is no ticket. */
+  public @Nullable List<Long> rules() {
+    return byPacketId.isEmpty() ? null : byPacketId.values().stream().map(Ticket::rules).toList();
+  }
+
+  /** Follows {@link #read}. */
+  public void setRules(List<Long> digests) {
+    Iterator<Long> next = digests.iterator();
+    byPacketId.replaceAll((_, ticket) -> next.hasNext() ? ticket.by(next.next()) : ticket);
   }
 }

@@ -3,12 +3,13 @@ package dev.keelson.mqtt.state;
 import dev.keelson.mqtt.position.Since;
 import dev.keelson.partition.Partitions;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
- * Finds where a subscription begins in an older partition in which it has no offset: at the first
- * message that was stored {@link Since since}. Producers choose timestamps, so those only move the
- * start back from where the partition is known to have been opened. Any loop may call.
+ * Finds where a subscription begins in an older partition in which it has no offset: at the
+ * partition's first opening {@link Since since}. Producers choose timestamps, so those decide only
+ * if there is none, as below level 7. Any loop may call.
  */
 public record StartSearch(Partitions partitions, SettledMetadata metadata) {
   /** For a subscription that is being made. */
@@ -19,22 +20,23 @@ public record StartSearch(Partitions partitions, SettledMetadata metadata) {
 
   /** The answer is empty if the partition cannot give one now. */
   public void find(long partitionId, Since since, Consumer<Optional<Long>> answer) {
-    partitions.findByTime(
+    partitions.findMilestones(
         partitionId,
-        since.millis(),
-        byTime -> {
-          if (byTime.isEmpty()) {
+        found -> {
+          if (found == null) {
             answer.accept(Optional.empty());
             return;
           }
-          long guess =
-              Math.min(byTime.getAsLong(), metadata.offsetOfRestore(partitionId, since.version()));
-          partitions.findMilestones(
-              partitionId,
-              found ->
-                  answer.accept(
-                      Optional.ofNullable(found)
-                          .map(all -> all.offsetAfter(since.version(), guess))));
+          long restored = metadata.offsetOfRestore(partitionId, since.version());
+          Consumer<OptionalLong> take =
+              start ->
+                  answer.accept(start.stream().mapToObj(at -> Math.min(at, restored)).findFirst());
+          OptionalLong opening = found.openingAfter(since.version());
+          if (opening.isPresent()) {
+            take.accept(opening);
+          } else {
+            partitions.findByTime(partitionId, since.millis(), take::accept);
+          }
         });
   }
 }

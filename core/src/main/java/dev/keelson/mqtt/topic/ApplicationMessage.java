@@ -74,6 +74,11 @@ public record ApplicationMessage(
     return found == null ? null : new String(found.value(), UTF_8);
   }
 
+  /** For a stored message: whether it has the header that a node gives each of an MQTT client's. */
+  public boolean cameByMqtt() {
+    return hasHeader(QOS::equals);
+  }
+
   public boolean hasHeader(Predicate<String> byName) {
     for (int i = 0; i < headers.size(); i++) {
       if (byName.test(headers.get(i).key())) {

@@ -23,7 +23,10 @@ public record StoredMessage(
 
   /** With the topic that an MQTT publisher gave it, whatever rules the reading node has. */
   public StoredMessage asPublished() {
-    String topic = requireNonNullElseGet(message.text(ApplicationMessage.TOPIC), place::plainTopic);
+    return on(requireNonNullElseGet(message.text(ApplicationMessage.TOPIC), place::plainTopic));
+  }
+
+  StoredMessage on(String topic) {
     var published =
         new ApplicationMessage(
             topic, message.payload(), message.qos(), message.retain(), message.headers());

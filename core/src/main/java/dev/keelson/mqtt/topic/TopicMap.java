@@ -6,7 +6,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +104,10 @@ public record TopicMap(List<TopicRule> rules) {
     return leadsTo(place.plainTopic(), place) ? place.plainTopic() : place.stream();
   }
 
+  public String topicOf(StoredMessage stored) {
+    return topicOf(stored.place(), stored.message().text(ApplicationMessage.TOPIC));
+  }
+
   /**
    * Gives a message its topic as a header, unless that is {@code STREAM/KEY} and would be read so.
    */
@@ -154,15 +157,5 @@ public record TopicMap(List<TopicRule> rules) {
             ? streams.map(each -> filter.naming(level, each))
             : Stream.empty(),
         rulesFor(filter).map(TopicRule::filter));
-  }
-
-  public boolean mayMatch(TopicFilter filter, String stream) {
-    return mayMatch(filter).test(stream);
-  }
-
-  /** For many streams, since the rules are searched only once. */
-  public Predicate<String> mayMatch(TopicFilter filter) {
-    Set<String> streams = streamsFor(filter);
-    return streams == null ? _ -> true : streams::contains;
   }
 }

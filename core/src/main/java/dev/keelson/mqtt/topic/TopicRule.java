@@ -28,6 +28,15 @@ public record TopicRule(TopicFilter filter, int keyLevel, String stream) {
         TopicFilter.of(filter), TopicFilter.levelsOf(pattern).indexOf(KEY), stream);
   }
 
+  /** As {@link #parse} reads it. */
+  String text() {
+    var levels = new ArrayList<>(filter.levels());
+    if (keyLevel >= 0) {
+      levels.set(keyLevel, KEY);
+    }
+    return String.join("/", levels) + "=" + stream;
+  }
+
   /** The topic that a key stands for. It has wildcards if the key does not determine it. */
   String topicFor(String key) {
     if (keyLevel < 0) {

@@ -4,6 +4,7 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The offsets from which a partition's leaders knew each {@link Milestone}, the oldest first.
@@ -12,7 +13,7 @@ import java.util.List;
 public record Milestones(List<Opening> openings, List<Growth> growths) {
   public static final Milestones NONE = new Milestones(List.of(), List.of());
 
-  private static final int MAX_OPENINGS = 16;
+  private static final int MAX_OPENINGS = 1_024;
 
   /** All from this offset on was stored after this version of the metadata. */
   public record Opening(long offset, long version) {}
@@ -57,19 +58,12 @@ public record Milestones(List<Opening> openings, List<Growth> growths) {
             .toList());
   }
 
-  /**
-   * Corrects a guess at the first offset that was stored after this version of the metadata. That
-   * is no later than the next opening, and exactly there if the one before has the same offset.
-   */
-  public long offsetAfter(long version, long guess) {
-    long previous = -1;
-    for (Opening each : openings) {
-      if (each.version > version) {
-        return each.offset == previous ? previous : Math.min(guess, each.offset);
-      }
-      previous = each.offset;
-    }
-    return guess;
+  /** The offset of the first opening after this version of the metadata. */
+  public OptionalLong openingAfter(long version) {
+    return openings.stream()
+        .filter(each -> each.version > version)
+        .mapToLong(Opening::offset)
+        .findFirst();
   }
 
   /** The stream had at least so many partitions when this offset was stored. It may be 0. */

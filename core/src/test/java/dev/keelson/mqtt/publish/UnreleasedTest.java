@@ -42,6 +42,6 @@ class UnreleasedTest {
   }
 
   private Numbering number(ApplicationMessage message) {
-    return unreleased.number(1, message, null, 0, session, random).numbering();
+    return unreleased.number(1, message, 0, null, 0, session, random).numbering();
   }
 }

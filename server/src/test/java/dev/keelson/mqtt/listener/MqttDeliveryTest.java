@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.listener;
 
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.mqtt.listener.Packets.reply;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_3_1_1;
@@ -287,6 +288,32 @@ class MqttDeliveryTest {
     for (int key = 0; key < 16; key++) {
       assertThat(mqtt.resume(2, "d" + key, 1).takeAll()).hasSize(2);
     }
+  }
+
+  @Test
+  void aMovedKeyWaitsForItsBacklogFromTheMomentThatPartitionsAreAdded() {
+
+    cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
+    var doors = requireNonNull(cluster.metadata().topic("doors"));
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "k" + i)
+            .filter(each -> Home.of(each.getBytes(UTF_8), 2).partition() == 0)
+            .filter(each -> Home.of(each.getBytes(UTF_8), 3).partition() == 1)
+            .findFirst()
+            .orElseThrow();
+    SimMqttClient truck = mqtt.resume(2, "truck", 1).subscribe(1, "doors/#");
+    var owed = new ArrayList<String>();
+    for (int i = 0; i <= 60; i++) {
+      if (i == 60) {
+        cluster.submit(new Command.AddPartitions(doors.id(), 3));
+        cluster.runFor(millis(10));
+      }
+      mqtt.publish("doors/" + key, i + " ".repeat(10_000));
+      owed.add("PUBLISH doors/" + key + " " + i);
+    }
+
+    assertThat(truck.takeAll().stream().map(String::strip)).isEqualTo(owed);
   }
 
   private void produceIn(long partitionId, String key) {

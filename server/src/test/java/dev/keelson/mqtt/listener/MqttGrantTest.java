@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
@@ -547,7 +546,6 @@ class MqttGrantTest {
   }
 
   @Test
-  @KnownBug(id = "MT1", failsWith = "what the session gets")
   void aNewTopicRuleReplaysNoCommandThatIsDatedAhead() {
     change(StoredAccounts.put(reading("*")));
     produce("orders", "old", 60_000);

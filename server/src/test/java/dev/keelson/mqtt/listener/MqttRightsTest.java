@@ -110,6 +110,20 @@ class MqttRightsTest {
   }
 
   @Test
+  void aMessageThatWasSkippedStaysSkippedThoughItsNodeDiesBeforeAGrant() {
+    mqtt.connect(2, as("seven").build()).subscribe(1, "orders/#");
+    cluster.runFor(Nanos.seconds(3));
+    mqtt.connect(1, as("admin").build()).send(Packets.publish("orders/8", "m", 1, 1)).next();
+    cluster.runFor(Nanos.seconds(3));
+    cluster.node(2).restart();
+    cluster.runFor(Nanos.seconds(12));
+
+    change(StoredAccounts.put(SimUsers.reading("orders")));
+
+    assertThat(mqtt.connect(3, as("seven").build()).takeAll()).isEmpty();
+  }
+
+  @Test
   void whatWaitedForASessionIsNotSentOnceItsRuleIsGone() {
     mqtt.connect(2, as("seven").build()).subscribe(1, "orders/7").hangUp();
     retain("orders/7");

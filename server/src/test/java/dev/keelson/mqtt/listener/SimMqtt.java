@@ -77,6 +77,7 @@ final class SimMqtt {
                   signIn == null ? null : signIn.accounts(),
                   node.loop());
           var broker = new MqttBroker(parts, this.settings, memory, BUFFER_BYTES, stateBytes);
+          broker.listen();
           listeners.put(
               node.id(), new MqttListener(broker, signIn, memory, BUFFER_BYTES, List.of()));
         });

@@ -1,0 +1,160 @@
+package dev.keelson.mqtt.topic;
+
+import static dev.keelson.cluster.metadata.ValueFamily.NODE_RULES;
+import static dev.keelson.cluster.metadata.ValueFamily.RULE_LISTS;
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Metadata;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lists of topic rules that the cluster's nodes have, or once had. A message was stored by one
+ * of them, and only that one leads from its topic to its stream and key. Each node notes its list
+ * in the metadata, with the version that it knew then.
+ *
+ * @param own this node's
+ * @param eras one for each list that has been noted, the oldest first
+ * @param digestByNode each node's present list
+ * @param version is above that of every note
+ */
+public record RuleHistory(
+    TopicMap own, List<Era> eras, Map<Integer, Long> digestByNode, long version) {
+  /** In place of a digest, for a node that does not listen for MQTT. */
+  public static final long NO_LIST = -1;
+
+  private static final long IN_FORCE = Long.MAX_VALUE;
+
+  /** A character takes three bytes at most. */
+  private static final int RULES_PIECE_CHARS = Command.MAX_VALUE_BYTES / 4;
+
+  /** From when a node last took up the list, until the last node gave it up. */
+  record Era(TopicMap rules, long fromVersion, long untilVersion) {
+    Era join(Era other) {
+      return new Era(
+          rules,
+          Math.max(fromVersion, other.fromVersion),
+          Math.max(untilVersion, other.untilVersion));
+    }
+  }
+
+  public static RuleHistory of(Metadata metadata, TopicMap own) {
+    var notesByNode = new TreeMap<Integer, NavigableMap<Long, Long>>();
+    long last = 0;
+    for (String name : NODE_RULES.names(metadata)) {
+      int slash = name.indexOf('/');
+      long version = Long.parseLong(name.substring(slash + 1));
+      notesByNode
+          .computeIfAbsent(Integer.parseInt(name.substring(0, slash)), _ -> new TreeMap<>())
+          .put(version, requireNonNull(NODE_RULES.get(metadata, name)));
+      last = Math.max(last, version);
+    }
+    long version = last + 1;
+    var listByDigest = new TreeMap<Long, TopicMap>(Map.of(own.digest(), own));
+    var eraByDigest = new TreeMap<Long, Era>();
+    var digestByNode = new TreeMap<Integer, Long>();
+    notesByNode.forEach(
+        (node, notes) -> {
+          digestByNode.put(node, notes.lastEntry().getValue());
+          long end = metadata.node(node) == null ? version : IN_FORCE;
+          notes.forEach(
+              (from, digest) -> {
+                TopicMap rules = listByDigest.computeIfAbsent(digest, _ -> read(metadata, digest));
+                Long next = notes.higherKey(from);
+                if (rules != null) {
+                  eraByDigest.merge(
+                      digest, new Era(rules, from, next == null ? end : next), Era::join);
+                }
+              });
+        });
+    return new RuleHistory(
+        own,
+        eraByDigest.values().stream()
+            .sorted(Comparator.comparingLong(Era::untilVersion).thenComparingLong(Era::fromVersion))
+            .toList(),
+        digestByNode,
+        version);
+  }
+
+  /** Null if the metadata lacks a piece. */
+  private static @Nullable TopicMap read(Metadata metadata, long digest) {
+    var rules = new ArrayList<TopicRule>();
+    List<String> piece;
+    for (int i = 0; (piece = RULE_LISTS.get(metadata, digest + "/" + i)) != null; i++) {
+      piece.forEach(each -> rules.add(TopicRule.parse(each)));
+    }
+    var found = new TopicMap(List.copyOf(rules));
+    return found.digest() == digest ? found : null;
+  }
+
+  /** What a node must put in the metadata, in this order, for its list to be known. */
+  public List<Command.PutValue> notesOf(int node, boolean listens, Metadata metadata) {
+    long digest = listens ? own.digest() : NO_LIST;
+    if (digestByNode.getOrDefault(node, NO_LIST) == digest) {
+      return List.of();
+    }
+    var notes = new ArrayList<Command.PutValue>();
+    List<List<String>> pieces = listens ? pieces() : List.of();
+    for (int i = 0; i < pieces.size(); i++) {
+      String name = digest + "/" + i;
+      if (!RULE_LISTS.has(metadata, name)) {
+        notes.add(
+            new Command.PutValue(RULE_LISTS.key(name), RULE_LISTS.encode(pieces.get(i)), false));
+      }
+    }
+    String name = node + "/" + Math.max(version, metadata.version());
+    notes.add(new Command.PutValue(NODE_RULES.key(name), NODE_RULES.encode(digest), false));
+    return notes;
+  }
+
+  private List<List<String>> pieces() {
+    var pieces = new ArrayList<List<String>>();
+    int chars = RULES_PIECE_CHARS;
+    for (TopicRule rule : own.rules()) {
+      String text = rule.text();
+      chars += text.length();
+      if (chars > RULES_PIECE_CHARS) {
+        pieces.add(new ArrayList<>());
+        chars = text.length();
+      }
+      pieces.getLast().add(text);
+    }
+    return pieces;
+  }
+
+  /** The lists by which a message may have been stored from this version on. */
+  public RuleLists since(long fromVersion) {
+    List<TopicMap> lists =
+        eras.stream().filter(each -> each.untilVersion >= fromVersion).map(Era::rules).toList();
+    return new RuleLists(
+        own, lists.contains(own) ? lists : Stream.concat(lists.stream(), Stream.of(own)).toList());
+  }
+
+  /** The lowest version {@link #since} which only the lists in force count. */
+  public long versionAfterEnded() {
+    return eras.stream()
+        .filter(each -> each.untilVersion != IN_FORCE)
+        .mapToLong(each -> each.untilVersion + 1)
+        .reduce(version, Math::max);
+  }
+
+  public RuleLists inForce() {
+    return since(IN_FORCE);
+  }
+
+  /** The list with this digest, or else this node's own. */
+  public TopicMap withDigest(long digest) {
+    return eras.stream()
+        .map(Era::rules)
+        .filter(each -> each.digest() == digest)
+        .findFirst()
+        .orElse(own);
+  }
+}

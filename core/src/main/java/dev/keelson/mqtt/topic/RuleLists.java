@@ -1,0 +1,72 @@
+package dev.keelson.mqtt.topic;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lists of topic rules by which some messages may have been stored.
+ *
+ * @param all the oldest first, and with this node's {@code own}
+ */
+public record RuleLists(TopicMap own, List<TopicMap> all) {
+  public boolean areSeveral() {
+    return all.size() > 1;
+  }
+
+  /** The newest first. */
+  public Stream<TopicMap> others() {
+    return all.reversed().stream().filter(each -> !each.equals(own));
+  }
+
+  /** The streams whose messages may match a filter by any list, or null if any stream's may. */
+  public @Nullable Set<String> streamsFor(TopicFilter filter) {
+    var streams = new TreeSet<String>();
+    for (TopicMap list : all) {
+      Set<String> some = list.streamsFor(filter);
+      if (some == null) {
+        return null;
+      }
+      streams.addAll(some);
+    }
+    return streams;
+  }
+
+  /** For many streams, since the rules are searched only once. */
+  public Predicate<String> mayMatch(TopicFilter filter) {
+    Set<String> streams = streamsFor(filter);
+    return streams == null ? _ -> true : streams::contains;
+  }
+
+  /**
+   * Gives a message the first wanted topic of those that the lists make of it. The one that it was
+   * published to comes first, and the bare name of its stream last.
+   */
+  public StoredMessage withTopic(StoredMessage stored, Predicate<String> isWanted) {
+    List<String> topics =
+        Stream.concat(Stream.of(own), others()).map(list -> list.topicOf(stored)).toList();
+    ApplicationMessage message = stored.message();
+    String published =
+        message.cameByMqtt() || message.text(ApplicationMessage.TOPIC) != null
+            ? stored.asPublished().message().topic()
+            : "";
+    return topics.stream()
+        .filter(isWanted)
+        .min(
+            Comparator.comparing((String topic) -> !topic.equals(published))
+                .thenComparing(topic -> topic.equals(stored.place().stream())))
+        .map(stored::on)
+        .orElse(stored);
+  }
+
+  /** Where a topic's messages went by the lists before the first that puts them in this place. */
+  public List<Destination> placesBefore(Destination place, String topic) {
+    List<Destination> earlier =
+        all.stream().flatMap(list -> Stream.ofNullable(list.destinationOf(topic))).toList();
+    return earlier.subList(0, Math.max(0, earlier.indexOf(place)));
+  }
+}

@@ -1,0 +1,212 @@
+package dev.keelson.mqtt.listener;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.MqttSettings;
+import dev.keelson.mqtt.topic.TopicMap;
+import dev.keelson.mqtt.topic.TopicRule;
+import dev.keelson.sim.Simulation;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Topics move between streams and keys, and sessions neither miss nor repeat a message. */
+class MqttRuleChangeTest {
+  private static final String DOOR = "commands/7/door";
+
+  private final Simulation cluster =
+      Simulation.setup(3)
+          .archive(bucket -> bucket.graceNanos = Nanos.seconds(600))
+          .archive(true)
+          .start()
+          .withStream("orders")
+          .withStream("commands");
+  private final SimMqtt mqtt = new SimMqtt(cluster);
+
+  MqttRuleChangeTest() {
+    cluster.runFor(Nanos.seconds(1));
+  }
+
+  private void restartWith(String rules, int... nodes) {
+    List<TopicRule> list =
+        Stream.of(rules.split(" ")).filter(each -> !each.isEmpty()).map(TopicRule::parse).toList();
+    mqtt.settings = new MqttSettings(new TopicMap(list), 1);
+    for (int node : nodes) {
+      cluster.node(node).restart();
+      cluster.runFor(Nanos.seconds(5));
+    }
+  }
+
+  private SimMqttClient truck(int node) {
+    return mqtt.resume(node, "truck", 5);
+  }
+
+  private List<String> visit(int node) {
+    SimMqttClient truck = truck(node);
+    List<String> taken = truck.takeAll();
+    truck.leave();
+    return taken;
+  }
+
+  /** Publishes through node 1, and returns what a subscriber is to get. */
+  private List<String> send(String topic, String text, int count) {
+    IntStream.range(0, count).forEach(i -> mqtt.publish(topic, text + i));
+    return IntStream.range(0, count).mapToObj(i -> "PUBLISH " + topic + " " + text + i).toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', commands/{key}/#=commands",
+    "'', commands/{key}/#=orders",
+    "'', commands/{key}/#=wide",
+    "commands/{key}/#=orders, ''",
+    "commands/#=wide, commands/{key}/#=wide"
+  })
+  void anAbsentDeviceGetsItsBacklogFirstAndOnce(String before, String after) {
+    cluster.withTopics(
+        List.of(new Command.NewTopic("wide", 7, 3, TopicSettings.DEFAULT, List.of())));
+    restartWith(before, 1, 2, 3);
+    truck(1).subscribe(2, "commands/7/#").leave();
+    var owed = new ArrayList<>(send(DOOR, "before ", 30));
+    restartWith(after, 1, 2, 3);
+    owed.addAll(send(DOOR, "after ", 3));
+
+    assertThat(visit(3)).isEqualTo(owed);
+    assertThat(visit(2)).isEmpty();
+  }
+
+  @Test
+  void rulesThatCameAndWentWhileADeviceWasAwayLoseNothing() {
+    truck(1).subscribe(1, "commands/7/#").leave();
+    String longList =
+        IntStream.range(0, 900)
+            .mapToObj(i -> "site/" + i + "/{key}=orders ")
+            .collect(Collectors.joining());
+    restartWith(longList + "commands/{key}/#=orders", 1);
+    var owed = new ArrayList<>(send(DOOR, "meanwhile ", 3));
+    restartWith("", 1);
+    owed.addAll(send(DOOR, "after ", 3));
+
+    assertThat(visit(3)).isEqualTo(owed);
+  }
+
+  @Test
+  void aSessionMissesNothingHoweverOftenTheRulesChange() {
+    truck(2).subscribe(1, "fleet/7/#").leave();
+    var owed = new ArrayList<String>();
+    for (int i = 0; i < 20; i++) {
+      restartWith("fleet/{key}/#=orders site/" + i + "=orders", 1);
+      mqtt.produce("orders", new SimpleRecord(1, "7".getBytes(UTF_8), ("" + i).getBytes(UTF_8)));
+      owed.add("PUBLISH fleet/7 " + i);
+    }
+
+    assertThat(visit(1)).isEqualTo(owed);
+  }
+
+  @Test
+  void aKafkaProducersCommandsOutliveARuleThatGivesThemAnotherTopic() {
+    truck(1).subscribe(1, "commands/7").leave();
+    mqtt.produce("commands", new SimpleRecord("7".getBytes(UTF_8), "go".getBytes(UTF_8)));
+    restartWith("fleet/{key}/command=commands", 1, 2, 3);
+
+    assertThat(visit(2)).containsExactly("PUBLISH commands/7 go");
+  }
+
+  @Test
+  void aSubscriberOfAnOldNodeGetsWhatANewNodeStores() {
+    SimMqttClient truck = truck(2).subscribe(1, "commands/7/#");
+    restartWith("commands/{key}/#=orders", 1);
+    List<String> owed = send(DOOR, "", 3);
+
+    assertThat(truck.takeAll()).isEqualTo(owed);
+  }
+
+  @Test
+  void aFormerStreamsWriterCannotPoseAsTheTopicOnceTheBacklogIsRead() {
+    truck(1).subscribe(1, "commands/7/#").leave();
+    restartWith("commands/{key}/#=orders", 1, 2, 3);
+    assertThat(visit(1)).isEmpty();
+    mqtt.produce("commands", new SimpleRecord("7/door".getBytes(UTF_8), new byte[1]));
+
+    assertThat(visit(2)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "commands/7/door, '', commands/{key}/#=orders",
+    "fleet/7/door, fleet/{key}/#=orders, fleet/{key}/#=orders"
+  })
+  void aDeviceThatMovesBetweenOldAndNewNodesGetsNothingAgain(
+      String topic, String first, String then) {
+    truck(1).subscribe(2, topic).leave();
+    restartWith(first, 1);
+    List<String> owed = send(topic, "", 5);
+    assertThat(visit(1)).isEqualTo(owed);
+    restartWith(then, 1);
+
+    assertThat(Stream.of(1, 2, 1, 2).flatMap(node -> visit(node).stream())).isEmpty();
+  }
+
+  private void restore(String name, String as) {
+    cluster.submit(
+        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic(name)).id())));
+    cluster.runFor(Nanos.seconds(3));
+    cluster.restore((restores, reply) -> restores.restoreDeleted(Actor.KEELSON, name, as, reply));
+    cluster.runFor(Nanos.seconds(3));
+  }
+
+  @Test
+  void aStreamThatGetsItsNameBackGoesOnWhereEachSubscriptionWas() {
+    SimMqttClient truck = truck(2).subscribe(2, "commands/7/#", "orders/7");
+    List<String> done = send(DOOR, "", 5);
+    assertThat(truck.takeAll()).isEqualTo(done);
+    send("commands/8", "before its subscription ", 1);
+    restore("commands", "old");
+    truck
+        .send(MqttMessageBuilders.unsubscribe().messageId(2).addTopicFilter("orders/7").build())
+        .next();
+    truck.subscribe(1, "commands/8");
+    restore("old", "commands");
+    List<String> owed = send(DOOR, "new ", 1);
+
+    assertThat(truck.takeAll()).isEqualTo(owed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"commands/{key}/#=commands", "commands/{key}/#=orders"})
+  void aRepeatAtQos2IsStoredOnce(String rule) {
+    MqttMessage once = Packets.publish(DOOR, "once", 2, 1);
+    assertThat(truck(1).send(once).next()).isEqualTo("PUBREC 1");
+    restartWith(rule, 1, 2, 3);
+
+    assertThat(truck(2).send(Packets.publish(DOOR, "once", 2, 1)).next()).isEqualTo("PUBREC 1");
+    assertThat(mqtt.values("commands")).containsExactly("once");
+    assertThat(mqtt.values("orders")).isEmpty();
+  }
+
+  @Test
+  void aNumberedRepeatIsToldFromAnotherMessageWithItsNumber() {
+    assertThat(truck(1).send(Packets.numbered(DOOR, "first", 1, 0)).next()).isEqualTo("PUBACK 1");
+    restartWith("commands/{key}/#=commands", 1, 2, 3);
+    SimMqttClient truck = truck(2);
+
+    assertThat(truck.send(Packets.numbered(DOOR, "first", 1, 0)).next()).isEqualTo("PUBACK 1");
+    assertThat(truck.send(Packets.numbered(DOOR, "other", 2, 0)).next()).isEqualTo("PUBACK 2 0x83");
+    assertThat(mqtt.values("commands")).containsExactly("first");
+  }
+}
