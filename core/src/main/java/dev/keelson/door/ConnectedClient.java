@@ -19,6 +19,11 @@ public final class ConnectedClient {
   public interface Connection {
     void disconnect();
 
+    /** What tells its hold on an MQTT session from any other's, or 0 if it holds none. */
+    default long sessionTag() {
+      return 0;
+    }
+
     /** {@code done} may run on any loop. */
     default void describe(Consumer<Subscriptions> done) {
       done.accept(Subscriptions.NONE);

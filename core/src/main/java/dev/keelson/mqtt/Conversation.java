@@ -347,6 +347,13 @@ public final class Conversation {
   }
 
   private final class ForOperators implements ConnectedClient.Connection {
+    private final long sessionTag = hold == null ? 0 : hold.connection();
+
+    @Override
+    public long sessionTag() {
+      return sessionTag;
+    }
+
     @Override
     public void disconnect() {
       peer.execute(() -> close(DISCONNECTED));
@@ -876,9 +883,9 @@ public final class Conversation {
     }
   }
 
-  /** Another connection wants the session. What the client had sent may end in a DISCONNECT. */
+  /** Another connection wants the session. A DISCONNECT may be unread, or still on its way. */
   private void giveWay() {
-    if (!peer.hasSentMore()) {
+    if (!peer.hasSentMore() && terms.will() == null) {
       fail(StateReply.Plain.LOST);
       return;
     }

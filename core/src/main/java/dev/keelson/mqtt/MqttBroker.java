@@ -127,7 +127,10 @@ public final class MqttBroker {
   }
 
   public KeptSessions sessions() {
-    return new SessionDesk(parts.control().loops(), state, SavedSubscriptions::describe);
+    return new SessionDesk(
+        parts.control().loops(),
+        state,
+        contents -> SavedSubscriptions.describe(contents, metadata(), rules.history().inForce()));
   }
 
   public MqttState state() {

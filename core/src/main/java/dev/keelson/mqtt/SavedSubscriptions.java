@@ -1,11 +1,13 @@
 package dev.keelson.mqtt;
 
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.door.Subscriptions;
 import dev.keelson.mqtt.deliver.Coverage;
 import dev.keelson.mqtt.deliver.Interest;
 import dev.keelson.mqtt.deliver.Subscriber;
 import dev.keelson.mqtt.publish.SpareProducers;
 import dev.keelson.mqtt.publish.Unreleased;
+import dev.keelson.mqtt.topic.RuleLists;
 import dev.keelson.schema.Decoder;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -32,13 +34,14 @@ record SavedSubscriptions(List<Interest> interests, @Nullable Map<String, List<S
     return new SavedSubscriptions(interests, in.tagged(COVERAGE_TAG, () -> Coverage.read(in)));
   }
 
-  static Subscriptions describe(ByteBuffer contents) {
+  static Subscriptions describe(ByteBuffer contents, Metadata metadata, RuleLists lists) {
     if (!contents.hasRemaining()) {
       return Subscriptions.NONE;
     }
     var in = new Decoder(contents.duplicate());
     new Unreleased(new SpareProducers()).read(in);
-    return in.tagged(1, () -> Subscriber.describe(in), Subscriptions.NONE);
+    return in.tagged(
+        1, () -> Subscriber.progressIn(in).describe(metadata, lists), Subscriptions.NONE);
   }
 
   /** The filters of the shared subscriptions. */

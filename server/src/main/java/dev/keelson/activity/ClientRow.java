@@ -15,6 +15,7 @@ import java.util.Comparator;
  *
  * @param sinceMillis when it connected, or went away
  * @param members of a shared subscription, those that are connected
+ * @param tag the last connection of an MQTT session, or 0
  */
 public record ClientRow(
     Key key,
@@ -24,7 +25,8 @@ public record ClientRow(
     long sinceMillis,
     int members,
     Rates rates,
-    Subscriptions subscriptions) {
+    Subscriptions subscriptions,
+    long tag) {
 
   /** The ordinal is sent between nodes. */
   public enum State {
@@ -69,7 +71,8 @@ public record ClientRow(
         client.sinceMillis(),
         0,
         client.rates(),
-        Subscriptions.NONE);
+        Subscriptions.NONE,
+        listed.connection().sessionTag());
   }
 
   static ClientRow of(Kept kept, int node, long nowMillis) {
@@ -81,16 +84,17 @@ public record ClientRow(
         nowMillis - kept.awayMillis(),
         Math.max(0, kept.members()),
         Rates.NONE,
-        Subscriptions.NONE);
+        Subscriptions.NONE,
+        kept.tag());
   }
 
   ClientRow with(Subscriptions found) {
-    return new ClientRow(key, state, protocol, node, sinceMillis, members, rates, found);
+    return new ClientRow(key, state, protocol, node, sinceMillis, members, rates, found, tag);
   }
 
   void write(Encoder out) {
     key.write(out).constant(state).constant(protocol).number(node).number(sinceMillis);
-    subscriptions.write(rates.write(out.number(members))).end();
+    subscriptions.write(rates.write(out.number(members))).ignorable(1, tag, 0L, out::bits).end();
   }
 
   static ClientRow read(Decoder in) {
@@ -103,6 +107,7 @@ public record ClientRow(
             in.number(),
             in.integer(),
             Rates.read(in),
-            Subscriptions.read(in)));
+            Subscriptions.read(in),
+            in.tagged(1, in::bits, 0L)));
   }
 }

@@ -11,10 +11,13 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import dev.keelson.status.StatusCollector;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.agrona.collections.MutableInteger;
 
 /**
@@ -24,6 +27,7 @@ import org.agrona.collections.MutableInteger;
 public final class ClientSurvey {
   private static final byte LIST = 17;
   private static final byte DISCONNECT = 18;
+  private static final int MAX_GATHERING = 16;
 
   /**
    * A page of clients.
@@ -41,6 +45,7 @@ public final class ClientSurvey {
   private final StatusCollector collector;
   private final ConnectedClients clients;
   private final KeptSessions sessions;
+  private int gathering;
 
   public ClientSurvey(
       Loop loop,
@@ -69,20 +74,46 @@ public final class ClientSurvey {
   }
 
   private static Page merge(ClientSearch search, List<ByteBuffer> all, int nodes, int partitions) {
-    List<NodeClients.Answer> answers = all.stream().map(NodeClients.Answer::decode).toList();
+    var answers = new ArrayList<NodeClients.Answer>();
     var first = new FirstRows<Boolean>(search);
-    answers.forEach(answer -> answer.rows().forEach(row -> first.keep(row, true)));
+    for (ByteBuffer each : all) {
+      NodeClients.Answer answer = NodeClients.Answer.decode(each);
+      answer.rows().forEach(row -> first.keep(row, true));
+      answers.add(answer.withoutRows());
+    }
     return new Page(
         first.rows().keySet().stream().limit(search.limit()).toList(),
         answers.stream().mapToLong(NodeClients.Answer::total).sum(),
         first.rows().size() > search.limit(),
         answers.stream().filter(NodeClients.Answer::isWhole).count() >= nodes
-            && answers.stream().mapToInt(NodeClients.Answer::partitions).sum() >= partitions);
+            && answers.stream().mapToInt(NodeClients.Answer::partitions).sum() >= partitions
+            && haveAllHoldersAnswered(answers));
+  }
+
+  /** The sessions that a dead process held are listed by nobody until its lease has run out. */
+  private static boolean haveAllHoldersAnswered(List<NodeClients.Answer> answers) {
+    Set<Long> runs = answers.stream().map(NodeClients.Answer::run).collect(Collectors.toSet());
+    return runs.contains(0L) || answers.stream().allMatch(each -> runs.containsAll(each.holders()));
   }
 
   private ClusterQuery.Answer decodeSearch(ByteBuffer question) {
     ClientSearch search = ClientSearch.read(new Decoder(question));
-    return reply -> new NodeClients(loop, cluster.self(), search, reply).gather(clients, sessions);
+    return reply -> gather(search, reply);
+  }
+
+  /** Many nodes may ask at once. One that gets no answer calls its page incomplete. */
+  private void gather(ClientSearch search, Consumer<ByteBuffer> reply) {
+    if (gathering == MAX_GATHERING) {
+      reply.accept(ByteBuffer.allocate(0));
+      return;
+    }
+    gathering++;
+    Consumer<ByteBuffer> done =
+        answer -> {
+          gathering--;
+          reply.accept(answer);
+        };
+    new NodeClients(loop, cluster.self(), search, done).gather(clients, sessions);
   }
 
   /** Closes the connections with this name: all of them, or only that from {@code address}. */

@@ -10,7 +10,10 @@ import dev.keelson.mqtt.state.KeptSessions.Kept;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** One node's answer to a {@link ClientSearch}, as it is gathered from the node's loops. */
@@ -22,12 +25,30 @@ final class NodeClients {
    * The answer.
    *
    * @param partitions of MQTT's state that it covers
+   * @param run its process, or 0 if its release does not say
+   * @param holders the processes that hold sessions in those partitions
    */
-  record Answer(List<ClientRow> rows, long total, int partitions, boolean isWhole) {
+  record Answer(
+      List<ClientRow> rows,
+      long total,
+      int partitions,
+      boolean isWhole,
+      long run,
+      List<Long> holders) {
+    Answer withoutRows() {
+      return new Answer(List.of(), total, partitions, isWhole, run, holders);
+    }
+
     static Answer decode(ByteBuffer bytes) {
       var in = new Decoder(bytes);
       return in.end(
-          new Answer(in.list(() -> ClientRow.read(in)), in.number(), in.integer(), in.flag()));
+          new Answer(
+              in.list(() -> ClientRow.read(in)),
+              in.number(),
+              in.integer(),
+              in.flag(),
+              in.tagged(1, in::bits, 0L),
+              in.tagged(2, () -> in.list(in::bits), List.of())));
     }
   }
 
@@ -37,6 +58,8 @@ final class NodeClients {
   private final Consumer<ByteBuffer> reply;
   private final FirstRows<Boolean> page;
   private final Loop.Timer deadline;
+  private final Set<Long> holders = new TreeSet<>();
+  private long run;
   private long total;
   private int partitions;
   private int awaited = 1;
@@ -52,6 +75,7 @@ final class NodeClients {
   }
 
   void gather(ConnectedClients clients, KeptSessions sessions) {
+    run = sessions.run();
     if (search.states().stream().anyMatch(state -> state != ClientRow.State.CONNECTED)) {
       awaited += sessions.survey(Visitor::new);
     }
@@ -76,6 +100,12 @@ final class NodeClients {
   private final class Visitor implements KeptSessions.Visitor {
     private final FirstRows<Kept> kept = new FirstRows<>(search);
     private final long nowMillis = loop.wallMillis();
+    private final List<Long> runs = new ArrayList<>();
+
+    @Override
+    public void onHolder(long run) {
+      runs.add(run);
+    }
 
     @Override
     public void visit(Kept one) {
@@ -88,7 +118,11 @@ final class NodeClients {
           kept.rows().entrySet().stream()
               .map(each -> each.getKey().with(each.getValue().subscriptions().get()))
               .toList();
-      loop.execute(() -> add(rows, kept.total(), isWhole ? 1 : 0));
+      loop.execute(
+          () -> {
+            holders.addAll(runs);
+            add(rows, kept.total(), isWhole ? 1 : 0);
+          });
     }
   }
 
@@ -107,7 +141,11 @@ final class NodeClients {
       hasReplied = true;
       var out = new Encoder();
       out.list(page.rows().keySet(), row -> row.write(out));
-      reply.accept(out.number(total).number(partitions).flag(awaited == 0).end().written());
+      out.number(total).number(partitions).flag(awaited == 0).ignorable(1, run, 0L, out::bits);
+      reply.accept(
+          out.ignorable(2, holders.isEmpty(), true, _ -> out.list(holders, out::bits))
+              .end()
+              .written());
     }
   }
 }

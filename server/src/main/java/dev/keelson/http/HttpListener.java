@@ -176,7 +176,9 @@ public final class HttpListener {
     var clients =
         new ClientSurvey(loop, cluster, collector, node.door().clients(), node.sessions());
     routes.addAll(
-        new ActivityRoutes(cluster, collector, traffic, clients, node.sessions()).routes());
+        new ActivityRoutes(
+                cluster, collector, traffic, clients, node.sessions(), new GroupTurns(loop))
+            .routes());
     routes.addAll(new AuditRoutes(cluster.audit()).routes());
     routes.addAll(new FoundingRoutes(node.peers(), node.restores()).routes());
     routes.addAll(new FeatureRoutes(cluster).routes());

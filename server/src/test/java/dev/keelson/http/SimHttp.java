@@ -59,12 +59,24 @@ public final class SimHttp {
   private final Map<Integer, Groups> groupsByNode = new HashMap<>();
 
   private final Function<SimNode, @Nullable FaultLayer> faults;
+  private final @Nullable Function<SimNode, KeptSessions> mqtt;
 
   public SimHttp(Simulation cluster) {
     this(cluster, _ -> null);
   }
 
   public SimHttp(Simulation cluster, Function<SimNode, @Nullable FaultLayer> faults) {
+    this(cluster, faults, null);
+  }
+
+  /**
+   * With {@code mqtt}, an operator sees those sessions, and the clients of the nodes' own doors.
+   */
+  public SimHttp(
+      Simulation cluster,
+      Function<SimNode, @Nullable FaultLayer> faults,
+      @Nullable Function<SimNode, KeptSessions> mqtt) {
+    this.mqtt = mqtt;
     this.faults = faults;
     this.cluster = cluster;
     cluster.onEachProcess(this::open);
@@ -113,8 +125,13 @@ public final class SimHttp {
     }
 
     @Override
-    public void end(SessionName name, Consumer<Boolean> done) {
-      done.accept(false);
+    public long run() {
+      return 0;
+    }
+
+    @Override
+    public void end(SessionName name, long tag, Consumer<Ending> done) {
+      done.accept(Ending.UNKNOWN);
     }
   }
 
@@ -128,8 +145,11 @@ public final class SimHttp {
     var groups = SimGroups.on(node, heap);
     groupsByNode.put(node.id(), groups);
     GroupMetrics.register(metrics, node.loop(), monitor, core.cluster(), groups);
-    var door =
-        new FrontDoor(node.loop(), core.partitions(), core.cluster(), node.loop(), node.loop());
+    FrontDoor door =
+        mqtt != null
+            ? node.door()
+            : new FrontDoor(
+                node.loop(), core.partitions(), core.cluster(), node.loop(), node.loop());
     door.onPublish(monitor::published);
     QuotaMetrics.register(metrics, door.quotas());
     var host =
@@ -157,7 +177,7 @@ public final class SimHttp {
                 node.loop(),
                 heap,
                 4 << 20),
-            new NoSessions(),
+            mqtt == null ? new NoSessions() : mqtt.apply(node),
             (request, done) -> coordinator.ask(request, done),
             door,
             SimSignIn.accountsOn(node),

@@ -95,7 +95,7 @@ final class ClientCommand {
     }
     if (!isComplete) {
       throw new CommandFailure(
-          "a node did not answer, so clients may be missing. See 'keelson status'.");
+          "a node did not answer or has just restarted, so clients may be missing. See 'keelson status'.");
     }
   }
 
@@ -175,8 +175,25 @@ final class ClientCommand {
       @Mixin Confirmation confirmation,
       @Parameters(paramLabel = "NAME", description = NAME) String name)
       throws IOException {
+    ApiClient client = api.client();
+    JsonNode etag = etagOfSession(client, name);
     confirmation.requireFor("end the session " + name + ", whose client then misses its backlog");
-    api.client().send("DELETE", "/v1/sessions/" + ApiClient.escape(name), null);
+    client.change("DELETE", "/v1/sessions/" + ApiClient.escape(name), etag, null);
     api.print(JsonNodeFactory.instance.objectNode().put("ended", name), "Ended " + name + ".");
+  }
+
+/** A session that is not listed must not be ended if it appears later, so no tag fits it. */
+  private static JsonNode etagOfSession(ApiClient client, String name) throws IOException {
+    for (String after = ""; after != null; ) {
+      JsonNode page =
+          client.get("/v1/clients?search=%s&limit=%d&after=%s".formatted(ApiClient.escape(name), PAGE_ROWS, after));
+      for (JsonNode row : page.path("clients")) {
+        if (row.path("name").asText().equals(name) && row.path("protocol").asText().equals("mqtt")) {
+          return row.path("etag");
+        }
+      }
+      after = page.path("next").textValue();
+    }
+    return JsonNodeFactory.instance.textNode("\"none\"");
   }
 }

@@ -141,7 +141,7 @@ final class Chaos implements Callable<Integer> {
         new Disasters(cluster, history, loss -> workloads.values().forEach(one -> one.lost(loss)));
     var nemesis = new ChaosNemesis(cluster, history, disasters, drawn, seed);
     try {
-      nemesis.awaitWhole();
+      cluster.awaitWhole();
       nemesis.awaitProgress();
       long endNanos = history.nanos() + Duration.ofSeconds(Math.round(60 * minutes)).toNanos();
       faults.forEach(nemesis::deal);

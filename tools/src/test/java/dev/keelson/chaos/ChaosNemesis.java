@@ -139,17 +139,15 @@ final class ChaosNemesis {
       awaitProgress();
     }
     mend();
-    awaitWhole();
+    cluster.awaitWhole();
+    wholeSinceNanos = history.nanos();
     if (Set.of(Fault.SLOW_DISK, Fault.SPIKY_DISK, Fault.FROZEN_DISK).contains(fault)) {
       history.slowDisks.add(new SlowDisk(beganNanos, wholeSinceNanos));
     }
     awaitProgress();
   }
 
-  void awaitWhole() {
-    cluster.awaitWhole();
-    wholeSinceNanos = history.nanos();
-  }
+  
 
   /** Waits until every client has begun and finished something, on each of its streams. */
   void awaitProgress() {

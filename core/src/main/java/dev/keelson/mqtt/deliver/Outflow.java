@@ -147,7 +147,7 @@ final class Outflow {
   private boolean hasRoomFor(int bytes) {
     return unacknowledged.hasRoom()
         && (awaitingSaveBytes == 0 || awaitingSaveBytes + bytes < Inbox.MAX_BYTES / 4)
-        && client.hasRoomFor(bytes);
+        && client.hasRoomFor(bytes == 0 ? 0 : (int) awaitingSaveBytes + bytes);
   }
 
   private boolean sendRetained() {
@@ -217,6 +217,7 @@ final class Outflow {
     hasSent |= !mayRead;
     reopening.remove(cursor);
     retained.onBrought(cursor, stored.offset());
+    inbox.onTaken(item.weightBytes());
     inbox.remove();
     if (isNew && mayRead) {
       offer(stored, cursor, cursor.interestsIn(stored));
@@ -368,7 +369,7 @@ final class Outflow {
   private void chargeAwaitingSave(long bytes) {
     if (!isClosed) {
       awaitingSaveBytes += bytes;
-      sources.feeds().memory().charge(bytes);
+      sources.feeds().chargeAwaitingSave(bytes);
     }
   }
 
@@ -376,7 +377,10 @@ final class Outflow {
     return unacknowledged.heldBytes() + retained.heldBytes();
   }
 
-  /** A client that takes nothing keeps no memory from others. Its messages are read again later. */
+  /**
+   * A client that takes nothing keeps no memory that others lack. Its messages are read again
+   * later.
+   */
   void tick() {
     if (unacknowledged.hasLeftovers()) {
       own.catchUp();
@@ -389,8 +393,14 @@ final class Outflow {
     isRestingUntilTick = false;
     sendMore();
     if (!hasMoved && !isConfirming) {
-      emptyInbox();
+      // If the client has room, the first message is stuck, and must not hold up other partitions.
+      if (inbox.isMemoryShort() || hasRoomFor(0)) {
+        emptyInbox();
+      } else {
+        retained.dropPage();
+      }
     }
+    inbox.tick();
     hasMoved = false;
   }
 

@@ -775,15 +775,19 @@ public final class Subscriber {
   }
 
   /** Reads as much of what a subscriber has written as an operator is shown. */
-  public static Subscriptions describe(Decoder in) {
-    List<Interest> interests = interestsIn(in);
+  public static Progress progressIn(Decoder in) {
+    long nextPartitionId = in.number();
+    in.number();
+    List<Interest> interests = in.list(() -> Interest.read(in));
     var _ = in.list(in::text);
-    return Subscriptions.of(interests.stream().map(Interest::text).toList(), Reading.offsetsIn(in));
+    Map<Long, Long> offsets = Reading.offsetsIn(in);
+    Unacknowledged.lowerToFirst(offsets, in);
+    return new Progress(interests, nextPartitionId, offsets);
   }
 
   public Subscriptions describe() {
     var out = new Encoder();
-    own.writeCursors(out, cursor -> cursor.sentBelow);
+    own.writeCursors(out, outflow.unacknowledged::doneBelow);
     return Subscriptions.of(
         interests().stream().map(Interest::text).toList(),
         Reading.offsetsIn(new Decoder(out.written())));

@@ -297,6 +297,18 @@ final class Unacknowledged {
                     .number(each.offset));
   }
 
+  /** Sets each partition's offset back to its first message in what {@link #write} has written. */
+  static void lowerToFirst(Map<Long, Long> offsets, Decoder in) {
+    in.number();
+    for (int left = in.integer(); left > 0; left--) {
+      in.number();
+      in.number();
+      long partitionId = in.number();
+      long offset = in.number();
+      offsets.computeIfPresent(partitionId, (_, sentBelow) -> Math.min(sentBelow, offset));
+    }
+  }
+
   void writeRetained(Encoder out) {
     out.list(
         retained().entrySet(),

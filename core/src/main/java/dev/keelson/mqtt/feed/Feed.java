@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The foremost cohort always has a read of its own, so a backlog never delays those who keep up.
  * So has the hindmost, which gathers up the devices that return after an outage, and may wait for
- * the bucket. A third read serves the nearest, which is soon done.
+ * the bucket. A third read serves the nearest, which is soon done, and every other time goes round
+ * all cohorts, so that none waits for ever.
  */
 final class Feed {
   private static final int READ_BYTES = 64 << 10;
@@ -99,6 +100,9 @@ final class Feed {
   /** The history that every tap is known to be of, or -1. */
   private long sharedHistoryId = -1;
 
+  private long roundOffset = Long.MAX_VALUE;
+  private boolean isRoundsTurn;
+
   Feed(
       Loop loop,
       Partitions partitions,
@@ -139,10 +143,23 @@ final class Feed {
       read(front, cohorts.lastKey(), POLL_NANOS);
     }
     readFirstUnread(rear, cohorts.navigableKeySet());
-    readFirstUnread(near, cohorts.descendingKeySet());
+    readNearOrInTurn();
     if (front.offset < 0 && near.offset < 0 && rear.offset < 0) {
       onUnused.run();
     }
+  }
+
+  /** The round goes backwards, since a cohort that has been served moves ahead. */
+  private void readNearOrInTurn() {
+    if (near.offset >= 0) {
+      return;
+    }
+    if (isRoundsTurn) {
+      readFirstUnread(near, cohorts.headMap(roundOffset, false).descendingKeySet());
+      roundOffset = near.offset < 0 ? Long.MAX_VALUE : near.offset;
+    }
+    readFirstUnread(near, cohorts.descendingKeySet());
+    isRoundsTurn = !isRoundsTurn;
   }
 
   private void readFirstUnread(Lane lane, Iterable<Long> offsets) {

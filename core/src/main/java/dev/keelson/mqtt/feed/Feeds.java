@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A node's readers of the partitions that its clients subscribe to. Any loop may call. */
 public final class Feeds {
@@ -24,6 +25,7 @@ public final class Feeds {
   private final Partitions partitions;
   private final PageMaker pages;
   private final KnownRules rules;
+  private final AtomicLong awaitingSaveBytes = new AtomicLong();
   private final MemoryAccount.Share memory;
   private final PerLoop<Map<Source, Feed>> feeds;
 
@@ -102,6 +104,16 @@ public final class Feeds {
                 feed.remove(tap);
               }
             });
+  }
+
+  /** Charges for messages that have left their inboxes, and are sent once a session is saved. */
+  public void chargeAwaitingSave(long bytes) {
+    memory.charge(bytes);
+    awaitingSaveBytes.addAndGet(bytes);
+  }
+
+  public long awaitingSaveBytes() {
+    return awaitingSaveBytes.get();
   }
 
   public MemoryAccount.Share memory() {

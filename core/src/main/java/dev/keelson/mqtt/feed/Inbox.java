@@ -27,6 +27,9 @@ public final class Inbox {
   private final AtomicLong added = new AtomicLong();
   private long removed;
 
+  /** About what the client has taken in the last two ticks. Only its own loop writes this. */
+  private volatile long paceBytes;
+
   /** {@code onItems} runs on {@code home}, and must empty the inbox even if its client has gone. */
   Inbox(MemoryAccount.Share memory, Executor home, Runnable onItems) {
     this.memory = memory;
@@ -38,10 +41,35 @@ public final class Inbox {
     wake = () -> home.execute(woken);
   }
 
-  /** Half of the node's memory is kept for subscribers that have nothing waiting. */
+  /**
+   * Once an eighth of the node's memory is in use, an inbox holds only what its client is likely to
+   * take soon. Half is kept for subscribers that have nothing waiting.
+   */
   boolean hasRoom() {
     long held = heldBytes.get();
-    return held < MAX_BYTES && memory.usedBytes() < memory.limitBytes() / (held == 0 ? 1 : 2);
+    int part = held == 0 ? 1 : held < paceBytes ? 2 : 8;
+    return held < MAX_BYTES && memory.usedBytes() < memory.limitBytes() / part;
+  }
+
+  /** The client has been sent a message of this weight. */
+  public void onTaken(int weightBytes) {
+    long pace = paceBytes;
+    if (pace < MAX_BYTES) {
+      paceBytes = pace + weightBytes;
+    }
+  }
+
+  /** To be called a few times a second. */
+  public void tick() {
+    long pace = paceBytes;
+    if (pace > 0) {
+      paceBytes = pace / 2;
+    }
+  }
+
+  /** Whether the inboxes of clients that take nothing must make room for the others. */
+  public boolean isMemoryShort() {
+    return memory.usedBytes() > memory.limitBytes() / 4;
   }
 
   void add(Item item) {

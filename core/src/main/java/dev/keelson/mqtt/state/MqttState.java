@@ -242,6 +242,10 @@ public final class MqttState {
         () -> to.call(request, patienceNanos, reply -> home.execute(() -> done.accept(reply))));
   }
 
+  long run() {
+    return run;
+  }
+
   int partitions() {
     return topic.partitionIds().size();
   }

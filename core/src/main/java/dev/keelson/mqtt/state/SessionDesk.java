@@ -24,20 +24,35 @@ public record SessionDesk(Loops loops, MqttState state, Function<ByteBuffer, Sub
   }
 
   @Override
-  public void end(SessionName name, Consumer<Boolean> done) {
+  public long run() {
+    return state.run();
+  }
+
+  @Override
+  public void end(SessionName name, long tag, Consumer<Ending> done) {
     Loop home = loops.current();
     var clean = new SessionTerms(true, 0, null);
     SessionHold hold = state.hold(name, home);
     var hasEnded = new MutableBoolean();
-    Consumer<Boolean> leave =
-        isDone -> {
+    Consumer<Ending> leave =
+        ending -> {
           if (!hasEnded.get()) {
             hasEnded.set(true);
             hold.leave(clean, null, false);
-            done.accept(isDone);
+            done.accept(ending);
           }
         };
-    home.schedule(MqttState.PATIENCE_NANOS, () -> leave.accept(false));
-    hold.claim(clean, () -> false, reply -> leave.accept(reply instanceof StateReply.Granted));
+    home.schedule(MqttState.PATIENCE_NANOS, () -> leave.accept(Ending.UNKNOWN));
+    Consumer<StateReply> take =
+        reply ->
+            leave.accept(
+                reply instanceof StateReply.Granted
+                    ? Ending.ENDED
+                    : reply == StateReply.Plain.LOST && tag != 0 ? Ending.CHANGED : Ending.UNKNOWN);
+    if (tag == 0) {
+      hold.claim(clean, () -> false, take);
+    } else {
+      hold.claimFrom(tag, clean, take);
+    }
   }
 }

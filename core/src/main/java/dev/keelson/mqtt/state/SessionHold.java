@@ -44,6 +44,15 @@ public final class SessionHold {
     claim(terms, 0, isLate, done);
   }
 
+  /** As {@link #claim}, but the answer is {@code LOST} if the last holder was any other. */
+  void claimFrom(long predecessor, SessionTerms terms, Consumer<StateReply> done) {
+    claim(terms, predecessor, () -> true, done);
+  }
+
+  public long connection() {
+    return connection;
+  }
+
   private void claim(
       SessionTerms terms, long predecessor, BooleanSupplier isLate, Consumer<StateReply> done) {
     if (hasLeft) {

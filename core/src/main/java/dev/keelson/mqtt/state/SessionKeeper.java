@@ -146,6 +146,11 @@ final class SessionKeeper {
     return Collections.unmodifiableMap(sessions);
   }
 
+  /** The runs whose connections hold sessions. */
+  List<Long> holders() {
+    return runs.keySet().stream().filter(id -> !runOf(id).sessionsByConnection.isEmpty()).toList();
+  }
+
   private long nowMillis() {
     return clock.millis();
   }

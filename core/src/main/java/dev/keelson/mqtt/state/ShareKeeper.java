@@ -250,6 +250,7 @@ final class ShareKeeper {
                     name,
                     0,
                     share.heardMillisByMember.size(),
+                    0,
                     () -> Subscriptions.of(List.of(name.clientId()), share.offsetByPartition)));
           }
         },

@@ -118,6 +118,7 @@ final class StateLeader implements HostedCoordinator {
       visitor.end(false);
       return;
     }
+    sessions.holders().forEach(visitor::onHolder);
     Consumer<SessionName> showSession =
         name -> {
           StoredSession session = sessions.all().get(name);
@@ -126,7 +127,13 @@ final class StateLeader implements HostedCoordinator {
               && name.owner().equals(name)
               && session.terms().expirySeconds() > 0) {
             long awayMillis = runtime.clock.millis() - session.changedMillis();
-            visitor.visit(new Kept(name, awayMillis, -1, () -> reader.apply(session.contents())));
+            visitor.visit(
+                new Kept(
+                    name,
+                    awayMillis,
+                    -1,
+                    session.connection(),
+                    () -> reader.apply(session.contents())));
           }
         };
     Slices.forEach(

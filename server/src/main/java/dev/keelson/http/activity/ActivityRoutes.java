@@ -12,12 +12,15 @@ import dev.keelson.activity.TrafficSurvey;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.ConnectedClient.Protocol;
+import dev.keelson.http.etag.EntityTag;
+import dev.keelson.http.groups.GroupTurns;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.mqtt.state.KeptSessions;
+import dev.keelson.mqtt.state.KeptSessions.Ending;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -39,7 +42,8 @@ public record ActivityRoutes(
     StatusCollector collector,
     TrafficSurvey traffic,
     ClientSurvey clients,
-    KeptSessions sessions) {
+    KeptSessions sessions,
+    GroupTurns turns) {
 
   /** For one page's backlogs, every node is asked about at most so many partitions. */
   private static final int MAX_PARTITIONS = 5_000;
@@ -53,7 +57,7 @@ public record ActivityRoutes(
     return List.of(
         Route.of("GET /v1/traffic", Route.onCluster(DESCRIBE), this::rank)
             .taking("sort", "search", "limit"),
-        Route.of("GET /v1/clients", Route.onCluster(DESCRIBE), this::list)
+        Route.of("GET /v1/clients", Route.onCluster(DESCRIBE), turns.inTurn(this::list))
             .taking("search", "state", "sort", "after", "limit"),
         Route.of("DELETE /v1/clients/*", Route.onCluster(ALTER), this::disconnect)
             .taking("address"),
@@ -100,7 +104,8 @@ public record ActivityRoutes(
   }
 
   private void find(Exchange exchange, ClientSearch search, Consumer<ClientSurvey.Page> then) {
-    clients.find(search, exchange::isAbandoned, page -> exchange.offLoop(page, then));
+    // A request keeps its turn until it is answered, so it is never dropped.
+    clients.find(search, () -> false, page -> exchange.offLoop(page, then));
   }
 
   private static ClientRow.Key keyOf(String after) {
@@ -137,7 +142,7 @@ public record ActivityRoutes(
     } else {
       collector.describe(
           topics,
-          exchange::isAbandoned,
+          () -> false,
           views -> exchange.replyFromWorker(() -> render(page, next, topics, views.get())));
     }
   }
@@ -182,39 +187,65 @@ public record ActivityRoutes(
 
   /** A user's name may have a slash too, so the name is looked up, and not taken apart. */
   private void endSession(Exchange exchange) {
+    EntityTag.requireGiven(
+        exchange.request(), cluster.metadata(), "Ending a session", "/v1/clients");
+    List<String> tags = EntityTag.requiredBy(exchange.request());
     String name = exchange.request().name();
     find(
         exchange,
         ClientSearch.named(name, State.CONNECTED, State.AWAY),
         page -> {
-          List<SessionName> found =
-              page.rows().stream()
-                  .filter(row -> row.protocol() == Protocol.MQTT)
-                  .map(row -> new SessionName(row.key().user(), row.key().clientId()))
-                  .distinct()
-                  .toList();
-          if (found.isEmpty() || sessions.partitions() == 0) {
+          List<ClientRow> found =
+              page.rows().stream().filter(row -> row.protocol() == Protocol.MQTT).toList();
+          if (found.isEmpty()) {
             throw page.isComplete()
                 ? noSuch("There is no MQTT session", name)
-                : Problem.unavailable("A node did not answer, and no other has that session.");
-          } else if (found.size() > 1) {
+                : Problem.unavailable(
+                    "A node did not answer or has just restarted, and no other has that session.");
+          } else if (found.stream().map(row -> row.key().user()).distinct().count() > 1) {
             throw new Problem(Problem.Kind.CONFLICT, "Two users have a session of that name.");
           }
-          exchange.recordFirst(() -> end(exchange, found.getFirst()));
+          ClientRow meant =
+              found.stream()
+                  .filter(row -> tags == null || tags.contains(ClientList.etagOf(row)))
+                  .findFirst()
+                  .orElseThrow(() -> Problem.changedSinceRead("the session"));
+          exchange.recordFirst(() -> end(exchange, meant, tags == null ? 0 : meant.tag()));
         });
   }
 
-  private void end(Exchange exchange, SessionName session) {
-    sessions.end(
-        session,
-        isDone -> {
-          if (isDone) {
-            exchange.reply(Response.noContent());
-          } else {
-            exchange.fail(
-                new Problem(Problem.Kind.OUTCOME_UNKNOWN, "The session's keeper did not answer."));
+  private void end(Exchange exchange, ClientRow row, long tag) {
+    ClientRow.Key key = row.key();
+    Consumer<Ending> reply =
+        ending -> {
+          switch (ending) {
+            case ENDED -> exchange.reply(Response.noContent());
+            case CHANGED -> exchange.fail(Problem.changedSinceRead("the session"));
+            case UNKNOWN ->
+                exchange.fail(
+                    new Problem(
+                        Problem.Kind.OUTCOME_UNKNOWN, "The session's node did not answer."));
           }
-        });
+        };
+    // A client that gave no id has a session that only its connection knows of.
+    Consumer<Ending> close =
+        ending -> {
+          if (ending == Ending.ENDED && row.state() == State.CONNECTED && row.tag() == 0) {
+            clients.disconnect(
+                key.name(),
+                key.address(),
+                done ->
+                    reply.accept(
+                        done.disconnected() > 0 || done.complete() ? ending : Ending.UNKNOWN));
+          } else {
+            reply.accept(ending);
+          }
+        };
+    if (sessions.partitions() == 0) {
+      close.accept(row.tag() == 0 ? Ending.ENDED : Ending.UNKNOWN);
+    } else {
+      sessions.end(new SessionName(key.user(), key.clientId()), tag, close);
+    }
   }
 
   private static Problem noSuch(String what, String name) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param total how many match, on all pages
  * @param next what to pass as {@code after} for the next page; null on the last
- * @param complete false if a node did not answer, so that some may be missing
+ * @param complete false if a node did not answer or has just restarted, so that some may be missing
  */
 public record ClientList(List<Entry> clients, long total, @Nullable String next, boolean complete) {
   /**
@@ -25,6 +25,7 @@ public record ClientList(List<Entry> clients, long total, @Nullable String next,
    * @param filters the first few of its {@code subscriptions}
    * @param backlog the messages that it has yet to pass in their streams, whether or not they match
    *     its filters. Null if it has none of its own, or that is not known.
+   * @param etag for ending its MQTT session, if it has one
    */
   public record Entry(
       String name,
@@ -39,8 +40,8 @@ public record ClientList(List<Entry> clients, long total, @Nullable String next,
       Rates perSecond,
       int subscriptions,
       List<String> filters,
-      @Nullable Long backlog) {
-
+      @Nullable Long backlog,
+      @Nullable String etag) {
     static Entry of(ClientRow row, @Nullable Long backlog) {
       boolean isConnected = row.state() == ClientRow.State.CONNECTED;
       boolean isShared = row.state() == ClientRow.State.SHARED;
@@ -57,8 +58,13 @@ public record ClientList(List<Entry> clients, long total, @Nullable String next,
           row.rates(),
           row.subscriptions().count(),
           row.subscriptions().filters(),
-          backlog);
+          backlog,
+          etagOf(row));
     }
+  }
+
+  static @Nullable String etagOf(ClientRow row) {
+    return row.tag() == 0 ? null : '"' + Long.toHexString(row.tag()) + '"';
   }
 
   /** A stream's partitions, by their ids and as their leaders see them. */

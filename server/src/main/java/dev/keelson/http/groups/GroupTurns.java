@@ -8,7 +8,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Lets a few requests about groups run at once. Each may hold several groups' members and offsets,
+ * Lets a few requests about groups or clients run at once. Each may hold many members and offsets,
  * and no budget of bytes covers those.
  */
 public final class GroupTurns {
@@ -26,7 +26,7 @@ public final class GroupTurns {
   public Consumer<Exchange> inTurn(Consumer<Exchange> handler) {
     return exchange -> {
       if (waiting.size() >= MAX_WAITING_REQUESTS) {
-        throw Problem.unavailable("Too many requests about groups are waiting.");
+        throw Problem.unavailable("Too many requests of this kind are waiting.");
       }
       waiting.add(
           () -> {

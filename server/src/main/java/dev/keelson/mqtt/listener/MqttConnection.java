@@ -79,7 +79,9 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   private ReservationPool.@Nullable Reservation room;
   private Loop.@Nullable Timer waitForRoom;
 
-  /** For a large message to the client, from when it is due until the socket has taken it. */
+  /**
+   * For a message to the client that needs it, from when it is due until the socket has taken it.
+   */
   private ReservationPool.@Nullable Reservation outgoingRoom;
 
   /** The four bytes of a packet that follows all that the socket has been given, or else 0. */
@@ -87,6 +89,9 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
 
   /** All that the socket has been given, less short packets. */
   private long queuedBytes;
+
+  /** What the socket would not take at the last flush, and no reservation covers. */
+  private long backedUpBytes;
 
   private long heardNanos;
   private long maxSilentNanos = CONNECT_WITHIN_NANOS;
@@ -262,11 +267,20 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
 
   private void reportHeldBytes() {
     long unreservedBytes = Math.max(0, input.heldBytes() - (room == null ? 0 : room.bytes()));
+    long unsent =
+        isFlushDue
+            ? backedUpBytes
+            : Math.max(0, socket.unsentBytes() - (outgoingRoom == null ? 0 : outgoingRoom.bytes()));
+    setBackedUpBytes(unsent);
     onHeldBytes.accept(
-        unreservedBytes
-            + client.heldBytes()
-            + (isFlushDue || outgoingRoom != null ? 0 : socket.unsentBytes())
-            + (reader == null ? 0 : reader.heldBytes()));
+        unreservedBytes + client.heldBytes() + unsent + (reader == null ? 0 : reader.heldBytes()));
+  }
+
+  private void setBackedUpBytes(long bytes) {
+    if (bytes != backedUpBytes && (state != State.CLOSED || bytes == 0)) {
+      listener.backedUpBytes.addAndGet(bytes - backedUpBytes);
+      backedUpBytes = bytes;
+    }
   }
 
   // Connecting.
@@ -373,11 +387,13 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
 
   @Override
   public boolean hasRoomFor(int messageBytes) {
-    if (state != State.OPEN || socket.unsentBytes() > MAX_UNSENT_BYTES / 2) {
+    // A crowd of slow links must wait for room, or the port's budget would close some of them.
+    boolean isCrowded = listener.areSocketsBackedUp();
+    if (state != State.OPEN || socket.unsentBytes() > (isCrowded ? 0 : MAX_UNSENT_BYTES / 2)) {
       wantsRoom = true;
       return false;
     }
-    if (messageBytes > SMALL_BYTES
+    if (messageBytes > (isCrowded ? 0 : SMALL_BYTES)
         && (outgoingRoom == null || outgoingRoom.bytes() < messageBytes)) {
       releaseOutgoingRoom();
       outgoingRoom = listener.largeDeliveries.tryReserve(messageBytes);
@@ -598,6 +614,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
       state = State.CLOSED;
       releaseRoom();
       releaseOutgoingRoom();
+      setBackedUpBytes(0);
       listener.lines.get().leave(takePackets);
       listener.onClosed(this);
       socket.close();

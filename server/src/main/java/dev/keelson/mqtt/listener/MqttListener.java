@@ -28,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -74,6 +75,10 @@ public final class MqttListener {
   final ShardSeats seats;
   final ReservationPool largePackets;
   final ReservationPool largeDeliveries;
+
+  /** Of all connections. The port's budget for them is as large as that for deliveries. */
+  final AtomicLong backedUpBytes = new AtomicLong();
+
   final LongAdder badPackets = new LongAdder();
   volatile boolean isStopping;
 
@@ -199,6 +204,12 @@ public final class MqttListener {
 
   PerLoop<PacketCodec> codecsFor(ConnectPacket client) {
     return client.isVersion5() ? version5Codecs : version3Codecs;
+  }
+
+  /** What awaits a save counts too, since it is then sent whatever room its socket has. */
+  boolean areSocketsBackedUp() {
+    long bytes = backedUpBytes.get() + broker.sources().feeds().awaitingSaveBytes();
+    return bytes > 0 && bytes > largeDeliveries.limitBytes() / 4;
   }
 
   /** Whether a publish that is read now would have to wait. */

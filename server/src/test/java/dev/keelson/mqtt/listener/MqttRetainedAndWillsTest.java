@@ -332,4 +332,21 @@ class MqttRetainedAndWillsTest {
 
     assertThat(mqtt.values("status")).containsExactly("gone");
   }
+
+  @Test
+  void aDisconnectThatIsStillOnItsWayCancelsTheWillOfAClientThatHasMoved() {
+    SimMqttClient watcher = mqtt.connect(3).subscribe(0, "gone/#");
+    var truck =
+        Packets.connect(MQTT_5, "far")
+            .willFlag(true)
+            .willTopic("gone/7")
+            .willMessage(new byte[1])
+            .build();
+    SimMqttClient far = mqtt.connect(1, truck);
+
+    cluster.after(Nanos.millis(300), () -> far.send(MqttMessage.DISCONNECT));
+    mqtt.connect(2, Packets.connect(MQTT_5, "far").build());
+
+    assertThat(watcher.soon()).isEmpty();
+  }
 }

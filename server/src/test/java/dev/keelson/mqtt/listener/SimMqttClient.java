@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection to a simulated node's MQTT listener. */
 final class SimMqttClient {
+  /** What the node has charged to its port, which closes the largest holders when it is full. */
+  long heldBytes;
+
   private final Simulation cluster;
   private final SimLoop loop;
   private final EmbeddedChannel channel = new EmbeddedChannel(new Socket());
@@ -49,7 +52,7 @@ final class SimMqttClient {
     this.loop = loop;
     codec.config().setAllocator(new UnpooledByteBufAllocator(false));
     encode(Packets.connect(version, "").build());
-    loop.execute(() -> listener.serve(channel, () -> {}, _ -> {}));
+    loop.execute(() -> listener.serve(channel, () -> {}, bytes -> heldBytes = bytes));
   }
 
   byte[] encode(MqttMessage packet) {

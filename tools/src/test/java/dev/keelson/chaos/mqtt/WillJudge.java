@@ -19,7 +19,10 @@ import java.util.Map;
  * message of its own, so another connection's cannot stand in for it.
  */
 final class WillJudge extends Judge {
-  private final Map<Message, Long> firstSeenNanos = new HashMap<>();
+  /** For a node to hear that it has lost a session, or to tell the keeper of a DISCONNECT. */
+ private static final long GOODBYE_NANOS = 5_000_000_000L;
+
+ private final Map<Message, Long> firstSeenNanos = new HashMap<>();
 
   WillJudge(Ledger ledger, Verdict verdict) {
     super(ledger, verdict);
@@ -69,7 +72,7 @@ final class WillJudge extends Judge {
       }
     } else if (returnNanos < earliestDueNanos) {
       forbid(fate, "wills cancelled by a return", story + " though it was back in time");
-    } else if (connection.saidGoodbye() && ledger.wasCalm(connection.openedNanos(), returnNanos)) {
+    } else if (connection.saidGoodbye() && wasCalmAtTheEnd(connection, returnNanos)) {
       forbid(fate, "wills cancelled by a DISCONNECT", story + " though it said DISCONNECT");
     } else if (connection.saidGoodbye() && isPublished) {
       verdict.excuse("a will was published after a DISCONNECT that met a fault");
@@ -79,6 +82,13 @@ final class WillJudge extends Judge {
     if (firstSeenNanos.getOrDefault(fate.message, MqttRecord.NEVER) < earliestDueNanos) {
       verdict.breach(MqttPromise.NO_FALSE_WILL, story + " came before its delay had passed");
     }
+  }
+
+  /** Only a fault about the time of a DISCONNECT can lose it. */
+  private boolean wasCalmAtTheEnd(Connection connection, long returnNanos) {
+    return ledger.wasCalm(
+        Math.max(connection.openedNanos(), connection.endedNanos() - GOODBYE_NANOS),
+        Math.min(returnNanos - GOODBYE_NANOS, connection.endedNanos()) + GOODBYE_NANOS);
   }
 
   private void forbid(Fate will, String kind, String evidence) {

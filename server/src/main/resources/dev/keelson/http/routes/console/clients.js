@@ -19,18 +19,18 @@ const filtersOf = ({ filters, subscriptions }) =>
 export function clientsPage(query) {
   const parameters = show => (show === 'rate' ? { sort: 'rate' } : show ? { state: show } : {});
   const pages = new Pages('clients', 'search', { search: query.get('search'), choice: query.get('show'), parameters });
-  const ask = (title, consequence, action, path) => () => openDialog({
+  const ask = (title, consequence, action, path, etag) => () => openDialog({
     title, body: () => h('p', {}, consequence), action: () => action, dangerous: true,
-    submit: () => call('DELETE', path).then(() => pages.load()),
+    submit: () => call('DELETE', path, undefined, etag).then(() => pages.load()),
   });
-  const actions = ({ name, state, protocol, address }) => [
+  const actions = ({ name, state, protocol, address, etag }) => [
     state === 'connected' && h('button', {
       onclick: ask(`Disconnect ${name}?`, `This closes its connection from ${address}. It may connect again, unless it is revoked.`,
         'Close the connection', `/v1/clients/${encodeURIComponent(name)}?${new URLSearchParams({ address })}`),
     }, 'Disconnect'),
     protocol === 'mqtt' && state !== 'shared' && h('button', {
       onclick: ask(`End the session ${name}?`, 'Its subscriptions end, and its client misses its backlog. Its will is published.',
-        'End the session', `/v1/sessions/${encodeURIComponent(name)}`),
+        'End the session', `/v1/sessions/${encodeURIComponent(name)}`, etag ?? '*'),
     }, 'End session'),
   ];
   const columns = [
@@ -53,7 +53,7 @@ export function clientsPage(query) {
         select({ 'aria-label': 'Show', oninput: pages.onChoice }, CHOICES, pages.choice),
         pages.pager())),
       loaded(pages.page, ({ clients, complete }) => [
-        !complete && notice('warn', 'A node did not answer, so some clients may be missing.'),
+        !complete && notice('warn', 'A node did not answer or has just restarted, so some clients may be missing.'),
         clients.length ? table('client-rows', columns, clients) : empty('There are none.'),
       ])),
   };
