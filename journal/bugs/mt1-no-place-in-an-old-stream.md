@@ -52,7 +52,12 @@ So a new cluster pays one entry for each busy partition at each change of topic 
 
 The same test found a replay during an upgrade. A cursor that awaited its search was saved with offset 0, and a node of 0.5.0 read from there. Such a cursor is now left out, and the fields 5 and 7 tell that node where to search.
 
-**What is left.** Timestamps decide for what was stored before the opening. A batch that is dated ahead comes, with all after it (**open**). One that was stored between the subscription and the change, and is dated earlier, may not.
-Below level 7 a topic rule and a merge make no opening, and a partition keeps only its last 16.
+## No clock
 
-Tests: `MqttGrantTest`, `MqttLostStreamsTest`.
+In 0.6.0 timestamps still decided for what was stored before the opening, so a batch that was dated ahead was replayed, with all after it. A model that reviewed 0.6.0 proposed the rule that now holds:
+**an old stream begins at its first opening after the subscription.** What it stored before the rule or the merge matched no subscription, and is not sent.
+
+Timestamps had also covered a leader that hears of the opening late. So a node with new rules stores in an older partition only once its leader knows the opening (`OpenedPartitions`).
+They still decide where there is no opening, as below level 7, and for a subscription that is older than a deletion and has had to give up its place for lack of memory. That one would otherwise skip its backlog.
+
+Tests: `MqttGrantTest`, `MqttLostStreamsTest`, `MqttRuleChangeTest`.

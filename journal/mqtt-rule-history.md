@@ -1,0 +1,31 @@
+# Reading messages by the topic rules that stored them
+
+**The problem.** A record has a stream and a key, and its topic follows from the rules. 0.6.0 used the reading node's present rules for all records. A model that tested it lost backlogs, had commands replayed and stored repeats twice,
+all in a plain rolling restart ([DV3](bugs/dv3-new-rule-drops-backlog.md), [DV4](bugs/dv4-rule-change-replays.md), [DV6](bugs/dv6-repeat-across-a-rule.md)).
+
+**The decision.** Each node that listens notes its list in the metadata (`RuleHistory`), and accepts connections only once that is done.
+
+- A session follows every list that some node has had since the session's place: their streams, and the topics that they make of a record.
+- When no node has a list any more, the session finds its partitions' ends. Once it has acknowledged all up to there, that list no longer counts for it (`RuleChange`).
+- Until then a message waits for the partitions where its topic went by older lists. If two wait for each other, the first goes.
+- Rights are still judged by the present rules when a subscription is made, and by stream and key for each message.
+
+These options were weighed, and not built:
+
+| option | why not |
+|---|---|
+| Trust `mqtt.topic`, and else `STREAM/KEY` | Whoever may write to any stream could pose as any topic. |
+| Accept `STREAM/KEY` before the partition's last opening | It cannot check the header of a rule that was removed. Nodes store by the old rules after the opening. A stream that was made while the session was away is never found. |
+| Let all former lists count for ever | A former stream's writers could pose as the topic for good. |
+| Move the rules into the metadata, and switch at once | It changes how they are given, and would still need the former lists. |
+
+The values are new keys, and the sessions' fields are ignorable, so no level is needed.
+
+**A wrong guess.** 0 first stood for "no list", and that is the digest of the empty one. So the default was never noted, which the tests showed at once.
+
+**What is left.**
+
+- Lists from before the upgrade are unknown, so rules must not change in the same restart.
+- A shared subscription has no single place. Its member follows all lists since it subscribed, for good and in no order between streams. A backlog in a former stream needs a member from before the change.
+- A node whose metadata lacks another's new list passes over a message that this has stored under a new key in the same stream.
+- A will that was accepted by the old rules, and is published after a session has left those behind, does not reach that session.
