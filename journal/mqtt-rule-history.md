@@ -8,6 +8,7 @@ all in a plain rolling restart ([DV3](bugs/dv3-new-rule-drops-backlog.md), [DV4]
 - A session follows every list that some node has had since the session's place: their streams, and the topics that they make of a record.
 - When no node has a list any more, the session finds its partitions' ends. Once it has acknowledged all up to there, that list no longer counts for it (`RuleChange`).
 - Until then a message waits for the partitions where its topic went by older lists. If two wait for each other, the first goes.
+- A will is placed anew if no node has the rules any more by which it was accepted.
 - Rights are still judged by the present rules when a subscription is made, and by stream and key for each message.
 
 These options were weighed, and not built:
@@ -28,4 +29,4 @@ The values are new keys, and the sessions' fields are ignorable, so no level is 
 - Lists from before the upgrade are unknown, so rules must not change in the same restart.
 - A shared subscription has no single place. Its member follows all lists since it subscribed, for good and in no order between streams. A backlog in a former stream needs a member from before the change.
 - A node whose metadata lacks another's new list passes over a message that this has stored under a new key in the same stream.
-- A will that was accepted by the old rules, and is published after a session has left those behind, does not reach that session.
+

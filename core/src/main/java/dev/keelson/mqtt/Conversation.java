@@ -500,8 +500,11 @@ public final class Conversation {
       return;
     }
     ApplicationMessage message = rules.withTopic(marked(sent), to);
-    if (message.retain() && !broker.state().exists()) {
-      publishWithState(packetId, sent);
+    long awaited = broker.opened.awaitedFor(to);
+    if (awaited != OpenedPartitions.NONE) {
+      publishOnceOpened(packetId, sent, awaited);
+    } else if (message.retain() && !broker.state().exists()) {
+      withState(setAside(packetId, sent));
     } else if (message.qos() == 2) {
       publishOnce(packetId, message, rules, numbering);
     } else {
@@ -524,16 +527,22 @@ public final class Conversation {
         : broker.topics;
   }
 
-  private void publishWithState(int packetId, ApplicationMessage sent) {
+  private void publishOnceOpened(int packetId, ApplicationMessage sent, long partitionId) {
+    Runnable goOn = setAside(packetId, sent);
+    broker.opened.await(
+        partitionId, isOpened -> peer.execute(isOpened ? goOn : () -> close(ReasonCode.BUSY)));
+  }
+
+  /** Takes no packet until the task that is returned has published the message. */
+  private Runnable setAside(int packetId, ApplicationMessage sent) {
     isBusy = true;
-    withState(
-        inflow.setAside(
-            sent,
-            () -> {
-              isBusy = false;
-              publish(packetId, sent, 0);
-              peer.resume();
-            }));
+    return inflow.setAside(
+        sent,
+        () -> {
+          isBusy = false;
+          publish(packetId, sent, 0);
+          peer.resume();
+        });
   }
 
   /** These go one at a time, so that a refusal leaves no gap in the numbers of later ones. */

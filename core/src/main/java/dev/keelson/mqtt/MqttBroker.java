@@ -47,6 +47,7 @@ public final class MqttBroker {
   final long rulesDigest;
   final KnownRules rules;
   final RulesAnnouncement announcement;
+  final OpenedPartitions opened;
   final Inflow.Shared inflows;
   final Sources sources;
   final LongAdder delivered = new LongAdder();
@@ -71,6 +72,7 @@ public final class MqttBroker {
     rulesDigest = topics.digest();
     rules = new KnownRules(parts.cluster(), topics);
     announcement = new RulesAnnouncement(parts, rules);
+    opened = new OpenedPartitions(parts, announcement::hasNewRules);
     var creator = new StreamCreator(control, parts.cluster(), settings.newStreamPartitions());
     Loops loops = control.loops();
     Accounts accounts = parts.accounts();
@@ -93,7 +95,7 @@ public final class MqttBroker {
             creator,
             state,
             heap.share(messageBytes));
-    state.publishWillsWith(new Wills(inflows, parts.door(), parts.accounts()));
+    state.publishWillsWith(new Wills(inflows, parts.door(), rules, parts.accounts()));
     var feeds =
         new Feeds(
             loops,

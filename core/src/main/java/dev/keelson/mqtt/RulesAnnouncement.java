@@ -31,6 +31,7 @@ final class RulesAnnouncement {
   private final MqttBroker.Parts parts;
   private final KnownRules rules;
   private volatile boolean isKnown;
+  private volatile boolean hasNewRules;
   private boolean hasOpened;
 
   RulesAnnouncement(MqttBroker.Parts parts, KnownRules rules) {
@@ -47,6 +48,11 @@ final class RulesAnnouncement {
     return !isKnown && rules.history().since(0).areSeveral();
   }
 
+  /** Whether this process has brought the node other rules than it had. Any loop may ask. */
+  boolean hasNewRules() {
+    return hasNewRules;
+  }
+
   private void goOnAfter(long nanos) {
     parts.control().schedule(nanos, this::goOn);
   }
@@ -60,6 +66,7 @@ final class RulesAnnouncement {
     List<Command.PutValue> notes =
         rules.history().notesOf(parts.cluster().self(), listens, metadata);
     if (!notes.isEmpty()) {
+      hasNewRules = rules.history().since(0).areSeveral();
       submit(notes.getFirst(), () -> {});
     } else if (lacksOpening(metadata)) {
       var digest = TOPIC_RULES.encode(rules.history().own().digest());

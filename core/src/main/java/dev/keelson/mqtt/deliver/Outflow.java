@@ -30,6 +30,9 @@ final class Outflow {
   /** Each brings a page at least, and more would only be stopped again. */
   private static final int MAX_REOPENING = 4;
 
+  /** For so long after it has made room, a slow client's inbox is kept while memory is free. */
+  private static final int PATIENCE_TICKS = 20;
+
   final Inbox inbox;
 
   /** Of the session's subscriptions that are not shared. */
@@ -70,6 +73,7 @@ final class Outflow {
   /** So many of the inbox's items came before a confirmation of the metadata. */
   private long confirmedItems;
 
+  private int ticksOfPatience;
   private boolean isConfirming;
   private boolean isRestingUntilTick;
   private boolean hasMoved;
@@ -93,6 +97,12 @@ final class Outflow {
     keyOrder = new KeyOrder(sources, own);
     ruleChange = new RuleChange(sources, own, heldBack::containsKey);
     this.isUpToDate = isUpToDate;
+  }
+
+  /** The client has acknowledged a message, or has read from its socket. */
+  void onRoom() {
+    ticksOfPatience = PATIENCE_TICKS;
+    sendMore();
   }
 
   private void onPage() {
@@ -377,10 +387,7 @@ final class Outflow {
     return unacknowledged.heldBytes() + retained.heldBytes();
   }
 
-  /**
-   * A client that takes nothing keeps no memory that others lack. Its messages are read again
-   * later.
-   */
+  /** A client that takes nothing keeps no memory from others. Its messages are read again later. */
   void tick() {
     if (unacknowledged.hasLeftovers()) {
       own.catchUp();
@@ -394,13 +401,14 @@ final class Outflow {
     sendMore();
     if (!hasMoved && !isConfirming) {
       // If the client has room, the first message is stuck, and must not hold up other partitions.
-      if (inbox.isMemoryShort() || hasRoomFor(0)) {
+      if (ticksOfPatience == 0 || inbox.isMemoryShort() || hasRoomFor(0)) {
         emptyInbox();
       } else {
         retained.dropPage();
       }
     }
     inbox.tick();
+    ticksOfPatience = Math.max(0, ticksOfPatience - 1);
     hasMoved = false;
   }
 

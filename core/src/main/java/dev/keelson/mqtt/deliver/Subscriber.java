@@ -678,7 +678,7 @@ public final class Subscriber {
       outflow.unacknowledged.remove(packetId);
     }
     hasNews = true;
-    outflow.sendMore();
+    outflow.onRoom();
   }
 
   /** For PUBREC. */
@@ -689,7 +689,7 @@ public final class Subscriber {
   /** The socket has room again. */
   public void onRoom() {
     if (!isBehind()) {
-      outflow.sendMore();
+      outflow.onRoom();
     }
   }
 

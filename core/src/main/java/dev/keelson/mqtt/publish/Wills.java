@@ -1,5 +1,7 @@
 package dev.keelson.mqtt.publish;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.access.Accounts;
 import dev.keelson.access.Claim;
 import dev.keelson.door.FrontDoor;
@@ -8,7 +10,9 @@ import dev.keelson.loop.Loop;
 import dev.keelson.mqtt.state.StateReply;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.Destination;
+import dev.keelson.mqtt.topic.KnownRules;
 import dev.keelson.mqtt.topic.ReasonCode;
+import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.mqtt.will.WillPublisher;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -24,10 +28,13 @@ import org.jspecify.annotations.Nullable;
 public final class Wills implements WillPublisher {
   private final Inflow.Shared inflows;
   private final FrontDoor door;
+  private final KnownRules rules;
   private final @Nullable Accounts accounts;
 
   /** {@code accounts} is null on a node that asks nobody to sign in. */
-  public Wills(Inflow.Shared inflows, FrontDoor door, @Nullable Accounts accounts) {
+  public Wills(
+      Inflow.Shared inflows, FrontDoor door, KnownRules rules, @Nullable Accounts accounts) {
+    this.rules = rules;
     this.inflows = inflows;
     this.door = door;
     this.accounts = accounts;
@@ -45,6 +52,12 @@ public final class Wills implements WillPublisher {
 
   private record Opened(
       Destination to, ApplicationMessage message, String address, @Nullable Claim claim) {
+    Opened placedBy(TopicMap list) {
+      Destination place = requireNonNull(list.destinationOf(message.topic()));
+      return new Opened(
+          place, list.withTopic(message.without(ApplicationMessage.TOPIC), place), address, claim);
+    }
+
     static Opened of(ByteBuffer sealed) {
       var in = new Decoder(sealed);
       return in.end(
@@ -68,7 +81,14 @@ public final class Wills implements WillPublisher {
 
   @Override
   public void publish(ByteBuffer sealed, long fence, Consumer<Result> done) {
-    Opened will = Opened.of(sealed);
+    Opened accepted = Opened.of(sealed);
+    // Subscribers no longer look where rules that have been given up would put it.
+    Opened will =
+        rules
+            .history()
+            .successorFor(accepted.message().topic(), accepted.to())
+            .map(accepted::placedBy)
+            .orElse(accepted);
     Claim claim = will.claim();
     Loop loop = inflows.loops().current();
     Consumer<Result> later = result -> loop.execute(() -> done.accept(result));

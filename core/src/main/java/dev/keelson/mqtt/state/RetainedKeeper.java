@@ -1,5 +1,7 @@
 package dev.keelson.mqtt.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.mqtt.feed.StreamReads;
@@ -10,6 +12,7 @@ import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -33,6 +36,14 @@ final class RetainedKeeper {
   private static final int MAX_VISITS = 1_024;
   private static final int SWEPT_PER_TICK = 64;
   private static final long OVERHEAD_BYTES = 200;
+
+  /**
+   * Begins the key of a hidden stream's message, once another stream's has its topic. No filter
+   * matches such a key, also in earlier releases.
+   */
+  private static final String SHELF = "$\0";
+
+  private static final int MAX_UNSHELVED_AT_ONCE = 1_024;
 
   private record Kept(String user, long sinceMillis, StoredMessage stored) {
     boolean isRemoval() {
@@ -62,6 +73,9 @@ final class RetainedKeeper {
   final Announcements announced;
 
   private String sweptTo = "";
+
+  /** The content version of the metadata for which the shelf has been gone through. */
+  private long shelfVersion = -1;
 
   RetainedKeeper(
       StateClock clock,
@@ -129,10 +143,65 @@ final class RetainedKeeper {
       if (each.mayBe(stored)
           ? !each.isOvertaken || isAfterRetained(stored, each.equals(reported))
           : each.equals(reported) && isAfterRetained(stored, false)) {
-        put(topic, new Kept(each.said.user(), clock.millis(), stored));
+        replace(new Kept(each.said.user(), clock.millis(), stored));
         return;
       }
     }
+  }
+
+  /** This node may not yet know of the new stream, nor that the old one is hidden. */
+  private void replace(Kept kept) {
+    String topic = kept.stored().message().topic();
+    long partitionId = kept.stored().partitionId();
+    Kept old = byTopic.get(topic);
+    if (old != null
+        && !old.isRemoval()
+        && old.stored().partitionId() != partitionId
+        && (hasLeft(old) || partitionId >= metadata.mark().nextPartitionId())) {
+      put(SHELF + old.stored().partitionId() + "\0" + topic, old);
+    }
+    put(topic, kept);
+  }
+
+  private boolean hasLeft(Kept kept) {
+    return metadata.hasLeft(kept.stored().partitionId(), kept.stored().place().stream());
+  }
+
+  private boolean isLive(Kept kept) {
+    return !metadata.isGone(kept.stored().partitionId()) && !hasLeft(kept);
+  }
+
+  /**
+   * Gives the shelved messages of restored streams their topics back, unless a live stream has a
+   * newer one. Returns whether all have been dealt with.
+   */
+  private boolean unshelve() {
+    SettledMetadata.Mark mark = metadata.mark();
+    if (shelfVersion == mark.contentVersion()) {
+      return true;
+    }
+    List<String> back =
+        byTopic.subMap(SHELF, "$\1").entrySet().stream()
+            .filter(each -> isLive(each.getValue()) && isRivalKnown(each.getValue(), mark))
+            .map(Map.Entry::getKey)
+            .limit(MAX_UNSHELVED_AT_ONCE)
+            .toList();
+    for (String key : back) {
+      Kept shelved = requireNonNull(byTopic.get(key));
+      Kept rival = byTopic.get(shelved.stored().message().topic());
+      if (rival == null || !isLive(rival)) {
+        replace(shelved);
+      }
+      put(key, null);
+    }
+    boolean isDone = back.size() < MAX_UNSHELVED_AT_ONCE;
+    shelfVersion = isDone ? mark.contentVersion() : -1;
+    return isDone;
+  }
+
+  private boolean isRivalKnown(Kept shelved, SettledMetadata.Mark mark) {
+    Kept rival = byTopic.get(shelved.stored().message().topic());
+    return rival == null || rival.stored().partitionId() < mark.nextPartitionId();
   }
 
   /** Gives {@code ifUnordered} unless the topic's retained message is from the same partition. */
@@ -149,7 +218,7 @@ final class RetainedKeeper {
     Consumer<Boolean> answer =
         isCaughtUp ->
             reply.accept(
-                isCaughtUp
+                isCaughtUp && unshelve()
                     ? page(filter, request.after(), request.roomBytes())
                     : StateReply.Plain.NOT_HERE);
     if (request.after().isEmpty()) {
@@ -176,8 +245,7 @@ final class RetainedKeeper {
       Kept kept = each.getValue();
       if (!kept.isRemoval()
           && filter.matches(TopicFilter.levelsOf(each.getKey()))
-          && !metadata.isGone(kept.stored().partitionId())
-          && !metadata.hasLeft(kept.stored().partitionId(), kept.stored().place().stream())) {
+          && isLive(kept)) {
         int weightBytes = kept.stored().message().weightBytes();
         if (bytes + weightBytes > roomBytes) {
           return new StateReply.RetainedPage(found, last, weightBytes);
@@ -195,6 +263,7 @@ final class RetainedKeeper {
 
   void tick() {
     announced.tick(metadata::isGone, this::hasValue);
+    unshelve();
     for (int i = 0; i < SWEPT_PER_TICK; i++) {
       Map.Entry<String, Kept> next = byTopic.higherEntry(sweptTo);
       sweptTo = next == null ? "" : next.getKey();

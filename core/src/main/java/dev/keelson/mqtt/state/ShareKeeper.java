@@ -52,6 +52,10 @@ final class ShareKeeper {
     final NavigableMap<Long, Long> heardMillisByMember = new TreeMap<>();
     final Map<Long, Long> readerByPartition = new HashMap<>();
     final NavigableMap<Long, Long> namedMillisByPartition = new TreeMap<>();
+
+    /** Dealt to a member that does not follow them, and so left to any that does. */
+    final Set<Long> unwanted = new HashSet<>();
+
     long chargedBytes;
   }
 
@@ -212,9 +216,16 @@ final class ShareKeeper {
     List<Long> all = List.copyOf(share.namedMillisByPartition.keySet());
     int rank = share.heardMillisByMember.headMap(member).size();
     var assigned = new ArrayList<SharePosition>();
-    for (int i = rank; i < all.size(); i += share.heardMillisByMember.size()) {
+    share.unwanted.retainAll(share.namedMillisByPartition.keySet());
+    for (int i = 0; i < all.size(); i++) {
       long partitionId = all.get(i);
-      if (!own.contains(partitionId)) {
+      boolean isDealt = i % share.heardMillisByMember.size() == rank;
+      if (isDealt && own.contains(partitionId)) {
+        share.unwanted.remove(partitionId);
+      } else if (isDealt) {
+        share.unwanted.add(partitionId);
+      }
+      if (!own.contains(partitionId) || !(isDealt || share.unwanted.contains(partitionId))) {
         continue;
       }
       Long reader = share.readerByPartition.get(partitionId);

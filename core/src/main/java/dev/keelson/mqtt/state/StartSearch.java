@@ -9,7 +9,8 @@ import java.util.function.Consumer;
 /**
  * Finds where a subscription begins in an older partition in which it has no offset: at the
  * partition's first opening {@link Since since}. Producers choose timestamps, so those decide only
- * if there is none, as below level 7. Any loop may call.
+ * if there is none, as below level 7, or if the subscription has lost its place in a deleted
+ * stream. Any loop may call.
  */
 public record StartSearch(Partitions partitions, SettledMetadata metadata) {
   /** For a subscription that is being made. */
@@ -27,12 +28,15 @@ public record StartSearch(Partitions partitions, SettledMetadata metadata) {
             answer.accept(Optional.empty());
             return;
           }
-          long restored = metadata.offsetOfRestore(partitionId, since.version());
+          OptionalLong opening = found.openingAfter(since.version());
+          long latest =
+              Math.min(
+                  opening.orElse(Long.MAX_VALUE),
+                  metadata.offsetOfRestore(partitionId, since.version()));
           Consumer<OptionalLong> take =
               start ->
-                  answer.accept(start.stream().mapToObj(at -> Math.min(at, restored)).findFirst());
-          OptionalLong opening = found.openingAfter(since.version());
-          if (opening.isPresent()) {
+                  answer.accept(start.stream().mapToObj(at -> Math.min(at, latest)).findFirst());
+          if (opening.isPresent() && !found.isDeletedFirstAfter(since.version())) {
             take.accept(opening);
           } else {
             partitions.findByTime(partitionId, since.millis(), take::accept);

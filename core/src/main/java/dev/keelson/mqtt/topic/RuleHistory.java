@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +148,15 @@ public record RuleHistory(
 
   public RuleLists inForce() {
     return since(IN_FORCE);
+  }
+
+  /** The newest list in force, if none of those puts the topic in this place any more. */
+  public Optional<TopicMap> successorFor(String topic, Destination place) {
+    List<TopicMap> lists =
+        eras.stream().filter(each -> each.untilVersion == IN_FORCE).map(Era::rules).toList();
+    return lists.stream().anyMatch(each -> place.equals(each.destinationOf(topic)))
+        ? Optional.empty()
+        : lists.reversed().stream().filter(each -> each.destinationOf(topic) != null).findFirst();
   }
 
   /** The list with this digest, or else this node's own. */

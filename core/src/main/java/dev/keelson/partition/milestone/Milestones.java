@@ -66,6 +66,15 @@ public record Milestones(List<Opening> openings, List<Growth> growths) {
         .findFirst();
   }
 
+  /**
+   * Whether the first opening after this version stands for a deletion. Only a restore notes two at
+   * one offset: the deletion's version, and its own.
+   */
+  public boolean isDeletedFirstAfter(long version) {
+    List<Opening> next = openings.stream().filter(each -> each.version > version).limit(2).toList();
+    return next.size() == 2 && next.getFirst().offset == next.getLast().offset;
+  }
+
   /** The stream had at least so many partitions when this offset was stored. It may be 0. */
   public int partitionsAt(long offset) {
     int partitions = 0;

@@ -543,4 +543,28 @@ class MqttLostStreamsTest {
     assertThat(mqtt.resume(1, "old", 20).soon()).isEmpty();
     assertThat(truck(mqtt, 1).soon()).containsExactly("PUBLISH orders/7 recent");
   }
+
+  @Test
+  void aRestoreBringsBackARetainedMessageThatAnInterimStreamReplaced() {
+    SimMqtt mqtt = withBackup();
+    Simulation cluster = mqtt.cluster;
+    mqtt.retainAtQos2("orders/7", "real");
+    deleteOrders(cluster);
+    mqtt.retainAtQos2("orders/7", "interim");
+    restoreOrders(cluster, "kept");
+    assertThat(mqtt.connect(2).subscribe(0, "#").soon())
+        .containsExactly("PUBLISH orders/7 interim");
+    deleteOrders(cluster);
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.runFor(seconds(10));
+    cluster.submit(
+        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("kept")).id())));
+    cluster.runFor(seconds(3));
+
+    cluster.restore(
+        (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, "kept", "orders", reply));
+    cluster.runFor(seconds(3));
+
+    assertThat(mqtt.connect(2).subscribe(0, "#").soon()).containsExactly("PUBLISH orders/7 real");
+  }
 }

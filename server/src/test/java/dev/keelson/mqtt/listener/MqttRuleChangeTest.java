@@ -1,9 +1,11 @@
 package dev.keelson.mqtt.listener;
 
+import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -11,9 +13,12 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.MqttSettings;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.mqtt.topic.TopicRule;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttQoS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -208,5 +213,66 @@ class MqttRuleChangeTest {
     assertThat(truck.send(Packets.numbered(DOOR, "first", 1, 0)).next()).isEqualTo("PUBACK 1");
     assertThat(truck.send(Packets.numbered(DOOR, "other", 2, 0)).next()).isEqualTo("PUBACK 2 0x83");
     assertThat(mqtt.values("commands")).containsExactly("first");
+  }
+
+  @Test
+  @KnownBug(id = "DV6", failsWith = "the other stream")
+  void aNumberedRepeatIsStoredOnceThoughItsTopicHasMovedToAnotherStream() {
+    assertThat(truck(1).send(Packets.numbered(DOOR, "first", 1, 0)).next()).isEqualTo("PUBACK 1");
+    restartWith("commands/{key}/#=orders", 1, 2, 3);
+
+    assertThat(truck(2).send(Packets.numbered(DOOR, "first", 1, 0)).next()).isEqualTo("PUBACK 1");
+
+    assertThat(mqtt.values("orders")).as("the other stream").isEmpty();
+  }
+
+  @Test
+  void aWillThatOutlivesItsRulesReachesItsSubscribers() {
+    truck(1).subscribe(1, DOOR).leave();
+    mqtt.connect(
+        3,
+        Packets.resume(MQTT_5, "van")
+            .willFlag(true)
+            .willTopic(DOOR)
+            .willQoS(MqttQoS.AT_LEAST_ONCE)
+            .willMessage("gone".getBytes(UTF_8))
+            .willProperties(Packets.number(MqttProperties.WILL_DELAY_INTERVAL, 30))
+            .build());
+    restartWith("commands/{key}/#=orders", 1, 2, 3);
+    assertThat(visit(1)).isEmpty();
+    cluster.runFor(Nanos.seconds(60));
+
+    assertThat(visit(2)).containsExactly("PUBLISH " + DOOR + " gone");
+  }
+
+  @Test
+  void aLeaderThatHearsOfNewRulesLateStoresNothingBeforeTheSubscriptionBegins() {
+    truck(1).subscribe(1, DOOR).leave();
+    SimNode lone = cluster.addNode();
+    cluster.runFor(Nanos.seconds(5));
+    cluster.submit(
+        new Command.Reassign(
+            List.of(new Command.Reassignment(cluster.partitionOf("orders"), List.of(lone.id())))));
+    cluster.runFor(Nanos.seconds(10));
+    cluster.cutOff(List.of(lone));
+    restartWith("commands/{key}/#=orders", 1);
+    SimMqttClient office = mqtt.connect(1).send(Packets.publish(DOOR, "owed", 1, 1));
+    cluster.runFor(Nanos.seconds(1));
+
+    cluster.network().heal();
+
+    assertThat(office.next()).isEqualTo("PUBACK 1");
+    assertThat(visit(2)).containsExactly("PUBLISH " + DOOR + " owed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"van", "bus", "cab", "tram"})
+  void aSharesBacklogInAFormerStreamGoesToAWorkerThatFollowsIt(String newcomer) {
+    truck(1).subscribe(1, "$share/g/" + DOOR).leave();
+    List<String> owed = send(DOOR, "", 3);
+    restartWith("commands/{key}/#=orders", 1, 2, 3);
+    mqtt.resume(2, newcomer, 5).subscribe(1, "$share/g/" + DOOR);
+
+    assertThat(truck(3).takeAll()).isEqualTo(owed);
   }
 }
