@@ -182,13 +182,16 @@ final class ClientCommand {
     api.print(JsonNodeFactory.instance.objectNode().put("ended", name), "Ended " + name + ".");
   }
 
-/** A session that is not listed must not be ended if it appears later, so no tag fits it. */
+  /** A session that is not listed must not be ended if it appears later, so no tag fits it. */
   private static JsonNode etagOfSession(ApiClient client, String name) throws IOException {
     for (String after = ""; after != null; ) {
       JsonNode page =
-          client.get("/v1/clients?search=%s&limit=%d&after=%s".formatted(ApiClient.escape(name), PAGE_ROWS, after));
+          client.get(
+              "/v1/clients?search=%s&limit=%d&after=%s"
+                  .formatted(ApiClient.escape(name), PAGE_ROWS, after));
       for (JsonNode row : page.path("clients")) {
-        if (row.path("name").asText().equals(name) && row.path("protocol").asText().equals("mqtt")) {
+        if (row.path("name").asText().equals(name)
+            && row.path("protocol").asText().equals("mqtt")) {
           return row.path("etag");
         }
       }

@@ -147,8 +147,6 @@ final class ChaosNemesis {
     awaitProgress();
   }
 
-  
-
   /** Waits until every client has begun and finished something, on each of its streams. */
   void awaitProgress() {
     awaitProgress(_ -> true);

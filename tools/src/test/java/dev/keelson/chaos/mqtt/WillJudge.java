@@ -20,9 +20,9 @@ import java.util.Map;
  */
 final class WillJudge extends Judge {
   /** For a node to hear that it has lost a session, or to tell the keeper of a DISCONNECT. */
- private static final long GOODBYE_NANOS = 5_000_000_000L;
+  private static final long GOODBYE_NANOS = 5_000_000_000L;
 
- private final Map<Message, Long> firstSeenNanos = new HashMap<>();
+  private final Map<Message, Long> firstSeenNanos = new HashMap<>();
 
   WillJudge(Ledger ledger, Verdict verdict) {
     super(ledger, verdict);
