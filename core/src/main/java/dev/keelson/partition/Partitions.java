@@ -67,6 +67,14 @@ public interface Partitions {
   void openFollower(long partitionId, Consumer<@Nullable PartitionReader> done);
 
   /**
+   * How far this node's replica knows the partition to be saved, or 0. It needs no leader. Only for
+   * the partition's shard.
+   */
+  default long savedOffsetHere(long partitionId) {
+    return 0;
+  }
+
+  /**
    * Whether a node's followers should have readers. Another node must have been well for a while.
    */
   boolean isFitForReaders(int node);

@@ -56,7 +56,7 @@ public interface Queues {
 
   /**
    * Finds the offset at which a new queue would begin now. It is empty if no leader has answered
-   * for much longer than an election takes.
+   * for much longer than an election takes, and for {@link #LATEST} no other replica either.
    *
    * @param fromMillis {@link #EARLIEST}, {@link #LATEST}, or a timestamp
    */

@@ -15,6 +15,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -331,6 +332,23 @@ class ShareApisTest implements KafkaAuthorizer {
   }
 
   @Test
+  void aGroupThatBeginsWhileAPartitionHasNoMajorityGetsNoOldJobsAndSkipsNoNewOne() {
+    SimNode door = leadTwoPartitionsOfFiveNodes();
+    publishTo(0, 2);
+    cluster.node(4).crash();
+    cluster.node(5).crash();
+    cluster.runFor(seconds(10));
+    assertThat(new Client(door).fetched(fetch("m", 0, id(), 1))).isEmpty();
+    cluster.runFor(seconds(60));
+
+    cluster.node(4).start();
+    cluster.runFor(seconds(10));
+    publishDated(0, 1_000);
+
+    assertThat(new Client(cluster.leaderOf(partitionId(0))).take()).containsExactly("2#1");
+  }
+
+  @Test
   void jobsDoNotWaitBehindTheSameFetchsStalledAcknowledgment() {
     Client client = new Client(leadTwoPartitionsOfFiveNodes());
     client.fetched(fetch("m", client.epoch++, id(), 0, 1));
@@ -503,7 +521,8 @@ class ShareApisTest implements KafkaAuthorizer {
   }
 
   @Test
-  void aPartitionThatStaysDownWhileItsGroupBeginsIsReadFromItsStart() {
+  @KnownBug(id = "K11", failsWith = "the jobs of the partition that was down")
+  void aPartitionWhoseReplicasAreAllDownWhileItsGroupBeginsGivesNoOldJobs() {
     cluster = serve(Simulation.ofNodes(3).withStream("jobs", 1));
     grow(3);
     SimNode door = cluster.leaderOf("jobs");
@@ -522,7 +541,9 @@ class ShareApisTest implements KafkaAuthorizer {
     absent.start();
     publishTo(1, 1);
     assertThat(jobsIn(new Client(absent).fetched(fetch("m", 0, id(), 1).setMaxWaitMs(5_000))))
-        .containsExactly("0#1", "1#1", "2#1");
+        .contains("2#1")
+        .as("the jobs of the partition that was down")
+        .hasSize(1);
   }
 
   @Test

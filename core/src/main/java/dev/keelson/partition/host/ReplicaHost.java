@@ -304,6 +304,12 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
+  public long savedOffsetHere(long partitionId) {
+    Replica replica = shardOf(partitionId).replica(partitionId);
+    return replica == null ? 0 : replica.state().endOffset();
+  }
+
+  @Override
   public boolean isFitForReaders(int node) {
     LoopLinks known = links.of(loops.current());
     if (node == known.self()) {

@@ -211,7 +211,8 @@ final class JobLane {
       case QueueReply.NotHere _,
           QueueReply.Ended _,
           QueueReply.Described _,
-          QueueReply.EndedSessions _ -> {
+          QueueReply.EndedSessions _,
+          QueueReply.SavedBelow _ -> {
         refusal = NO_LEADER;
         pause();
       }

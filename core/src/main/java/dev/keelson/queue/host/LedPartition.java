@@ -60,7 +60,8 @@ final class LedPartition {
       case QueueRequest.Watch watch -> queueOf(watch.group()).watch(watch.waitNanos(), reply);
       case QueueRequest.Describe(var group) ->
           describe(wanted(group).iterator(), new ArrayList<>(), reply);
-      case QueueRequest.WhichHaveEnded _ -> throw new IllegalArgumentException("not for a leader");
+      case QueueRequest.WhichHaveEnded _, QueueRequest.HowFarSaved _ ->
+          throw new IllegalArgumentException("not for a leader");
     }
   }
 

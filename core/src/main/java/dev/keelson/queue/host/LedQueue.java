@@ -368,7 +368,7 @@ final class LedQueue {
         .forEach(
             (node, holders) ->
                 shared.sessions.ask(
-                    loop, leadership.partitionId(), node, holders, endedElsewhere::addAll));
+                    leadership.partitionId(), node, holders, endedElsewhere::addAll));
   }
 
   /** The counts, once all that they show has committed. Null if that cannot be said. */

@@ -6,7 +6,6 @@ import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.window.Holder;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.queue.Acknowledgment;
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** A node's {@link Queues}. It also serves the other nodes, for the partitions that it leads. */
 public final class QueueHost implements Queues {
   private static final long DESCRIBE_NANOS = Nanos.seconds(3);
-  private static final long FIND_START_NANOS = Nanos.seconds(10);
-  private static final long FIND_AGAIN_NANOS = Nanos.millis(50);
 
   private final Loops loops;
   private final Partitions partitions;
@@ -36,6 +33,7 @@ public final class QueueHost implements Queues {
   private final QueueRoom roomForTakes;
   private final PerLoop<QueueShard> shards;
   private final QueueCalls calls;
+  private final NodeCalls nodes;
   private final Sessions sessions;
   private final LongAdder lettersWithoutCopies = new LongAdder();
   private final PerLoop<JobLanes> lanes;
@@ -58,7 +56,8 @@ public final class QueueHost implements Queues {
     loops = control.loops();
     room = new QueueRoom(roomBytes);
     roomForTakes = new QueueRoom(roomBytes);
-    sessions = new Sessions(cluster, rpcs);
+    nodes = new NodeCalls(loops, rpcs, cluster);
+    sessions = new Sessions(cluster, nodes);
     var desk = new DeadLetters.Desk(mayRead, lettersWithoutCopies);
     shards = loops.each(loop -> new QueueShard(loop, partitions, cluster, room, desk, sessions));
     calls = new QueueCalls(loops, rpcs, partitions, cluster, shards);
@@ -135,39 +134,9 @@ public final class QueueHost implements Queues {
 
   @Override
   public void findStart(long partitionId, long fromMillis, Consumer<OptionalLong> done) {
-    findStart(partitionId, fromMillis, FIND_START_NANOS, loops.replyHere(done));
-  }
-
-  private void findStart(
-      long partitionId, long fromMillis, long leftNanos, Consumer<OptionalLong> done) {
-    Loop loop = loops.current();
-    long sentNanos = loop.nanos();
-    Consumer<OptionalLong> orAgain =
-        found -> {
-          if (found.isPresent() || leftNanos <= 0) {
-            done.accept(found);
-          } else {
-            long stillLeftNanos = leftNanos - (loop.nanos() - sentNanos) - FIND_AGAIN_NANOS;
-            loop.schedule(
-                FIND_AGAIN_NANOS, () -> findStart(partitionId, fromMillis, stillLeftNanos, done));
-          }
-        };
-    if (fromMillis >= 0) {
-      partitions.findByTime(partitionId, fromMillis, orAgain);
-      return;
-    }
-    // A read below every offset is refused with the partition's range.
-    partitions.read(
-        partitionId,
-        -1,
-        1,
-        0,
-        result ->
-            orAgain.accept(
-                result instanceof ReadResult.OutOfRange range
-                    ? OptionalLong.of(
-                        fromMillis == LATEST ? range.endOffset() : range.startOffset())
-                    : OptionalLong.empty()));
+    new QueueStartFinder(
+            loops.current(), partitions, nodes, partitionId, fromMillis, loops.replyHere(done))
+        .askLeader();
   }
 
   @Override

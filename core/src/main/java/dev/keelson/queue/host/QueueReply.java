@@ -35,6 +35,8 @@ sealed interface QueueReply {
 
   record EndedSessions(List<Holder> holders) implements QueueReply {}
 
+  record SavedBelow(long offset) implements QueueReply {}
+
   static QueueReply refused(Reason reason) {
     return new Ended(new QueueOutcome.Refused(reason));
   }
@@ -50,6 +52,7 @@ sealed interface QueueReply {
           writeJobs(jobs, out.number(5)).number(waiting).flag(isAlone);
       case Described(var queues) -> out.number(6).list(queues, each -> writeCounts(each, out));
       case EndedSessions(var holders) -> out.number(7).list(holders, each -> each.write(out));
+      case SavedBelow(long offset) -> out.number(8).number(offset);
     };
   }
 
@@ -65,6 +68,7 @@ sealed interface QueueReply {
           case 5 -> new Offer(readJobs(in), in.number(), in.flag());
           case 6 -> new Described(in.list(() -> readCounts(in)));
           case 7 -> new EndedSessions(in.list(() -> Holder.read(in)));
+          case 8 -> new SavedBelow(in.number());
           default -> throw new TooNewException("reply for a queue " + kind);
         });
   }

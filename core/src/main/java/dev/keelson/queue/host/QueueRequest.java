@@ -22,6 +22,9 @@ sealed interface QueueRequest {
   /** The other way round: a leader asks the node to which these holders are tied. */
   record WhichHaveEnded(List<Holder> holders) implements QueueRequest {}
 
+  /** Asks any replica how far it knows the partition to be saved. */
+  record HowFarSaved() implements QueueRequest {}
+
   /**
    * Changes a queue. It is repeated until a leader answers.
    *
@@ -53,6 +56,7 @@ sealed interface QueueRequest {
       case Watch(String group, long waitNanos) -> out.number(1).text(group).number(waitNanos);
       case Describe(var group) -> out.number(2).tagged(1, group, null, out::text);
       case WhichHaveEnded(var holders) -> out.number(4).list(holders, each -> each.write(out));
+      case HowFarSaved() -> out.number(5);
       case Change(String group, long id, boolean isRetry, Order order) ->
           write(order, out.number(3).text(group).bits(id).flag(isRetry));
     };
@@ -85,6 +89,7 @@ sealed interface QueueRequest {
           case 2 -> new Describe(in.tagged(1, in::text));
           case 3 -> new Change(in.text(), in.bits(), in.flag(), readOrder(in));
           case 4 -> new WhichHaveEnded(in.list(() -> Holder.read(in)));
+          case 5 -> new HowFarSaved();
           default -> throw new TooNewException("request for a queue " + kind);
         });
   }

@@ -58,6 +58,9 @@ final class QueueShard {
       reply.accept(
           new QueueReply.EndedSessions(holders.stream().filter(sessions::hasEnded).toList()));
       return;
+    } else if (request instanceof QueueRequest.HowFarSaved) {
+      reply.accept(new QueueReply.SavedBelow(partitions.savedOffsetHere(partitionId)));
+      return;
     }
     LedPartition partition = partitionOf(partitionId);
     if (partition == null) {

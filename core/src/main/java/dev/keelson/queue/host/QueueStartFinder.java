@@ -1,0 +1,102 @@
+package dev.keelson.queue.host;
+
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.queue.Queues;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One call of {@link Queues#findStart}. If no leader says where the partition ends, its other
+ * replicas do. What any of them knows to be saved is older than the group, so no job is skipped.
+ */
+final class QueueStartFinder {
+  private static final long PATIENCE_NANOS = Nanos.seconds(10);
+  private static final long AGAIN_NANOS = Nanos.millis(50);
+
+  private final Loop loop;
+  private final Partitions partitions;
+  private final NodeCalls nodes;
+  private final long partitionId;
+  private final long fromMillis;
+  private final Consumer<OptionalLong> done;
+  private final long deadlineNanos;
+
+  /** The nodes that have answered, or are being asked. */
+  private final Set<Integer> asked = new HashSet<>();
+
+  private long savedOffset;
+
+  QueueStartFinder(
+      Loop loop,
+      Partitions partitions,
+      NodeCalls nodes,
+      long partitionId,
+      long fromMillis,
+      Consumer<OptionalLong> done) {
+    this.loop = loop;
+    this.partitions = partitions;
+    this.nodes = nodes;
+    this.partitionId = partitionId;
+    this.fromMillis = fromMillis;
+    this.done = done;
+    deadlineNanos = loop.nanos() + PATIENCE_NANOS;
+  }
+
+  void askLeader() {
+    if (fromMillis >= 0) {
+      partitions.findByTime(partitionId, fromMillis, this::onAnswer);
+      return;
+    }
+    // A read below every offset is refused with the partition's range.
+    partitions.read(
+        partitionId,
+        -1,
+        1,
+        0,
+        result ->
+            onAnswer(
+                result instanceof ReadResult.OutOfRange range
+                    ? OptionalLong.of(
+                        fromMillis == Queues.LATEST ? range.endOffset() : range.startOffset())
+                    : OptionalLong.empty()));
+  }
+
+  private void onAnswer(OptionalLong found) {
+    if (found.isPresent()) {
+      done.accept(found);
+    } else if (loop.nanos() >= deadlineNanos) {
+      done.accept(savedOffset == 0 ? found : OptionalLong.of(savedOffset));
+    } else {
+      askReplicas();
+      loop.schedule(AGAIN_NANOS, this::askLeader);
+    }
+  }
+
+  private void askReplicas() {
+    Placement placement = nodes.cluster().metadata().placement(partitionId);
+    if (placement == null || fromMillis != Queues.LATEST) {
+      return;
+    }
+    for (int node : placement.replicas()) {
+      if (asked.add(node)) {
+        nodes.ask(
+            node,
+            partitionId,
+            new QueueRequest.HowFarSaved(),
+            reply -> {
+              if (reply instanceof QueueReply.SavedBelow(long offset)) {
+                savedOffset = Math.max(savedOffset, offset);
+              } else {
+                asked.remove(node);
+              }
+            });
+      }
+    }
+  }
+}
