@@ -276,7 +276,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     }
     if (!stalled.isEmpty()) {
       List<Move> rerouted =
-          new StalledRepairs(delta.committed(), this::takesMoves, stalled::contains)
+          new StalledRepairs(delta.committed(), health::isUp, this::takesMoves, stalled::contains)
               .reroute(planned);
       planned.clear();
       planned.addAll(rerouted);

@@ -12,6 +12,7 @@ import dev.keelson.cluster.placement.Rebalance.Move;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -68,20 +69,35 @@ public final class Capacity {
     return Math.min(usable, spare) >= count * replicas;
   }
 
-  /** Whether the other active nodes could hold every replica that there is. */
+  /** Whether the other active nodes could hold every replica, as spread as their racks allow. */
   public boolean canDoWithout(int id) {
+    List<Node> others =
+        nodes().stream().filter(node -> node.id() != id && node.state() == State.ACTIVE).toList();
+    var racks = new Racks(others);
     long wanted = 0;
+    long mostInARack = 0;
     for (var shape : delta.committed().shapes().entrySet()) {
-      wanted +=
-          (long) shape.getValue() * ControllerReplicas.fewestFor(shape.getKey(), delta.committed());
+      int replicas = ControllerReplicas.fewestFor(shape.getKey(), delta.committed());
+      wanted += (long) shape.getValue() * replicas;
+      mostInARack += (long) shape.getValue() * racks.mostInOneRack(replicas);
     }
-    long partitions = delta.partitionCount();
-    long room = 0;
     for (Node node : nodes()) {
-      wanted += partitionsOn(node.id()) - delta.committed().partitionsOn(node.id());
-      if (node.id() != id && node.state() == State.ACTIVE) {
-        room += Math.min(node.maxReplicas() - displaced, partitions);
+      long added = partitionsOn(node.id()) - delta.committed().partitionsOn(node.id());
+      wanted += added;
+      mostInARack += Math.max(0, added);
+    }
+    long room = 0;
+    var roomByRack = new TreeMap<String, Long>();
+    for (Node node : others) {
+      long its = Math.min(node.maxReplicas() - displaced, delta.partitionCount());
+      if (node.rack().isEmpty()) {
+        room += its;
+      } else {
+        roomByRack.merge(node.rack(), its, Long::sum);
       }
+    }
+    for (long inRack : roomByRack.values()) {
+      room += Math.min(inRack, mostInARack);
     }
     return room >= wanted;
   }

@@ -115,6 +115,13 @@ public final class Racks {
     return fewestPairs.get(replicas);
   }
 
+  /** How many of so many replicas the best spread puts in its fullest rack. */
+  int mostInOneRack(int replicas) {
+    return replicas < 1 || replicas >= fewestPairs.size()
+        ? replicas
+        : fewestPairs(replicas) - fewestPairs(replicas - 1) + 1;
+  }
+
   public int sharedPairs(List<Integer> nodes) {
     int twice = 0;
     for (int node : nodes) {

@@ -15,17 +15,21 @@ import org.agrona.collections.Int2IntCounterMap;
 /**
  * Finds another node for a replica that must leave its own, if the node that was chosen for it has
  * long been unable to keep up, or to find room. Nodes that the partition is already leaving are the
- * last choice, and take turns, since any of them may have found room meanwhile.
+ * last choice, and take turns, since any of them may have found room meanwhile. A replica that is
+ * only being drained waits rather than go to a rack that has another.
  */
 public final class StalledRepairs {
   private final Metadata metadata;
+  private final IntPredicate isUp;
   private final IntPredicate keepsUp;
   private final IntPredicate hasStalled;
   private final Racks racks;
   private final List<Node> active;
   private final Int2IntCounterMap added = new Int2IntCounterMap(0);
 
-  public StalledRepairs(Metadata metadata, IntPredicate keepsUp, IntPredicate hasStalled) {
+  public StalledRepairs(
+      Metadata metadata, IntPredicate isUp, IntPredicate keepsUp, IntPredicate hasStalled) {
+    this.isUp = isUp;
     this.metadata = metadata;
     this.keepsUp = keepsUp;
     this.hasStalled = hasStalled;
@@ -62,6 +66,7 @@ public final class StalledRepairs {
             .filter(node -> from.replicas().contains(node.id()) || canJoin(node, from))
             .map(Node::id)
             .filter(id -> keepsUp.test(id) && !nodes.contains(id))
+            .filter(id -> mayReplace(chosen, id, nodes, from))
             .min(
                 Comparator.comparingInt((Integer id) -> racks.rackMates(id, others))
                     .thenComparing(id -> from.slotOf(id) == null)
@@ -105,10 +110,19 @@ public final class StalledRepairs {
             .filter(old -> isNew || old.generation() < slot.generation())
             .filter(old -> !nodes.contains(old.node()))
             .filter(old -> isActive(old.node()) && keepsUp.test(old.node()))
+            .filter(old -> mayReplace(slot.node(), old.node(), nodes, from))
             .findFirst()
             .ifPresent(old -> nodes.set(nodes.indexOf(slot.node()), old.node()));
       }
     }
+  }
+
+  /** A second copy in one rack is better than none, but worse than one on a draining node. */
+  private boolean mayReplace(int chosen, int substitute, List<Integer> nodes, Placement from) {
+    List<Integer> after = nodes.stream().map(node -> node == chosen ? substitute : node).toList();
+    return racks.sharedPairs(after) <= racks.sharedPairs(nodes)
+        || from.slotsAndLeaving().stream()
+            .anyMatch(slot -> !isActive(slot.node()) && !isUp.test(slot.node()));
   }
 
   private boolean isActive(int id) {

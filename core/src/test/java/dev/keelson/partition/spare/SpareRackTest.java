@@ -8,14 +8,17 @@ import static org.assertj.core.api.InstanceOfAssertFactories.list;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Cover;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -146,6 +149,36 @@ class SpareRackTest {
     cluster.await("the move", () -> !new Cover(cluster).placementOf(STREAM).isMoving());
     cluster.node(2).disk().setSyncNanos(millis(1));
     finish();
+  }
+
+  @Test
+  void drainWaitsForItsSlowRackMateAndDoublesNoOtherRack() {
+    cluster = Simulation.setup(6).racks(3).start().withStreams("s", 12);
+    cluster.runFor(seconds(16));
+    cluster.node(5).disk().setSyncNanos(seconds(2));
+    for (int i = 0; i < 12; i++) {
+      cluster.producer("s" + i).sendSteadily(2, 100);
+    }
+    cluster.runFor(seconds(4));
+
+    cluster.submit(new Command.DrainNode(2));
+    cluster.runFor(seconds(90));
+
+    for (int i = 0; i < 12; i++) {
+      List<Integer> replicas = new Cover(cluster).placementOf("s" + i).replicas();
+      assertThat(replicas).map(id -> id % 3).doesNotHaveDuplicates();
+    }
+    cluster.node(5).disk().setSyncNanos(millis(1));
+    cluster.await("the drain", () -> cluster.metadata().partitionsOn(2) == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, DONE", "70, NO_CAPACITY"})
+  void drainIsRefusedIfTheRackMateLacksRoom(int streams, Verdict expected) {
+    cluster = Simulation.setup(6).racks(3).maxReplicas(_ -> 60).start().withStreams("s", streams);
+
+    assertThat(cluster.submit(new Command.DrainNode(6)))
+        .isEqualTo(new CommandResult.Decided(List.of(expected)));
   }
 
   /** Each letter is a node's rack. */
