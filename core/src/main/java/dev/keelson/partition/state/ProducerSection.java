@@ -30,6 +30,7 @@ public final class ProducerSection implements Section {
   private static final int DROPPED_DEVICES = 16;
   private static final int DROPPED_PERIODS = 17;
   private static final int NOTES = 18;
+  private static final int CHECKSUMS = 22;
 
   /** Where a producer stands after its newest uncommitted batch, which is at {@code index}. */
   private record Ahead(long index, Producer producer, boolean isNew) {}
@@ -155,6 +156,8 @@ public final class ProducerSection implements Section {
         in -> all.setDroppedPeriods(BitSet.valueOf(in.bytes())));
     fields.ignorable(
         NOTES, all.encodesNotes(), false, (_, out) -> all.encodeNotes(out), all::decodeNotes);
+    fields.ignorable(
+        CHECKSUMS, all.encodesChecksums(), false, (_, out) -> all.encodeChecksums(out), all::decodeChecksums);
   }
 
   public void setResumeOffset(long offset) {
@@ -288,7 +291,8 @@ public final class ProducerSection implements Section {
       all.record(
           key,
           batches.isSelfNamed(batch),
-          batches.note(batch),
+          batches.period(batch),
+ batches.checksumOfContent(batch),
           batches.epoch(batch),
           batches.sequence(batch),
           batches.records(batch),

@@ -1,5 +1,8 @@
 package dev.keelson.partition.state;
 
+import dev.keelson.partition.Partitions;
+import org.agrona.collections.IntIntConsumer;
+import java.util.function.IntUnaryOperator;
 import static dev.keelson.schema.Decoder.require;
 
 import dev.keelson.partition.BatchSender;
@@ -66,12 +69,13 @@ final class ProducerStates {
   private static final int RECORDS = 6;
   private static final int OFFSET = 7;
   private static final int SPAN = 9;
-  private static final int NOTE = 10;
+  private static final int CHECKSUM = 10;
   private static final int ROW_INTS = 11;
   private static final int BATCH_INTS = 3;
 
   // A self-named producer's span is the distance from its first message to its last batch. A
-  // producer from a snapshot that has no spans counts as self-named, until it writes again.
+  // producer from a snapshot that has no spans counts as self-named, until it writes again. Another producer's
+  // span is negative: this value, less 1 plus the period of its ID if that is known.
   private static final int SPAN_OF_ISSUED = -1;
   private static final int SPAN_UNKNOWN = Integer.MAX_VALUE;
 
@@ -287,24 +291,25 @@ final class ProducerStates {
       latest.add(new ProducerTrail.Batch(batches[i], longAt(batches, i + 1)));
     }
     long firstOffset = knowsSpan(row) ? lastOffset(row) - cell(row, SPAN) : -1;
-    int checksum = cell(row, SPAN) == SPAN_OF_ISSUED ? 0 : cell(row, NOTE);
-    return new ProducerTrail(cell(row, NEXT), firstOffset, latest, checksum);
+    return new ProducerTrail(cell(row, NEXT), firstOffset, latest, cell(row, CHECKSUM));
   }
 
   /**
-   * What a row notes of its last batch, where 0 is nothing. For a self-named producer that is the
-   * checksum of its content. For another it is 1 plus the period of its ID, which its key hides.
+   * The checksum by which a row knows its last batch, or 0. A transaction's has none, since equal
+   * content may belong to one that was aborted.
    */
-  static int noteOf(ByteBuffer payload, boolean isSelfNamed) {
-    return isSelfNamed
-        ? Payload.checksumOfContent(payload)
-        : 1 + ProducerIds.periodOf(Payload.producerId(payload));
+  static int checksumOf(ByteBuffer payload) {
+    return Payload.producerKey(payload) == Partitions.NO_PRODUCER || Payload.isTransactional(payload)
+        ? 0
+        : Payload.checksumOfContent(payload);
   }
 
+  /** {@code period} is that of an issued ID, which the key hides. */
   void record(
       long key,
       boolean isSelfNamed,
-      int note,
+      int period,
+      int checksum,
       short epoch,
       int sequence,
       int records,
@@ -332,9 +337,9 @@ final class ProducerStates {
         Producer.knownAfter(known, records),
         records,
         offset);
-    rows[row * ROW_INTS + NOTE] = note;
+    rows[row * ROW_INTS + CHECKSUM] = checksum;
     if (!isSelfNamed) {
-      rows[row * ROW_INTS + SPAN] = SPAN_OF_ISSUED;
+      rows[row * ROW_INTS + SPAN] = SPAN_OF_ISSUED - (1 + period);
     } else if (!followsOn) {
       rows[row * ROW_INTS + SPAN] = sequence == 0 ? 0 : SPAN_UNKNOWN;
     }
@@ -349,7 +354,7 @@ final class ProducerStates {
   /** Adds a row with an empty last batch for a self-named producer, unless it has a row. */
   void restart(long key, long offset) {
     if (rowOf(key) < 0) {
-      record(key, true, 0, (short) 0, 0, 0, offset);
+      record(key, true, 0, 0, (short) 0, 0, 0, offset);
     }
   }
 
@@ -362,7 +367,7 @@ final class ProducerStates {
     rows[at + KNOWN] = known;
     rows[at + EPOCH_AND_USER] = userAt(row) << 16 | Short.toUnsignedInt(epoch);
     rows[at + RECORDS] = records;
-    rows[at + NOTE] = 0;
+    rows[at + CHECKSUM] = 0;
     putLong(rows, at + OFFSET, offset);
   }
 
@@ -444,15 +449,15 @@ final class ProducerStates {
 
   private void notePeriodsDroppedBy(ForgottenBelow below) {
     for (int row = 0; row < count; row++) {
-      if (cell(row, SPAN) == SPAN_OF_ISSUED && cell(row, NOTE) > 0 && !isKeptBy(below, row)) {
+      if (isIssued(row) && noteAt(row) > 0 && !isKeptBy(below, row)) {
         droppedPeriods = droppedPeriods == null ? new BitSet() : droppedPeriods;
-        ProducerIds.addPeriod(cell(row, NOTE) - 1, droppedPeriods);
+        ProducerIds.addPeriod(noteAt(row) - 1, droppedPeriods);
       }
     }
   }
 
   private boolean isKeptBy(ForgottenBelow below, int row) {
-    return endOffset(row) > below.of(cell(row, SPAN) != SPAN_OF_ISSUED);
+    return endOffset(row) > below.of(!isIssued(row));
   }
 
   /**
@@ -591,7 +596,7 @@ final class ProducerStates {
       if (moved[row] >= 0) {
         System.arraycopy(rows, row * ROW_INTS, rows, moved[row] * ROW_INTS, ROW_INTS);
         setEarlier(moved[row], batches);
-      } else if (cell(row, SPAN) != SPAN_OF_ISSUED) {
+      } else if (!isIssued(row)) {
         noteDropped(row);
       }
     }
@@ -640,6 +645,15 @@ final class ProducerStates {
 
   private int cell(int row, int column) {
     return rows[row * ROW_INTS + column];
+  }
+
+  private boolean isIssued(int row) {
+    return cell(row, SPAN) <= SPAN_OF_ISSUED;
+  }
+
+  /** A self-named producer's checksum, or 1 plus the period of another's ID. It is 0 if unknown. */
+  private int noteAt(int row) {
+    return isIssued(row) ? SPAN_OF_ISSUED - cell(row, SPAN) : cell(row, CHECKSUM);
   }
 
   private boolean knowsSpan(int row) {
@@ -697,13 +711,13 @@ final class ProducerStates {
 
   /** The section of a snapshot that tells the two kinds of producer apart. */
   void encodeKinds(Encoder out) {
-    out.number(forgottenBelow.selfNamed()).bytes(columnOf(SPAN)).end();
+    out.number(forgottenBelow.selfNamed()).bytes(columnOf(row -> Math.max(cell(row, SPAN), SPAN_OF_ISSUED))).end();
   }
 
   /** Reads what {@link #encodeKinds} wrote, after {@link #decode}. */
   void decodeKinds(Decoder in) {
     forgottenBelow = new ForgottenBelow(forgottenBelow.issued(), in.number());
-    setColumn(SPAN, in.bytes());
+    readColumn(in.bytes(), (row, span) -> setCell(row, SPAN, Math.max(span, SPAN_OF_ISSUED)));
     in.end();
   }
 
@@ -712,29 +726,58 @@ final class ProducerStates {
     return count > 0 && rowBytes() + 8 * count <= MAX_ENCODED_BYTES;
   }
 
-  /** The section of a snapshot that has each row's {@link #noteOf note}. */
+  /** The section of a snapshot that has each row's {@link #noteAt note}. */
   void encodeNotes(Encoder out) {
-    out.bytes(columnOf(NOTE)).end();
+    out.bytes(columnOf(this::noteAt)).end();
   }
 
   /** Reads what {@link #encodeNotes} wrote, after {@link #decode}. */
   void decodeNotes(Decoder in) {
-    setColumn(NOTE, in.bytes());
+    readColumn(
+        in.bytes(),
+        (row, note) -> {
+          if (isIssued(row)) {
+            setCell(row, SPAN, SPAN_OF_ISSUED - Math.max(0, note));
+          } else {
+            setCell(row, CHECKSUM, note);
+          }
+        });
     in.end();
   }
 
-  private ByteBuffer columnOf(int column) {
+  /** Whether a producer with an issued ID has a checksum, and a snapshot has room for them. */
+  boolean encodesChecksums() {
+    return rowBytes() + 12 * count <= MAX_ENCODED_BYTES
+        && IntStream.range(0, count).anyMatch(row -> isIssued(row) && cell(row, CHECKSUM) != 0);
+  }
+
+  /** The section of a snapshot that has the checksums of both kinds of producer. */
+  void encodeChecksums(Encoder out) {
+    out.bytes(columnOf(row -> cell(row, CHECKSUM))).end();
+  }
+
+  /** Reads what {@link #encodeChecksums} wrote, after {@link #decode}. */
+  void decodeChecksums(Decoder in) {
+    readColumn(in.bytes(), (row, checksum) -> setCell(row, CHECKSUM, checksum));
+    in.end();
+  }
+
+  private void setCell(int row, int column, int value) {
+    rows[row * ROW_INTS + column] = value;
+  }
+
+  private ByteBuffer columnOf(IntUnaryOperator ofRow) {
     var cells = ByteBuffer.allocate(4 * count);
     for (int place = 0; place < count; place++) {
-      cells.putInt(cell(byKey[place], column));
+      cells.putInt(ofRow.applyAsInt(byKey[place]));
     }
     return cells.flip();
   }
 
-  private void setColumn(int column, ByteBuffer cells) {
+  private void readColumn(ByteBuffer cells, IntIntConsumer toRow) {
     require(cells.remaining() == 4 * count, "a column has one cell for each producer");
     for (int place = 0; place < count; place++) {
-      rows[byKey[place] * ROW_INTS + column] = cells.getInt();
+      toRow.accept(byKey[place], cells.getInt());
     }
   }
 

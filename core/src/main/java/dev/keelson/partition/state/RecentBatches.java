@@ -1,5 +1,6 @@
 package dev.keelson.partition.state;
 
+import dev.keelson.partition.ProducerIds;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 
@@ -18,6 +19,7 @@ final class RecentBatches {
   private static final int COLUMNS = 6;
 
   private static final long SELF_NAMED = 1 << 16;
+  private static final int PERIOD_SHIFT = 17;
   private static final long[] NONE = {};
 
   private long[] rows = NONE;
@@ -63,12 +65,12 @@ final class RecentBatches {
     rows[at + KEY] = Payload.producerKey(payload);
     rows[at + RECORDS_AND_BYTES] = pair(entry.records(), payload.remaining());
     rows[at + CHECKSUMS] =
-        pair(Payload.batchChecksum(payload), ProducerStates.noteOf(payload, isSelfNamed));
+        pair(Payload.batchChecksum(payload), ProducerStates.checksumOf(payload));
     rows[at + NUMBERING] =
         pair(
                 Payload.sequence(payload) & ProducerStates.SEQUENCE_MASK,
                 Short.toUnsignedInt(Payload.producerEpoch(payload)))
-            | (isSelfNamed ? SELF_NAMED : 0);
+            | (isSelfNamed ? SELF_NAMED : (long) ProducerIds.periodOf(Payload.producerId(payload)) << PERIOD_SHIFT);
   }
 
   private void grow() {
@@ -122,8 +124,8 @@ final class RecentBatches {
     return LogDigest.of(index(batch), (int) (rows[at(batch) + CHECKSUMS] >> 32));
   }
 
-  /** See {@link ProducerStates#noteOf}. */
-  int note(long batch) {
+  /** See {@link ProducerStates#checksumOf}. */
+  int checksumOfContent(long batch) {
     return (int) rows[at(batch) + CHECKSUMS];
   }
 
@@ -133,6 +135,11 @@ final class RecentBatches {
 
   short epoch(long batch) {
     return (short) rows[at(batch) + NUMBERING];
+  }
+
+  /** See {@link ProducerIds#periodOf}. */
+  int period(long batch) {
+    return (int) rows[at(batch) + NUMBERING] >>> PERIOD_SHIFT;
   }
 
   boolean isSelfNamed(long batch) {

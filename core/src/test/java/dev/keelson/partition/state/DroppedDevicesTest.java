@@ -19,7 +19,7 @@ class DroppedDevicesTest {
 
   private void write(long key) {
     lastOffsets.put(key, endOffset);
-    producers.record(key, true, 0, (short) 0, 0, 1, endOffset++);
+    producers.record(key, true, 0, 0, (short) 0, 0, 1, endOffset++);
   }
 
   @ParameterizedTest
