@@ -139,6 +139,18 @@ class MovingProducersTest {
   }
 
   @Test
+  void kafkajsWhoseSignInEndsAsItsNodeHangsUpKeepsItsConnection() {
+    Wire kafkajs = node.connect();
+    node.memoryPartitions.cutOff();
+    KafkaConnection.clientOn(kafkajs.channel).signIn("shop");
+
+    node.runMillis(1_000);
+
+    assertThat(kafkajs.isOpen()).isTrue();
+    assertThat(node.listener.stats().connections()).isOne();
+  }
+
+  @Test
   void likelyPartOfASendFailsForGoodIfItsNodeStaysCutOff() {
     node.memoryPartitions.sick = true;
     Wire kafkajs = signedInKafkajs();

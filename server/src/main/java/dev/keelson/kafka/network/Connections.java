@@ -108,7 +108,16 @@ public final class Connections {
     all.forEach(open::remove); // Or each call would queue more tasks for a shard that is stuck.
     all.forEach(each -> each.logClose("this node is cut off, or has a stuck thread"));
     all.forEach(KafkaConnection::hangUpIfUsed);
-    control.schedule(CLOSE_UNUSED_AFTER_NANOS, () -> all.forEach(this::closeUnused));
+    control.schedule(CLOSE_UNUSED_AFTER_NANOS, () -> all.forEach(each -> closeOrSpare(each, isSpared)));
+  }
+
+  /** The client may have signed in since the first step. */
+  private void closeOrSpare(KafkaConnection connection, Predicate<ClientContext> isSpared) {
+    if (isSpared.test(connection.client()) && !connection.isClosed()) {
+      open.add(connection);
+    } else {
+      closeUnused(connection);
+    }
   }
 
   /**

@@ -53,7 +53,8 @@ public final class SplitSends {
     long nowNanos = control.nanos();
     if (nowNanos - lookedAtNanos > STALL_NANOS || isUnfit.getAsBoolean()) {
       boolean goesOn = spell.toNanos > nowNanos - CONNECT_NANOS;
-      spell = new Spell(goesOn ? spell.fromNanos : lookedAtNanos, nowNanos + STALE_NANOS);
+      // The answer to a sign-in from just before the last look may not have left.
+      spell = new Spell(goesOn ? spell.fromNanos : lookedAtNanos - LOOK_NANOS, nowNanos + STALE_NANOS);
     }
     lookedAtNanos = nowNanos;
   }
