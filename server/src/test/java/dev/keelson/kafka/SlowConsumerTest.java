@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.KnownBug;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -92,6 +93,32 @@ class SlowConsumerTest {
   void whenMemoryIsShortNothingIsKeptAndAFetchWaitsForTheDiskInstead() {
     leadBacklogs(1);
     readMillis = 1_500;
+    makeMemoryShort();
+    long crowdBytes = node.listener.stats().responseBytes();
+
+    for (int fetches = 0; fetches < 6; fetches++) {
+      assertThat(fetchAndPause(5_000)).as("the wait").isLessThanOrEqualTo(2_000);
+      assertThat(node.listener.stats().responseBytes()).isEqualTo(crowdBytes);
+    }
+
+    assertThat(offsets[1]).as("messages of the backlog").isPositive();
+  }
+
+  @Test
+  @KnownBug(id = "PA1", failsWith = "messages of the backlog")
+  void backlogArrivesThoughMemoryIsShortAndEachReadTakesLongerThanAnyFetchWaits() {
+    leadBacklogs(1);
+    readMillis = 10_000;
+    makeMemoryShort();
+
+    for (int fetches = 0; fetches < 8; fetches++) {
+      fetchAndPause(15_000);
+    }
+
+    assertThat(offsets[1]).as("messages of the backlog").isPositive();
+  }
+
+  private void makeMemoryShort() {
     var crowd = new TestKafkaListener.Wire[14];
     MemoryPartitions.Led other = node.lead("other");
     other.save(batch("x".repeat(1_000_000)));
@@ -101,14 +128,6 @@ class SlowConsumerTest {
       crowd[i].send(12, fetch("other", 0));
     }
     node.runMillis(10);
-    long crowdBytes = node.listener.stats().responseBytes();
-
-    for (int fetches = 0; fetches < 6; fetches++) {
-      assertThat(fetchAndPause(5_000)).as("the wait").isLessThanOrEqualTo(2_000);
-      assertThat(node.listener.stats().responseBytes()).isEqualTo(crowdBytes);
-    }
-
-    assertThat(offsets[1]).as("messages of the backlog").isPositive();
   }
 
   private void leadBacklogs(int count) {

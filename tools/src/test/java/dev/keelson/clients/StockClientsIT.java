@@ -1,5 +1,6 @@
 package dev.keelson.clients;
 
+import dev.keelson.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.clients.StockClient.Member;
@@ -84,6 +85,37 @@ class StockClientsIT {
       assertThat(reader.read().stream().filter(value -> !value.startsWith("plain")))
           .doesNotHaveDuplicates();
     }
+  }
+
+  @Test
+  @KnownBug(id = "LD2", failsWith = "the topics of a sendBatch")
+  void kafkajsLosesNoTopicThoughItsGatewayStallsAsItConnectsAndThenDies() throws Exception {
+    createTopic("split-a");
+    createTopic("split-b");
+    String seed = cluster.node(1).kafka().toString();
+    try (var sender = new Program(List.of("node", "tools/src/test/kafkajs/split.js", seed, "split-a", "split-b"))) {
+      String connecting = awaitLine(sender, "connecting");
+      LocalNode gateway =
+          cluster.nodes().stream()
+              .filter(node -> connecting.endsWith(" " + node.kafka().port()))
+              .findAny()
+              .orElseThrow();
+      gateway.pause();
+      try {
+        awaitLine(sender, "answered");
+      } finally {
+        gateway.kill();
+      }
+
+      assertThat(awaitLine(sender, "saved"))
+          .as("the topics of a sendBatch")
+          .isIn("saved split-a,split-b", "saved nothing");
+    }
+  }
+
+  private static String awaitLine(Program program, String word) throws Exception {
+    await(word, () -> program.lines().stream().anyMatch(line -> line.startsWith(word)));
+    return program.lines().stream().filter(line -> line.startsWith(word)).findFirst().orElseThrow();
   }
 
   private static long commitsOf(Program sender) {
