@@ -1,10 +1,10 @@
 package dev.keelson.kafka;
 
-import dev.keelson.KnownBug;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.message.FetchResponseData;

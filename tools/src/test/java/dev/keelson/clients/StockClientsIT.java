@@ -1,8 +1,8 @@
 package dev.keelson.clients;
 
-import dev.keelson.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.clients.StockClient.Member;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
@@ -93,7 +93,9 @@ class StockClientsIT {
     createTopic("split-a");
     createTopic("split-b");
     String seed = cluster.node(1).kafka().toString();
-    try (var sender = new Program(List.of("node", "tools/src/test/kafkajs/split.js", seed, "split-a", "split-b"))) {
+    try (var sender =
+        new Program(
+            List.of("node", "tools/src/test/kafkajs/split.js", seed, "split-a", "split-b"))) {
       String connecting = awaitLine(sender, "connecting");
       LocalNode gateway =
           cluster.nodes().stream()
@@ -113,7 +115,7 @@ class StockClientsIT {
     }
   }
 
-  private static String awaitLine(Program program, String word) throws Exception {
+  private String awaitLine(Program program, String word) throws Exception {
     await(word, () -> program.lines().stream().anyMatch(line -> line.startsWith(word)));
     return program.lines().stream().filter(line -> line.startsWith(word)).findFirst().orElseThrow();
   }

@@ -157,7 +157,11 @@ public final class ProducerSection implements Section {
     fields.ignorable(
         NOTES, all.encodesNotes(), false, (_, out) -> all.encodeNotes(out), all::decodeNotes);
     fields.ignorable(
-        CHECKSUMS, all.encodesChecksums(), false, (_, out) -> all.encodeChecksums(out), all::decodeChecksums);
+        CHECKSUMS,
+        all.encodesChecksums(),
+        false,
+        (_, out) -> all.encodeChecksums(out),
+        all::decodeChecksums);
   }
 
   public void setResumeOffset(long offset) {
@@ -292,7 +296,7 @@ public final class ProducerSection implements Section {
           key,
           batches.isSelfNamed(batch),
           batches.period(batch),
- batches.checksumOfContent(batch),
+          batches.checksumOfContent(batch),
           batches.epoch(batch),
           batches.sequence(batch),
           batches.records(batch),

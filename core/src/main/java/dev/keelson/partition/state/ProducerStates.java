@@ -1,11 +1,9 @@
 package dev.keelson.partition.state;
 
-import dev.keelson.partition.Partitions;
-import org.agrona.collections.IntIntConsumer;
-import java.util.function.IntUnaryOperator;
 import static dev.keelson.schema.Decoder.require;
 
 import dev.keelson.partition.BatchSender;
+import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ProducerIds;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -20,8 +18,10 @@ import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.IntIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +74,8 @@ final class ProducerStates {
   private static final int BATCH_INTS = 3;
 
   // A self-named producer's span is the distance from its first message to its last batch. A
-  // producer from a snapshot that has no spans counts as self-named, until it writes again. Another producer's
+  // producer from a snapshot that has no spans counts as self-named, until it writes again. Another
+  // producer's
   // span is negative: this value, less 1 plus the period of its ID if that is known.
   private static final int SPAN_OF_ISSUED = -1;
   private static final int SPAN_UNKNOWN = Integer.MAX_VALUE;
@@ -299,7 +300,8 @@ final class ProducerStates {
    * content may belong to one that was aborted.
    */
   static int checksumOf(ByteBuffer payload) {
-    return Payload.producerKey(payload) == Partitions.NO_PRODUCER || Payload.isTransactional(payload)
+    return Payload.producerKey(payload) == Partitions.NO_PRODUCER
+            || Payload.isTransactional(payload)
         ? 0
         : Payload.checksumOfContent(payload);
   }
@@ -711,7 +713,9 @@ final class ProducerStates {
 
   /** The section of a snapshot that tells the two kinds of producer apart. */
   void encodeKinds(Encoder out) {
-    out.number(forgottenBelow.selfNamed()).bytes(columnOf(row -> Math.max(cell(row, SPAN), SPAN_OF_ISSUED))).end();
+    out.number(forgottenBelow.selfNamed())
+        .bytes(columnOf(row -> Math.max(cell(row, SPAN), SPAN_OF_ISSUED)))
+        .end();
   }
 
   /** Reads what {@link #encodeKinds} wrote, after {@link #decode}. */

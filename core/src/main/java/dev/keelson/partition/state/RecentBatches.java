@@ -64,13 +64,14 @@ final class RecentBatches {
     rows[at + OFFSET] = offset;
     rows[at + KEY] = Payload.producerKey(payload);
     rows[at + RECORDS_AND_BYTES] = pair(entry.records(), payload.remaining());
-    rows[at + CHECKSUMS] =
-        pair(Payload.batchChecksum(payload), ProducerStates.checksumOf(payload));
+    rows[at + CHECKSUMS] = pair(Payload.batchChecksum(payload), ProducerStates.checksumOf(payload));
     rows[at + NUMBERING] =
         pair(
                 Payload.sequence(payload) & ProducerStates.SEQUENCE_MASK,
                 Short.toUnsignedInt(Payload.producerEpoch(payload)))
-            | (isSelfNamed ? SELF_NAMED : (long) ProducerIds.periodOf(Payload.producerId(payload)) << PERIOD_SHIFT);
+            | (isSelfNamed
+                ? SELF_NAMED
+                : (long) ProducerIds.periodOf(Payload.producerId(payload)) << PERIOD_SHIFT);
   }
 
   private void grow() {

@@ -16,7 +16,9 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A Kafka client that may reuse its numbers retries its last batch, which the log no longer has. */
+/**
+ * A Kafka client that may reuse its numbers retries its last batch, which the log no longer has.
+ */
 class RemovedOriginalTest {
   private static final long PRODUCER = 1_000;
 
@@ -42,14 +44,17 @@ class RemovedOriginalTest {
   private Outcome send(int sequence, long timeMillis, String text) {
     var message = new SimpleRecord(timeMillis, text.getBytes(UTF_8));
     ByteBuffer batch =
-        MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, sequence, message).buffer();
+        MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, sequence, message)
+            .buffer();
     long partitionId = cluster.partitionOf("scans");
     BatchSender sender = BatchSender.NOBODY.reusingNumbers();
     var outcomes = new ArrayList<Outcome>();
-    cluster.leaderOf("scans").<Outcome>request(
-        (core, reply) -> core.partitions().publish(partitionId, PRODUCER, sender, batch, reply),
-        new Outcome.Unknown(),
-        outcomes::add);
+    cluster
+        .leaderOf("scans")
+        .<Outcome>request(
+            (core, reply) -> core.partitions().publish(partitionId, PRODUCER, sender, batch, reply),
+            new Outcome.Unknown(),
+            outcomes::add);
     cluster.await("an answer", () -> !outcomes.isEmpty());
     return outcomes.getFirst();
   }

@@ -108,7 +108,8 @@ public final class Connections {
     all.forEach(open::remove); // Or each call would queue more tasks for a shard that is stuck.
     all.forEach(each -> each.logClose("this node is cut off, or has a stuck thread"));
     all.forEach(KafkaConnection::hangUpIfUsed);
-    control.schedule(CLOSE_UNUSED_AFTER_NANOS, () -> all.forEach(each -> closeOrSpare(each, isSpared)));
+    control.schedule(
+        CLOSE_UNUSED_AFTER_NANOS, () -> all.forEach(each -> closeOrSpare(each, isSpared)));
   }
 
   /** The client may have signed in since the first step. */

@@ -54,7 +54,8 @@ public final class SplitSends {
     if (nowNanos - lookedAtNanos > STALL_NANOS || isUnfit.getAsBoolean()) {
       boolean goesOn = spell.toNanos > nowNanos - CONNECT_NANOS;
       // The answer to a sign-in from just before the last look may not have left.
-      spell = new Spell(goesOn ? spell.fromNanos : lookedAtNanos - LOOK_NANOS, nowNanos + STALE_NANOS);
+      spell =
+          new Spell(goesOn ? spell.fromNanos : lookedAtNanos - LOOK_NANOS, nowNanos + STALE_NANOS);
     }
     lookedAtNanos = nowNanos;
   }
