@@ -258,8 +258,7 @@ class ShareConsumerIT {
   }
 
   @Test
-  void committedReadersGetNoAbortedJob() throws Exception {
-    set("share.isolation.level", "read_committed");
+  void workersGetNoAbortedJob() throws Exception {
     try (var producer = topics.producer(Map.of("transactional.id", name))) {
       producer.initTransactions();
       producer.beginTransaction();

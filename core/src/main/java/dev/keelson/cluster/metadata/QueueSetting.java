@@ -20,8 +20,9 @@ public enum QueueSetting {
   SHARE_PARTITION_MAX_RECORD_LOCKS(INT, "2000", between(100, 4_000)),
   SHARE_RENEW_ACKNOWLEDGE_ENABLE(BOOLEAN, "true", (_, _) -> {}),
   SHARE_AUTO_OFFSET_RESET(STRING, "latest", (_, value) -> startOf((String) value)),
+  // Kafka's default differs. A worker cannot tell an aborted message, and would carry it out.
   SHARE_ISOLATION_LEVEL(
-      STRING, "read_uncommitted", ConfigDef.ValidString.in("read_uncommitted", "read_committed")),
+      STRING, "read_committed", ConfigDef.ValidString.in("read_uncommitted", "read_committed")),
   SHARE_SESSION_TIMEOUT_MS(INT, "45000", between(3_000, 1_800_000)),
   SHARE_HEARTBEAT_INTERVAL_MS(INT, "5000", between(500, 15_000)),
   // A dead-letter stream keeps a note of each job that is given up. There is none at first, as in

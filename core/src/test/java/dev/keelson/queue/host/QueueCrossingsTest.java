@@ -68,8 +68,7 @@ class QueueCrossingsTest {
   }
 
   @Test
-  void aGroupThatReadsCommittedWaitsForATransactionAndSkipsAnAbortedOne() {
-    rig.set(SHARE_ISOLATION_LEVEL, "read_committed");
+  void aGroupWaitsForATransactionAndSkipsAnAbortedOne() {
     var aborted = new Transaction(16, 0);
     var committed = new Transaction(32, 0);
     write(aborted, "aborted");
@@ -87,7 +86,8 @@ class QueueCrossingsTest {
   }
 
   @Test
-  void anotherGroupGetsEveryMessageButNoMarker() {
+  void aGroupThatReadsUncommittedGetsEveryMessageButNoMarker() {
+    rig.set(SHARE_ISOLATION_LEVEL, "read_uncommitted");
     var aborted = new Transaction(16, 0);
     write(aborted, "aborted");
     end(aborted, false);

@@ -63,7 +63,6 @@ public final class QueueWorkload implements Workload {
           """
           {"settings": {
             "share.auto.offset.reset": "earliest",
-            "share.isolation.level": "read_committed",
             "share.record.lock.duration.ms": %d,
             "share.delivery.count.limit": %d,
             "share.session.timeout.ms": 6000,
