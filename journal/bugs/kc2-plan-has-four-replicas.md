@@ -8,6 +8,8 @@
 
 **Fix.** A spare is listed in the place of the replica whose vote it has, or of the one that it is wanted for once that is behind. The leader is always listed. A leader announces a swap as it begins, so the spare is listed before it carries a commit.
 
+That first hid a wiped replica from `--under-replicated-partitions`, as the script of W7 showed: the list had three, all in sync. So a spare is out of sync for as long as [the status is degraded](sr4-healthy-with-an-empty-disk.md) for it.
+
 **Test.** `UnconfirmedAnswersTest.spareIsListedInThePlaceOfTheReplicaWhoseVoteItHas` and `spareIsListedBeforeItVotes`.
 
 **Cost.** Kafka's tools no longer show the replica that a spare has replaced.

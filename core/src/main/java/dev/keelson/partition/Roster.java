@@ -13,16 +13,20 @@ import java.util.List;
  * @param electorates the voters, in sync or not: two sets during a swap, which must both give a
  *     majority. There are none if the slots vote and none is to change, or if a node of 0.6.0 has
  *     passed the roster on.
+ * @param lacksACopy whether a slot lacks what a voting spare and the bucket lack too
  */
 public record Roster(
     List<Integer> behind,
     List<Integer> standby,
     List<Integer> votingSpares,
-    List<List<Integer>> electorates) {
-  public static final Roster ALL_WELL = new Roster(List.of(), List.of(), List.of(), List.of());
+    List<List<Integer>> electorates,
+    boolean lacksACopy) {
+  public static final Roster ALL_WELL =
+      new Roster(List.of(), List.of(), List.of(), List.of(), false);
 
-  public Roster withoutElectorates() {
-    return new Roster(behind, standby, votingSpares, List.of());
+  /** What is left of it once a node of 0.6.0 has passed it on. */
+  public Roster asEchoed() {
+    return new Roster(behind, standby, votingSpares, List.of(), false);
   }
 
   /** Whether the spare on the node has a vote, or is getting one. */

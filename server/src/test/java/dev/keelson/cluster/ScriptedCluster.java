@@ -38,6 +38,7 @@ public final class ScriptedCluster implements Cluster {
   public final List<Integer> behind = new ArrayList<>();
   public final List<Integer> votingSpares = new ArrayList<>();
   public final List<List<Integer>> electorates = new ArrayList<>();
+  public boolean lacksACopy;
   public final List<AuditRecord.Item> reported = new ArrayList<>();
   public boolean auditHasRoom = true;
   public boolean ready = true;
@@ -149,7 +150,7 @@ public final class ScriptedCluster implements Cluster {
 
   @Override
   public Roster rosterOf(long partitionId) {
-    return new Roster(behind, List.of(), votingSpares, electorates);
+    return new Roster(behind, List.of(), votingSpares, electorates, lacksACopy);
   }
 
   @Override

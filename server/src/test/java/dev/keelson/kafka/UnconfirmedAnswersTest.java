@@ -372,6 +372,18 @@ class UnconfirmedAnswersTest {
   }
 
   @Test
+  void spareIsNotInSyncWhileTheReplicaThatItStandsForLacksTheHistory() {
+    node.lead("scans");
+    addSpare();
+    node.cluster.behind.add(4);
+    node.cluster.votingSpares.add(3);
+    node.cluster.lacksACopy = true;
+
+    assertThat(scansPartition().replicaNodes()).containsExactly(1, 2, 3);
+    assertThat(scansPartition().isrNodes()).containsExactly(1, 2);
+  }
+
+  @Test
   void spareIsListedBeforeItVotes() {
     node.lead("scans");
     addSpare();

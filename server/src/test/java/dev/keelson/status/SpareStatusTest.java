@@ -103,6 +103,7 @@ class SpareStatusTest {
     assertThat(logOn(bad).lastIndex()).isLessThan(lackedOffset);
     assertThat(http.connect(bad).get("/v1/status").text("/health")).isEqualTo("degraded");
     assertThat(http.connect(bad).get("/readyz").status()).isEqualTo(200);
+    assertThat(other.core().cluster().rosterOf(cluster.partitionOf("scans")).lacksACopy()).isTrue();
     assertThat(checkOf(other).text("/safe")).isEqualTo("false");
     assertThat(checkOf(leader).text("/safe")).isEqualTo("false");
 

@@ -183,7 +183,7 @@ public final class LeaderGossip {
             && source != self
             && !heard.behind.roster.equals(known.roster)
             && !(heard.behind.revision == known.revision
-                && heard.behind.roster.equals(known.roster.withoutElectorates()));
+                && heard.behind.roster.equals(known.roster.asEchoed()));
     if (contradictsThisLeader && heard.behind.revision >= known.revision) {
       var again = new Behind(heard.behind.revision + 1, known.roster);
       put(self, new Announcement(heard.partitionId, self, heard.epoch, again));
@@ -309,7 +309,8 @@ public final class LeaderGossip {
                 first.getValue(),
                 in.tagged(2, () -> in.list(in::integer), List.of()),
                 in.tagged(3, () -> in.list(in::integer), List.of()),
-                in.tagged(4, () -> in.list(() -> in.list(in::integer)), List.of())));
+                in.tagged(4, () -> in.list(() -> in.list(in::integer)), List.of()),
+                in.tagged(5, in::flag, false)));
   }
 
   private static Encoder write(Encoder out, Behind behind) {
@@ -322,7 +323,8 @@ public final class LeaderGossip {
             _ -> out.number(behind.revision).list(roster.behind(), out::number))
         .ignorable(2, roster.standby(), List.of(), nodes)
         .ignorable(3, roster.votingSpares(), List.of(), nodes)
-        .ignorable(4, roster.electorates(), List.<List<Integer>>of(), all -> out.list(all, nodes));
+        .ignorable(4, roster.electorates(), List.<List<Integer>>of(), all -> out.list(all, nodes))
+        .ignorable(5, roster.lacksACopy(), false, out::flag);
   }
 
   private void flood() {

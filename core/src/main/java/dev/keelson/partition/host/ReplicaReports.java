@@ -88,7 +88,7 @@ final class ReplicaReports {
   }
 
   /** A replica that was out of sync {@code before} stays so until it has caught up. */
-  static Roster roster(Replica leader, Roster before) {
+  static Roster roster(Replica leader, Roster before, LoopLinks links) {
     Assignment assignment = leader.assignment();
     if (assignment == null) {
       return Roster.ALL_WELL;
@@ -115,7 +115,11 @@ final class ReplicaReports {
     return behind.isEmpty() && doSlotsVote
         ? Roster.ALL_WELL
         : new Roster(
-            behind, standby, votingSpares, doSlotsVote ? List.of() : electoratesOf(members));
+            behind,
+            standby,
+            votingSpares,
+            doSlotsVote ? List.of() : electoratesOf(members),
+            !Reconfiguration.nodesWithoutHistory(leader, links).isEmpty());
   }
 
   private static List<List<Integer>> electoratesOf(Membership members) {

@@ -805,7 +805,8 @@ final class Shard {
     private void reportRoster() {
       if (leadership != null) {
         Roster before = reportedRoster;
-        reportedRoster = ReplicaReports.roster(replica, before == null ? Roster.ALL_WELL : before);
+        reportedRoster =
+            ReplicaReports.roster(replica, before == null ? Roster.ALL_WELL : before, links);
         if (!reportedRoster.equals(before)) {
           node.directory.announce(replica.partitionId(), leadership.epoch(), reportedRoster);
         }
@@ -827,8 +828,10 @@ final class Shard {
           && reportDue) {
         node.directory.settled(replica.partitionId(), assignment.version());
       }
-      if (replica.raft().isLeader() && replica.raft().membership().swapping()) {
-        reportRoster(); // Clients hear of a new voter before it carries a commit.
+      // Clients hear of a new voter before it carries a commit. Beside a spare, the leader may
+      // sleep.
+      if (replica.raft().isLeader() && assignment != null && !assignment.spares().isEmpty()) {
+        reportRoster();
       }
     }
 

@@ -47,7 +47,7 @@ final class PartitionDescriber {
     IntPredicate isInSync =
         node ->
             placement.hasSpareOn(node)
-                ? roster.votingSpares().contains(node)
+                ? roster.votingSpares().contains(node) && !roster.lacksACopy()
                 : !joining.contains(node) && !roster.behind().contains(node);
     described
         .setLeaderEpoch(leader.epoch())
