@@ -1,5 +1,6 @@
 package dev.keelson.store.checkpoint;
 
+import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.store.FolderLevel;
@@ -126,7 +127,7 @@ public final class CheckpointFiles {
     return isIntact && level == levelIn(notes);
   }
 
-  /** False if the last checkpoint found that something else had deleted or cut a copy. */
+  /** False if the last checkpoint found a copy deleted, cut or unreadable. */
   boolean isIntact() {
     return isIntact;
   }
@@ -384,8 +385,11 @@ public final class CheckpointFiles {
     }
 
     void writeAt(long at, ByteBuffer bytes) throws IOException {
-      first.write(bytes.duplicate(), at);
-      second.write(bytes, at);
+      for (Disk.File copy : List.of(first, second)) {
+        if (new UnreadablePages(disk, copy).overwrite(bytes.duplicate(), at)) {
+          isIntact = false;
+        }
+      }
     }
 
     @Override

@@ -98,8 +98,17 @@ public final class FileDisk implements Disk, Closeable {
 
   private static void syncNames(Path folder) throws IOException {
     try (FileChannel channel = FileChannel.open(folder, READ)) {
-      channel.force(true);
+      try {
+        channel.force(true);
+      } catch (IOException e) {
+        throw naming(folder, e);
+      }
     }
+  }
+
+  /** An error of an open file has only the C library's words. */
+  private static IOException naming(Path path, IOException error) {
+    return new IOException(path + ": " + error.getMessage(), error);
   }
 
   /** Until this is called a write fails if there is no room, so that a start ends and says why. */
@@ -119,7 +128,7 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public File openHints(String name) throws IOException {
-    return new ChannelFile(openToWrite(name), room);
+    return new ChannelFile(folder.resolve(name), openToWrite(name), room);
   }
 
   private FileChannel openToWrite(String name) throws IOException {
@@ -200,7 +209,7 @@ public final class FileDisk implements Disk, Closeable {
         sync.get();
       }
     } catch (ExecutionException e) {
-      throw new IOException(e.getCause());
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException(e);
@@ -248,7 +257,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public @Nullable File openMark() {
     try {
-      return new ChannelFile(MarkFiles.open(MarkFiles.SHARED_MEMORY, folder), new RoomWait());
+      return new ChannelFile(MarkFiles.SHARED_MEMORY, MarkFiles.open(MarkFiles.SHARED_MEMORY, folder), new RoomWait());
     } catch (IOException e) {
       LOG.warn(
           "This node cannot keep its log's high-water mark in {} ({}). So after every restart, as after a reboot, its replicas will wait for their partitions' other voters.",
@@ -302,12 +311,10 @@ public final class FileDisk implements Disk, Closeable {
 
   /** A file whose syncs must hear of every write that has failed. */
   private final class SyncedFile extends ChannelFile {
-    private final Path path;
     private boolean isUnsynced;
 
     SyncedFile(Path path, FileChannel channel) {
-      super(channel, room);
-      this.path = path;
+      super(path, channel, room);
     }
 
     @Override
@@ -337,10 +344,12 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   private static class ChannelFile implements File {
+    final Path path;
     private final FileChannel channel;
     private final RoomWait room;
 
-    ChannelFile(FileChannel channel, RoomWait room) {
+    ChannelFile(Path path, FileChannel channel, RoomWait room) {
+      this.path = path;
       this.channel = channel;
       this.room = room;
     }
@@ -350,7 +359,11 @@ public final class FileDisk implements Disk, Closeable {
       long shift = position - into.position();
       int read = 0;
       while (into.hasRemaining() && read >= 0) {
-        read = channel.read(nextPiece(into), shift + into.position());
+        try {
+          read = channel.read(nextPiece(into), shift + into.position());
+        } catch (IOException e) {
+          throw naming(path, e);
+        }
         into.position(into.position() + Math.max(0, read));
       }
     }
@@ -359,8 +372,12 @@ public final class FileDisk implements Disk, Closeable {
     public void write(ByteBuffer from, long position) throws IOException {
       long shift = position - from.position();
       while (from.hasRemaining()) {
-        int written = room.persist(() -> channel.write(nextPiece(from), shift + from.position()));
-        from.position(from.position() + written);
+        try {
+          int written = room.persist(() -> channel.write(nextPiece(from), shift + from.position()));
+          from.position(from.position() + written);
+        } catch (IOException e) {
+          throw naming(path, e);
+        }
       }
     }
 
@@ -375,17 +392,29 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public long size() throws IOException {
-      return channel.size();
+      try {
+return channel.size();
+} catch (IOException e) {
+throw naming(path, e);
+}
     }
 
     @Override
     public void truncate(long size) throws IOException {
-      channel.truncate(size);
+      try {
+channel.truncate(size);
+} catch (IOException e) {
+throw naming(path, e);
+}
     }
 
     @Override
     public void sync() throws IOException {
-      channel.force(false);
+      try {
+channel.force(false);
+} catch (IOException e) {
+throw naming(path, e);
+}
     }
 
     @Override

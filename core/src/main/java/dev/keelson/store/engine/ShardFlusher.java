@@ -251,11 +251,15 @@ final class ShardFlusher {
       return Math.min(log.flushableIndex(), tail == null ? Long.MAX_VALUE : tail.flushableIndex());
     }
 
-    private void onWritten(List<Write> writes, List<Segment> grown) {
+    private void onWritten(List<Write> writes, List<@Nullable Segment> grown) {
       for (int i = 0; i < writes.size(); i++) {
         Write write = writes.get(i);
         Segment segment = grown.get(i);
-        if (write.log().state() == write.state()) {
+        if (write.log().state() != write.state()) {
+          contents.discard(List.of(segment == null ? write.segment() : segment));
+        } else if (segment == null) {
+          write.state().giveUpFlush();
+        } else {
           var tail = captured.get(write.log());
           if (tail != null) {
             tail.flushed(segment);
@@ -266,10 +270,8 @@ final class ShardFlusher {
           if (write.bytes() > unrecordedBytes || write.log().retention().hasShortLimit()) {
             write.log().recordCommit();
           }
-        } else {
-          contents.discard(List.of(segment));
         }
-        if (write.hasMore()) {
+        if (write.hasMore() || segment == null) {
           left.addFirst(write.log());
         }
       }
@@ -289,11 +291,11 @@ final class ShardFlusher {
   }
 
   /** Runs on a flush thread. */
-  private List<Segment> write(List<Write> writes, ByteBuffer buffer, long nowMillis)
+  private List<@Nullable Segment> write(List<Write> writes, ByteBuffer buffer, long nowMillis)
       throws IOException {
-    List<Segment> grown = new ArrayList<>(writes.size());
+    List<@Nullable Segment> grown = new ArrayList<>(writes.size());
     for (Write write : writes) {
-      grown.add(files.append(write.segment(), write.bodies(), buffer, nowMillis));
+      grown.add(files.tryAppend(write.segment(), write.bodies(), buffer, nowMillis));
     }
     return grown;
   }

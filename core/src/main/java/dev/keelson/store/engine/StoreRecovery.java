@@ -427,7 +427,12 @@ final class StoreRecovery {
       }
       freeFiles -= newFiles;
       Bodies bodies = log.tail().bodies(from, log.commitIndex(), null);
-      log.flushed(segmentFiles.append(segment, bodies, buffer, serviceMillis));
+      Segment grown = segmentFiles.tryAppend(segment, bodies, buffer, serviceMillis);
+      if (grown == null) {
+        log.seal();
+        continue;
+      }
+      log.flushed(grown);
       log.tail().dropThrough(log.commitIndex());
       unsynced.add(segment.fileName());
     }

@@ -374,6 +374,12 @@ public final class LogState {
     flushing = true;
   }
 
+  /** Ends a flush that the last segment could not take. The next begins a new one. */
+  public void giveUpFlush() {
+    flushing = false;
+    sealed = true;
+  }
+
   /** Has later flushes begin a new segment. False while the last segment may still grow. */
   public boolean seal() {
     sealed = true;

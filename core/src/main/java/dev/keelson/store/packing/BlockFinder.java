@@ -1,5 +1,7 @@
 package dev.keelson.store.packing;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.keelson.store.packing.Stretch.Gap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +16,7 @@ final class BlockFinder {
   private final Source file;
   private final long fileBytes;
   private final FileStamp stamp;
+  private final Set<Gap> unreadableGaps = new LinkedHashSet<>();
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowPosition;
 
@@ -57,15 +60,31 @@ final class BlockFinder {
       long from = last == null ? 0 : last.fileEnd();
       Block next = firstBetween(from, fileBytes);
       if (next == null || next.position() > position) {
-        return new Gap(
-            from,
-            next == null ? fileBytes : next.filePosition(),
-            last == null ? 0 : last.end(),
-            next == null ? Long.MAX_VALUE : next.position());
+        return gapBetween(last, next);
+      } else if (next.filePosition() > from) {
+        Gap _ = gapBetween(last, next);
       }
       last = next;
     }
     return last;
+  }
+
+  /** Notes it too, if it may have a bad sector. */
+  private Gap gapBetween(@Nullable Block last, @Nullable Block next) {
+    var gap =
+        new Gap(
+            last == null ? 0 : last.fileEnd(),
+            next == null ? fileBytes : next.filePosition(),
+            last == null ? 0 : last.end(),
+            next == null ? Long.MAX_VALUE : next.position());
+    if (readError != null) {
+      unreadableGaps.add(gap);
+    }
+    return gap;
+  }
+
+  Set<Gap> unreadableGaps() {
+    return unreadableGaps;
   }
 
   private @Nullable Block bisect(long position) {
@@ -86,9 +105,7 @@ final class BlockFinder {
     return best;
   }
 
-  /** A read that fails can take seconds, so the steps over an unreadable place grow. */
   private @Nullable Block firstBetween(long from, long to) {
-    long stepBytes = SECTOR_BYTES;
     for (long at = from; at < to; ) {
       if (load(at, Block.HEADER_BYTES)) {
         Block block = blockAt(at);
@@ -98,13 +115,33 @@ final class BlockFinder {
         readAheadBytes = Math.max(readAheadBytes, SEARCH_BYTES);
         at = nextClaimInWindow(at + 1);
       } else if (lastReadFailed) {
-        at += stepBytes;
-        stepBytes *= 2;
+        at = readableAfter(at, to);
       } else {
         break;
       }
     }
     return null;
+  }
+
+  /**
+   * Where an unreadable place ends. A read that fails can take seconds, so
+   * the steps grow. They then shrink again, so that every search finds the same sound blocks.
+   */
+  private long readableAfter(long failedAt, long to) {
+    long bad = failedAt - failedAt % SECTOR_BYTES;
+    long stepBytes = SECTOR_BYTES;
+    while (bad + stepBytes < to && isUnreadable(bad + stepBytes)) {
+      bad += stepBytes;
+      stepBytes *= 2;
+    }
+    for (stepBytes /= 2; stepBytes >= SECTOR_BYTES; stepBytes /= 2) {
+      bad += isUnreadable(bad + stepBytes) ? stepBytes : 0;
+    }
+    return bad + SECTOR_BYTES;
+  }
+
+  private boolean isUnreadable(long at) {
+    return !load(at, 1) && lastReadFailed;
   }
 
   private long nextClaimInWindow(long from) {

@@ -1,5 +1,10 @@
 package dev.keelson.store.packing;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import dev.keelson.store.disk.UnreadablePages;
+import java.util.ArrayList;
+import java.util.List;
 import dev.keelson.store.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -62,6 +67,7 @@ public final class PackedFile implements Source {
   @Override
   public void read(ByteBuffer into, long position) throws IOException {
     boolean metGap = false;
+    IOException patchError = null;
     for (long at = position; into.hasRemaining(); ) {
       Stretch stretch = moveTo(at, into.remaining());
       int bytes = (int) Math.min(into.remaining(), stretch.end() - at);
@@ -71,12 +77,18 @@ public final class PackedFile implements Source {
         metGap = true;
         ByteBuffer part = into.slice(into.position(), bytes);
         Arrays.fill(part.array(), part.arrayOffset(), part.arrayOffset() + bytes, (byte) 0);
-        patch.read(part, at);
+        try {
+          patch.read(part, at);
+        } catch (IOException e) {
+          patchError = e;
+        }
       }
       into.position(into.position() + bytes);
       at += bytes;
     }
-    if (metGap) {
+    if (patchError != null) {
+      throw patchError;
+    } else if (metGap) {
       requireNoReadError(finder);
     }
   }
@@ -132,10 +144,10 @@ public final class PackedFile implements Source {
    * the copy may end inside a block, or another release of the library may have packed it.
    *
    * @param file the file that is being read
-   * @param length of all the content
+   * @param length of all the content, or {@code Long.MAX_VALUE} if the file has blocks beyond that
    */
   public void mend(
-      ByteBuffer copy, long position, long length, Disk.File file, int blockBytes, Patcher patcher)
+      ByteBuffer copy, long position, long length, UnreadablePages file, int blockBytes, Patcher patcher)
       throws IOException {
     long end = position + copy.limit();
     var buffer = ByteBuffer.allocate(Block.HEADER_BYTES + blockBytes);
@@ -147,7 +159,10 @@ public final class PackedFile implements Source {
         // A gap that could not be read may hide sound blocks, which only their copies may replace.
         boolean isSafe = finder.readError() == null || to == Math.min(length, stretch.end());
         if (at == stretch.position() && isSafe) {
-          var writer = new BlockWriter(file, stamp, stretch.filePosition(), blockBytes, buffer, 0);
+          if (finder.readError() != null) {
+            file.zero(stretch.filePosition(), stretch.fileEnd());
+          }
+          var writer = new BlockWriter(file.file(), stamp, stretch.filePosition(), blockBytes, buffer, 0);
           writer.limitedTo(stretch.fileEnd()).add(part, at, at == position);
           writer.flush();
         }
@@ -173,6 +188,11 @@ public final class PackedFile implements Source {
       at = stretch.end();
     }
     return at;
+  }
+
+  /** The gaps that reads have met, and that may have a bad sector. Some hold no content. */
+  public List<Stretch> unreadableGaps() {
+    return List.copyOf(finder.unreadableGaps());
   }
 
   /** Of the blocks that have been read. */

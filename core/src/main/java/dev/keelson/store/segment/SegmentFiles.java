@@ -1,5 +1,9 @@
 package dev.keelson.store.segment;
 
+import dev.keelson.store.packing.Stretch;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.UnusableFolderException;
@@ -22,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * open files does not grow with the data.
  */
 public final class SegmentFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
+
   /**
    * What a read found.
    *
@@ -57,6 +63,27 @@ public final class SegmentFiles {
   public Segment append(Segment segment, Bodies bodies, ByteBuffer buffer, long nowMillis)
       throws IOException {
     return new SegmentWriter(disk, settings, segment).append(bodies, buffer, nowMillis);
+  }
+
+  /**
+   * As {@link #append}, but null if the file ends in a page that cannot be read. That page may have
+   * the last copy of its entries, so it stays as it is, and the log must go on in another segment.
+   */
+  public @Nullable Segment tryAppend(
+      Segment segment, Bodies bodies, ByteBuffer buffer, long nowMillis) throws IOException {
+    try {
+      return append(segment, bodies, buffer, nowMillis);
+    } catch (IOException failure) {
+      if (segment.fileBytes() > 0) {
+        try (Disk.File file = disk.open(segment.fileName())) {
+          if (new UnreadablePages(disk, file).include(segment.fileBytes())) {
+            LOG.warn("A log goes on in a new segment, since {} ends in a bad sector. Check the disk.", segment.fileName());
+            return null;
+          }
+        }
+      }
+      throw failure;
+    }
   }
 
   /** The most that a segment's file can grow by, for entries of so many bytes. */
@@ -231,8 +258,8 @@ public final class SegmentFiles {
   }
 
   /**
-   * Verifies about {@code bytes} of entries, and rewrites their part of the index if it is wrong
-   * and the disk {@code hasRoom}.
+   * Verifies about {@code bytes} of entries. If the disk {@code hasRoom}, it rewrites their part of the index if
+   * that is wrong, and mends the bad sectors that no entry needs.
    */
   public Checked check(Segment segment, Point from, long bytes, boolean hasRoom)
       throws IOException {
@@ -245,6 +272,11 @@ public final class SegmentFiles {
       }
       if (hasRoom) {
         index.writeIfDifferent(scanner.places());
+      }
+      if (hasRoom && !scanner.isDamaged()) {
+        for (Stretch gap : scanner.unreadableGaps()) {
+          new SegmentWriter(disk, settings, segment).zeroIfPatched(gap);
+        }
       }
       return new Checked(before, scanner.isDamaged());
     }

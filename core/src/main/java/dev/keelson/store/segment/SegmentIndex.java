@@ -1,5 +1,6 @@
 package dev.keelson.store.segment;
 
+import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.store.disk.BinarySearch;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
@@ -155,7 +156,7 @@ final class SegmentIndex {
   void write(BlockPlaces places) throws IOException {
     if (!passed.isEmpty()) {
       try (Disk.File file = disk.openHints(segment.indexName())) {
-        file.write(passedSlots(places), firstPassedSlot * slotBytes);
+        new UnreadablePages(disk, file).overwrite(passedSlots(places), firstPassedSlot * slotBytes);
       }
     }
   }
@@ -166,7 +167,7 @@ final class SegmentIndex {
       try (Disk.File file = disk.openHints(segment.indexName())) {
         ByteBuffer slots = passedSlots(places);
         if (!read(file, firstPassedSlot, passed.size()).equals(slots)) {
-          file.write(slots, firstPassedSlot * slotBytes);
+          new UnreadablePages(disk, file).overwrite(slots, firstPassedSlot * slotBytes);
         }
       }
     }

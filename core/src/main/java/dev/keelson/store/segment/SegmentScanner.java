@@ -1,5 +1,7 @@
 package dev.keelson.store.segment;
 
+import dev.keelson.store.packing.Stretch;
+import java.util.List;
 import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
@@ -49,6 +51,12 @@ final class SegmentScanner implements Closeable {
   /** Of the blocks that it has passed. */
   BlockPlaces places() {
     return contents.places();
+  }
+
+  /** See {@link PackedFile#unreadableGaps}. */
+  List<Stretch> unreadableGaps() {
+    PackedFile packed = contents.packed();
+    return packed == null ? List.of() : packed.unreadableGaps();
   }
 
   /** The point before the next entry, or before the damaged one. */

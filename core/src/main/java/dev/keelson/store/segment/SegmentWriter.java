@@ -1,5 +1,9 @@
 package dev.keelson.store.segment;
 
+import java.util.function.Function;
+import java.util.ArrayList;
+import dev.keelson.store.packing.Stretch;
+import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
@@ -39,7 +43,7 @@ final class SegmentWriter {
   Segment append(Bodies bodies, ByteBuffer buffer, long nowMillis) throws IOException {
     Packing packing = segment.packing();
     if (packing == null) {
-      return segment.grownTo(writePlain(segment.end(), bodies, buffer), null, nowMillis);
+      return segment.grownTo(writePlain(segment.end(), bodies, buffer, file -> file::write), null, nowMillis);
     }
     try (Disk.File file = disk.openOrCreate(segment.fileName())) {
       var blocks =
@@ -73,10 +77,10 @@ final class SegmentWriter {
     return buffer;
   }
 
-  private Point writePlain(Point from, Bodies bodies, ByteBuffer buffer) throws IOException {
+  private Point writePlain(Point from, Bodies bodies, ByteBuffer buffer, Function<Disk.File, Sink> sinkFor) throws IOException {
     Point end;
     try (Disk.File file = disk.openOrCreate(segment.fileName())) {
-      end = layOut(from, bodies, buffer, buffer.capacity(), file::write);
+      end = layOut(from, bodies, buffer, buffer.capacity(), sinkFor.apply(file));
     }
     index.write(new BlockPlaces());
     return end;
@@ -94,7 +98,7 @@ final class SegmentWriter {
     try (var contents = new SegmentContents(disk, segment, index.hintFor(from))) {
       PackedFile packed = contents.packed();
       if (packed == null) {
-        writePlain(from, bodies, ByteBuffer.allocate(chunkBytes / 2));
+        writePlain(from, bodies, ByteBuffer.allocate(chunkBytes / 2), file -> new UnreadablePages(disk, file)::overwrite);
       } else {
         int bytes = 0;
         for (int i = 0; i < bodies.count(); i++) {
@@ -102,14 +106,40 @@ final class SegmentWriter {
         }
         try (Disk.File file = disk.openOrCreate(segment.fileName())) {
           PackedFile.Patcher patcher = (part, at) -> isWhole[0] &= patch(part, at, claimsRoom);
-          Sink sink =
-              (copy, at) -> packed.mend(copy, at, segment.bytes(), file, blockBytes, patcher);
+          var pages = new UnreadablePages(disk, file);
+          long length = segment.isCut() ? Long.MAX_VALUE : segment.bytes();
+          Sink sink = (copy, at) -> packed.mend(copy, at, length, pages, blockBytes, patcher);
           layOut(from, bodies, ByteBuffer.allocate(bytes), bytes, sink);
         }
       }
     }
     disk.syncTogether(List.of(segment.fileName()));
     return isWhole[0];
+  }
+
+  /**
+   * Mends a gap's bad sectors if the patch has all that they held, or every read would try them
+   * again. What lies beyond a cut belongs to a set-aside file, which has no patch.
+   */
+  void zeroIfPatched(Stretch gap) throws IOException {
+    if (segment.isCut() && gap.end() > segment.bytes()) {
+      return;
+    }
+    Point from = index.seek(point -> point.position() <= gap.position());
+    try (var scanner = new SegmentScanner(disk, segment, from, index.hint(), chunkBytes / 2)) {
+      boolean goesOn = true;
+      while (goesOn && scanner.at().position() < gap.end()) {
+        goesOn = scanner.next() != null;
+      }
+      if (scanner.isDamaged()) {
+        return;
+      }
+    }
+    try (Disk.File file = disk.openOrCreate(segment.fileName())) {
+      if (new UnreadablePages(disk, file).zero(gap.filePosition(), gap.fileEnd())) {
+        file.sync();
+      }
+    }
   }
 
   /** The claim counts the patch's holes too, since not every file system has them for nothing. */
@@ -120,7 +150,7 @@ final class SegmentWriter {
       return false;
     }
     try (Disk.File file = disk.openOrCreate(segment.patchName())) {
-      file.write(part, position);
+      new UnreadablePages(disk, file).overwrite(part, position);
       file.sync();
     }
     return true;

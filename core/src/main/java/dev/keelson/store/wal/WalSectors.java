@@ -1,5 +1,6 @@
 package dev.keelson.store.wal;
 
+import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import java.nio.ByteBuffer;
@@ -28,7 +29,6 @@ final class WalSectors {
   }
 
   /** A file system caches and writes blocks of 4 KB. */
-  private static final int SECTORS_PER_PAGE = 8;
 
   private static final int MARK_BYTES = Long.BYTES;
   private static final int TRAILER_BYTES = Integer.BYTES + MARK_BYTES;
@@ -50,7 +50,7 @@ final class WalSectors {
   /** For one thread at a time. */
   WalSectors(Disk disk) {
     this.sectorBytes = disk.sectorBytes();
-    this.pageBytes = SECTORS_PER_PAGE * sectorBytes;
+    this.pageBytes = UnreadablePages.SECTORS_PER_PAGE * sectorBytes;
     this.contentBytes = sectorBytes - MARK_BYTES - TRAILER_BYTES;
     this.zeros = new byte[pageBytes];
   }

@@ -1,5 +1,6 @@
 package dev.keelson.store.disk;
 
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -51,6 +52,18 @@ class FileDiskTest {
       assertThat(held(folder)).containsExactly("left");
     }
     assertThat(held(folder)).isEmpty();
+  }
+
+  @Test
+  void anErrorNamesItsFile(@TempDir Path folder) throws IOException {
+    Files.createDirectory(folder.resolve("unreadable"));
+
+    try (var disk = FileDisk.lock(folder);
+        Disk.File file = disk.open("unreadable")) {
+      assertThatIOException()
+          .isThrownBy(() -> file.read(ByteBuffer.allocate(1), 0))
+          .withMessageContaining(folder.resolve("unreadable").toString());
+    }
   }
 
   @Test

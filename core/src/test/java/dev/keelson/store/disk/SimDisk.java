@@ -182,6 +182,15 @@ public final class SimDisk implements Disk {
     unreadable.add(file(name));
   }
 
+  /** Fails every read of one page, and every write to a part of it, until it is written whole. */
+  public void spoilSector(String name, long position) {
+    file(name).badPages.add(position - position % SimFile.PAGE_BYTES);
+  }
+
+  public boolean hasBadSector() {
+    return visible.values().stream().anyMatch(file -> !file.badPages.isEmpty());
+  }
+
   /** Whether the read that {@link #failReadAfter} chose is still to come. */
   public boolean isReadStillToFail() {
     return readsUntilError >= 0;
@@ -560,6 +569,12 @@ public final class SimDisk implements Disk {
       }
       awaitVolume(volume -> volume.readNanos(into.remaining()));
       readBytes += into.remaining();
+      int readable = file.readableBytes(position, into.remaining());
+      if (readable < into.remaining()) {
+        file.read(into.slice(into.position(), readable), position);
+        into.position(into.position() + readable);
+        throw new IOException(name + ": Input/output error");
+      }
       file.read(into, position);
     }
 
@@ -582,6 +597,13 @@ public final class SimDisk implements Disk {
           file.write(from.slice(from.position(), (int) fits), position, call());
         }
         throw new IOException("No space left on device");
+      }
+      int writable = file.writableBytes(position, from.remaining());
+      if (writable < from.remaining()) {
+        if (writable > 0) {
+          file.write(from.slice(from.position(), writable), position, call());
+        }
+        throw new IOException(name + ": Input/output error");
       }
       file.write(from, position, call());
     }

@@ -1,5 +1,7 @@
 package dev.keelson.store.disk;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class SimFile {
   /** Smaller than a real sector, so that small writes tear too. */
   public static final int SECTOR_BYTES = 128;
+
+  public static final int PAGE_BYTES = 8 * SECTOR_BYTES;
 
   /** A write in the page cache. A failed sync leaves it readable, but no later sync takes it. */
   private static final class Write {
@@ -63,6 +67,9 @@ public final class SimFile {
   private Bytes medium = new Bytes();
   private Bytes visible = new Bytes();
 
+  /** Where each page begins that has a bad sector. None of them is ever in the page cache. */
+  final NavigableSet<Long> badPages = new TreeSet<>();
+
   /** The newest write that has been synced, other than one of zeros. */
   private @Nullable Write lastSynced;
 
@@ -84,7 +91,25 @@ public final class SimFile {
     }
   }
 
+  /** How much of a read comes before a bad page. */
+  int readableBytes(long position, int bytes) {
+    Long bad = badPages.ceiling(position - position % PAGE_BYTES);
+    return bad == null || position >= size() ? bytes : Math.clamp(bad - position, 0, bytes);
+  }
+
+  /** How much of a write comes before a bad page that it covers only in part, and so must read. */
+  int writableBytes(long position, int bytes) {
+    long end = position + bytes;
+    for (long bad : badPages.subSet(position - position % PAGE_BYTES, end)) {
+      if (bad < position || bad + PAGE_BYTES > end) {
+        return (int) Math.max(0, bad - position);
+      }
+    }
+    return bytes;
+  }
+
   void write(ByteBuffer from, long position, long atNanos) {
+    badPages.subSet(position, position + from.remaining()).clear();
     Write write = new Write(atNanos, Math.toIntExact(position), new byte[from.remaining()]);
     from.get(write.bytes);
     cached.add(write);
@@ -94,6 +119,7 @@ public final class SimFile {
   void truncate(long size, long atNanos) {
     Write cut = new Write(atNanos, Math.toIntExact(size), new byte[0]);
     cut.truncates = true;
+    badPages.tailSet(size).clear();
     cached.add(cut);
     visible.put(cut);
   }
