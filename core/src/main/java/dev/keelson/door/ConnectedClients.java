@@ -29,6 +29,10 @@ public final class ConnectedClients {
       this.sinceMillis = sinceMillis;
     }
 
+    public ConnectedClient client() {
+      return client;
+    }
+
     public Listing listing() {
       return listing;
     }

@@ -3,6 +3,7 @@ package dev.keelson.activity;
 import dev.keelson.activity.ClientRow.State;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.gossip.ClusterQuery;
+import dev.keelson.door.ConnectedClient;
 import dev.keelson.door.ConnectedClients;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Slices;
@@ -12,6 +13,7 @@ import dev.keelson.schema.Encoder;
 import dev.keelson.status.StatusCollector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -46,6 +48,9 @@ public final class ClientSurvey {
   private final ConnectedClients clients;
   private final KeptSessions sessions;
   private int gathering;
+
+  /** The connections that wait to hear how a disconnection went, and so are spared by it. */
+  private final Set<ConnectedClient> askers = new HashSet<>();
 
   public ClientSurvey(
       Loop loop,
@@ -117,17 +122,21 @@ public final class ClientSurvey {
   }
 
   /** Closes the connections with this name: all of them, or only that from {@code address}. */
-  public void disconnect(String name, String address, Consumer<Disconnection> done) {
+  public void disconnect(
+      String name, String address, ConnectedClient asker, Consumer<Disconnection> done) {
     int nodes = cluster.metadata().nodes().size();
+    askers.add(asker);
     collector.ask(
         DISCONNECT,
         new Encoder().text(name).text(address).end(),
         () -> false,
-        answers ->
-            done.accept(
-                new Disconnection(
-                    answers.stream().mapToInt(each -> new Decoder(each).integer()).sum(),
-                    answers.size() >= nodes)));
+        answers -> {
+          askers.remove(asker);
+          done.accept(
+              new Disconnection(
+                  answers.stream().mapToInt(each -> new Decoder(each).integer()).sum(),
+                  answers.size() >= nodes));
+        });
   }
 
   private ClusterQuery.Answer decodeDisconnection(ByteBuffer question) {
@@ -141,6 +150,7 @@ public final class ClientSurvey {
           clients.all(),
           client -> {
             if (search.matches(ClientRow.of(client, cluster.self()))
+                && !askers.contains(client.client())
                 && (address.isEmpty() || address.equals(client.listing().address()))) {
               count.increment();
               client.listing().connection().disconnect();

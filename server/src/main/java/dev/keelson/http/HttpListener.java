@@ -51,6 +51,7 @@ import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.WaitingLine;
+import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.TrafficMetrics;
 import dev.keelson.mqtt.state.KeptSessions;
@@ -172,6 +173,7 @@ public final class HttpListener {
     routes.addAll(new NodeRoutes(cluster, new CommandSubmitter(cluster), collector).routes());
     var meter = new TrafficMeter(loop, node.partitions(), cluster, node.door().clients());
     TrafficMetrics.register(metrics, meter);
+    GroupMetrics.register(metrics, loop, monitor, cluster, node.groups(), collector);
     var traffic = new TrafficSurvey(loop, cluster, monitor, collector, meter, background);
     var clients =
         new ClientSurvey(loop, cluster, collector, node.door().clients(), node.sessions());

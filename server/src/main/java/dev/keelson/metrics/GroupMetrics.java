@@ -13,10 +13,16 @@ import dev.keelson.partition.OffsetJump;
 import dev.keelson.partition.RecoveryPoint.Cut;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.status.NodeMonitor;
+import dev.keelson.status.StatusCollector;
+import dev.keelson.status.streams.StreamView;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metrics of consumer groups. Lag is computed from two of them: a group's coordinator knows the
@@ -43,6 +49,7 @@ public final class GroupMetrics {
   private final Loop loop;
   private final Groups groups;
   private final Cluster cluster;
+  private final StatusCollector collector;
   private final List<Runnable> awaitingSurvey = new ArrayList<>();
 
   /** Held only while the scrapes that waited for it take their samples. */
@@ -50,14 +57,20 @@ public final class GroupMetrics {
 
   private List<Skipped> skipped = List.of();
 
-  private GroupMetrics(Loop loop, Groups groups, Cluster cluster) {
+  private GroupMetrics(Loop loop, Groups groups, Cluster cluster, StatusCollector collector) {
+    this.collector = collector;
     this.loop = loop;
     this.cluster = cluster;
     this.groups = groups;
   }
 
   public static void register(
-      Metrics metrics, Loop loop, NodeMonitor monitor, Cluster cluster, Groups groups) {
+      Metrics metrics,
+      Loop loop,
+      NodeMonitor monitor,
+      Cluster cluster,
+      Groups groups,
+      StatusCollector collector) {
     metrics.<EndOffset>gauges(
         "partition_end_offset",
         "The offset after the last saved message, of each partition led here.",
@@ -72,7 +85,7 @@ public final class GroupMetrics {
         end ->
             new Metrics.Series(
                 labels(end.topic().name(), end.partition()), (double) end.led().messages()));
-    new GroupMetrics(loop, groups, cluster).registerSurveyed(metrics);
+    new GroupMetrics(loop, groups, cluster, collector).registerSurveyed(metrics);
   }
 
   private void registerSurveyed(Metrics metrics) {
@@ -109,14 +122,41 @@ public final class GroupMetrics {
       groups.survey(
           MAX_SERIES,
           result -> {
-            var found = new ArrayList<Skipped>();
+            var restored = new TreeMap<String, Topic>();
             Slices.forEach(
                 loop,
                 result.offsets(),
-                at -> addSkipped(at, found),
-                () -> runReaders(result, found));
+                at -> noteIfBeforeARestore(at, restored),
+                () -> askForJumps(List.copyOf(restored.values()), result));
           });
     }
+  }
+
+  private void noteIfBeforeARestore(CommittedOffset at, Map<String, Topic> restored) {
+    Topic topic = cluster.metadata().topic(at.topic());
+    if (topic != null && topic.resumption().offset() > Math.max(0, at.offset())) {
+      restored.put(topic.name(), topic);
+    }
+  }
+
+  /** The metadata does not say where a restored stream had ended, so its leaders are asked. */
+  private void askForJumps(List<Topic> restored, GroupSurvey.Result result) {
+    if (restored.isEmpty()) {
+      countSkipped(List.of(), result);
+    } else {
+      collector.describe(restored, () -> false, views -> countSkipped(views.get(), result));
+    }
+  }
+
+  private void countSkipped(List<StreamView> restored, GroupSurvey.Result result) {
+    var byName = new HashMap<String, StreamView>();
+    restored.forEach(stream -> byName.put(stream.name(), stream));
+    var found = new ArrayList<Skipped>();
+    Slices.forEach(
+        loop,
+        result.offsets(),
+        at -> addSkipped(at, byName.get(at.topic()), found),
+        () -> runReaders(result, found));
   }
 
   private void runReaders(GroupSurvey.Result result, List<Skipped> found) {
@@ -133,7 +173,15 @@ public final class GroupMetrics {
    * Only the leader knows exactly where a recovery's jump begins. The metadata has the end of what
    * the survivor knew to be saved, so the last few messages before such a jump count as skipped.
    */
-  private void addSkipped(CommittedOffset at, List<Skipped> found) {
+  private void addSkipped(CommittedOffset at, @Nullable StreamView restored, List<Skipped> found) {
+    StreamView.Log log =
+        restored == null || at.partition() >= restored.partitions().size()
+            ? null
+            : restored.partitions().get(at.partition()).log();
+    if (log != null) {
+      found.add(new Skipped(at, OffsetJump.skipped(log.jumps(), at.offset(), Long.MAX_VALUE)));
+      return;
+    }
     Topic topic = cluster.metadata().topic(at.topic());
     Placement placement =
         topic == null ? null : cluster.metadata().placement(topic.partitionId(at.partition()));

@@ -28,7 +28,6 @@ import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.metrics.ArchiveMetrics;
-import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
 import dev.keelson.metrics.QueueMetrics;
@@ -330,7 +329,6 @@ final class Listeners {
     NodeMetrics.registerStages(metrics, loop.loops());
     NodeMetrics.registerRelease(metrics, Version.current(), core.cluster());
     QuotaMetrics.register(metrics, door.quotas());
-    GroupMetrics.register(metrics, loop, monitor, core.cluster(), groups);
     measure(loop, store, core, memory, division);
     http.warmUp();
   }

@@ -9,7 +9,6 @@ import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.keys.KeyReads;
 import dev.keelson.loop.MemoryAccount;
-import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
 import dev.keelson.metrics.QueueMetrics;
@@ -144,7 +143,6 @@ public final class SimHttp {
     NodeMetrics.register(metrics, monitor);
     var groups = SimGroups.on(node, heap);
     groupsByNode.put(node.id(), groups);
-    GroupMetrics.register(metrics, node.loop(), monitor, core.cluster(), groups);
     FrontDoor door =
         mqtt != null
             ? node.door()

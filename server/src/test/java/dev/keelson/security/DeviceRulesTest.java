@@ -127,15 +127,18 @@ class DeviceRulesTest {
         "PUT /v1/users/ann|{'password':'new'}",
         "DELETE /v1/users/ann|~~",
         "PATCH /v1/rules|{'remove':[{'user':'ann','operation':'write','name':'notes'}]}",
+        "PATCH /v1/rules|{'add':[{'user':'ann','operation':'read','name':'notes'}]}",
         "DELETE /v1/fleets/trucks|~~",
         "PATCH /v1/revocations|{'remove':[{'fleet':'trucks','device':'stolen'}]}"
       })
-  void accountIsReplacedOrRemovedOnlyWithATagFromAfterItsLastChange(String line, String body) {
+  void accountIsReplacedWidenedOrRemovedOnlyWithATagFromAfterItsLastChange(
+      String line, String body) {
     String old = ifAccountsUnchanged();
     String rule = "{'add':[{'user':'%s','operation':'write','name':'notes'}]}";
     assertThat(sendBare("PUT /v1/users/ann", "{'password':'hers'}")).isEqualTo(204);
-    assertThat(sendBare("PATCH /v1/rules", rule.formatted("ann"))).isEqualTo(204);
-    assertThat(sendBare("PATCH /v1/rules", rule.formatted("trucks:*"))).isEqualTo(204);
+    assertThat(sendBare("PATCH /v1/rules", rule.formatted("ann"), "If-Match: *")).isEqualTo(204);
+    assertThat(sendBare("PATCH /v1/rules", rule.formatted("trucks:*"), "If-Match: *"))
+        .isEqualTo(204);
     assertThat(sendBare("PATCH /v1/revocations", "{'add':[{'fleet':'trucks','device':'stolen'}]}"))
         .isEqualTo(204);
     String recent = ifAccountsUnchanged();

@@ -63,7 +63,7 @@ public final class Testbed {
     api.send("PUT", "/v1/fleets/" + DeviceCredentials.FLEET, fleet.fleet());
     String everyDevice = AccountKeys.anyDevice(DeviceCredentials.FLEET);
     var rule = Map.of("user", everyDevice, "operation", "write", "name", "*");
-    api.send("PATCH", "/v1/rules", Map.of("add", List.of(rule)));
+    api.change("PATCH", "/v1/rules", api.tagOf("/v1/rules"), Map.of("add", List.of(rule)));
   }
 
   /** Secures the nodes with a new keyring, and returns its administrator's access. */

@@ -79,6 +79,7 @@ public final class MetadataBackup {
     loop.every(client.settings().retryNanos(), this::tick);
     hurryAtNanos = loop.nanos();
     cluster.onChange(this::storeIfUrgent);
+    cluster.onChange(this::reportSeen); // The change may end a restore.
     partitions.onLeadership(
         leadership -> {
           if (leadership.partitionId() == Cluster.CONTROLLER_PARTITION) {
@@ -171,8 +172,12 @@ public final class MetadataBackup {
 
   private void setMendedLosses(long losses) {
     mendedLosses = losses;
+    reportSeen();
+  }
+
+  private void reportSeen() {
     boolean isInCharge = lastLeadership != null && !cluster.isRestoring();
-    archive.setSeenAfter(Cluster.CONTROLLER_PARTITION, isInCharge ? losses : null);
+    archive.setSeenAfter(Cluster.CONTROLLER_PARTITION, isInCharge ? mendedLosses : null);
   }
 
   private boolean mayBeLost() {

@@ -67,10 +67,7 @@ final class HiddenStreams {
       return;
     }
     checkAtNanos = loop.nanos() + CHECK_GAP_NANOS;
-    ERASED.names(delta.committed()).stream()
-        .filter(id -> graces.isEmptied(Long.parseLong(id)))
-        .takeWhile(_ -> !delta.isLarge())
-        .forEach(id -> delta.add(ERASED.delete(id)));
+    forgetErased(delta);
     oldestFirst(delta)
         .takeWhile(topic -> graces.isOver(topic) && !delta.isLarge())
         .forEach(topic -> DeletionRules.erase(topic, delta));
@@ -81,6 +78,17 @@ final class HiddenStreams {
             delta,
             freed -> new Capacity(delta, health::isUp, 100, 0, freed).canDoWithout(node.id()));
       }
+    }
+  }
+
+  /** A node that has yet to hear of a deletion needs the mark, or it may keep the stream's logs. */
+  private void forgetErased(MetadataDelta delta) {
+    Metadata metadata = delta.committed();
+    if (metadata.pendingDeletions().awaitedForAllBut(metadata, metadata.version()).isEmpty()) {
+      ERASED.names(metadata).stream()
+          .filter(id -> graces.isEmptied(Long.parseLong(id)))
+          .takeWhile(_ -> !delta.isLarge())
+          .forEach(id -> delta.add(ERASED.delete(id)));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.keelson.store.checkpoint;
 
-import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.store.FolderLevel;
@@ -9,6 +8,7 @@ import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.disk.UnreadablePages;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

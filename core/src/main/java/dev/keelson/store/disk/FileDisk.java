@@ -257,7 +257,8 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public @Nullable File openMark() {
     try {
-      return new ChannelFile(MarkFiles.SHARED_MEMORY, MarkFiles.open(MarkFiles.SHARED_MEMORY, folder), new RoomWait());
+      return new ChannelFile(
+          MarkFiles.SHARED_MEMORY, MarkFiles.open(MarkFiles.SHARED_MEMORY, folder), new RoomWait());
     } catch (IOException e) {
       LOG.warn(
           "This node cannot keep its log's high-water mark in {} ({}). So after every restart, as after a reboot, its replicas will wait for their partitions' other voters.",
@@ -393,28 +394,28 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public long size() throws IOException {
       try {
-return channel.size();
-} catch (IOException e) {
-throw naming(path, e);
-}
+        return channel.size();
+      } catch (IOException e) {
+        throw naming(path, e);
+      }
     }
 
     @Override
     public void truncate(long size) throws IOException {
       try {
-channel.truncate(size);
-} catch (IOException e) {
-throw naming(path, e);
-}
+        channel.truncate(size);
+      } catch (IOException e) {
+        throw naming(path, e);
+      }
     }
 
     @Override
     public void sync() throws IOException {
       try {
-channel.force(false);
-} catch (IOException e) {
-throw naming(path, e);
-}
+        channel.force(false);
+      } catch (IOException e) {
+        throw naming(path, e);
+      }
     }
 
     @Override

@@ -1,10 +1,10 @@
 package dev.keelson.store.packing;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.keelson.store.packing.Stretch.Gap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a packed file's sound blocks, whatever lies between them. It unpacks nothing. */
@@ -124,8 +124,8 @@ final class BlockFinder {
   }
 
   /**
-   * Where an unreadable place ends. A read that fails can take seconds, so
-   * the steps grow. They then shrink again, so that every search finds the same sound blocks.
+   * Where an unreadable place ends. A read that fails can take seconds, so the steps grow. They
+   * then shrink again, so that every search finds the same sound blocks.
    */
   private long readableAfter(long failedAt, long to) {
     long bad = failedAt - failedAt % SECTOR_BYTES;

@@ -1,14 +1,10 @@
 package dev.keelson.store.packing;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.keelson.store.disk.UnreadablePages;
-import java.util.ArrayList;
-import java.util.List;
-import dev.keelson.store.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,7 +143,12 @@ public final class PackedFile implements Source {
    * @param length of all the content, or {@code Long.MAX_VALUE} if the file has blocks beyond that
    */
   public void mend(
-      ByteBuffer copy, long position, long length, UnreadablePages file, int blockBytes, Patcher patcher)
+      ByteBuffer copy,
+      long position,
+      long length,
+      UnreadablePages file,
+      int blockBytes,
+      Patcher patcher)
       throws IOException {
     long end = position + copy.limit();
     var buffer = ByteBuffer.allocate(Block.HEADER_BYTES + blockBytes);
@@ -162,7 +163,8 @@ public final class PackedFile implements Source {
           if (finder.readError() != null) {
             file.zero(stretch.filePosition(), stretch.fileEnd());
           }
-          var writer = new BlockWriter(file.file(), stamp, stretch.filePosition(), blockBytes, buffer, 0);
+          var writer =
+              new BlockWriter(file.file(), stamp, stretch.filePosition(), blockBytes, buffer, 0);
           writer.limitedTo(stretch.fileEnd()).add(part, at, at == position);
           writer.flush();
         }

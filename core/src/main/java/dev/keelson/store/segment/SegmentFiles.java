@@ -1,14 +1,12 @@
 package dev.keelson.store.segment;
 
-import dev.keelson.store.packing.Stretch;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.store.packing.BlockWriter;
+import dev.keelson.store.packing.Stretch;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,6 +18,8 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What disk threads do with segments. A file is open only for the length of a job, so the number of
@@ -77,7 +77,9 @@ public final class SegmentFiles {
       if (segment.fileBytes() > 0) {
         try (Disk.File file = disk.open(segment.fileName())) {
           if (new UnreadablePages(disk, file).include(segment.fileBytes())) {
-            LOG.warn("A log goes on in a new segment, since {} ends in a bad sector. Check the disk.", segment.fileName());
+            LOG.warn(
+                "A log goes on in a new segment, since {} ends in a bad sector. Check the disk.",
+                segment.fileName());
             return null;
           }
         }
@@ -258,8 +260,8 @@ public final class SegmentFiles {
   }
 
   /**
-   * Verifies about {@code bytes} of entries. If the disk {@code hasRoom}, it rewrites their part of the index if
-   * that is wrong, and mends the bad sectors that no entry needs.
+   * Verifies about {@code bytes} of entries. If the disk {@code hasRoom}, it rewrites their part of
+   * the index if that is wrong, and mends the bad sectors that no entry needs.
    */
   public Checked check(Segment segment, Point from, long bytes, boolean hasRoom)
       throws IOException {

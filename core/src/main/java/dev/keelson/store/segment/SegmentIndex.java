@@ -1,9 +1,9 @@
 package dev.keelson.store.segment;
 
-import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.store.disk.BinarySearch;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.store.packing.BlockPlaces;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.IOException;

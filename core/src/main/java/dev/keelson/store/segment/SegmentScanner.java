@@ -1,16 +1,16 @@
 package dev.keelson.store.segment;
 
-import dev.keelson.store.packing.Stretch;
-import java.util.List;
 import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.packing.BlockPlaces;
 import dev.keelson.store.packing.PackedFile;
+import dev.keelson.store.packing.Stretch;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,19 +1,18 @@
 package dev.keelson.store.segment;
 
-import java.util.function.Function;
-import java.util.ArrayList;
-import dev.keelson.store.packing.Stretch;
-import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.store.packing.BlockPlaces;
 import dev.keelson.store.packing.BlockWriter;
 import dev.keelson.store.packing.PackedFile;
+import dev.keelson.store.packing.Stretch;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 
 /** Lays entries out, and writes them to a segment's files. It serves one job. */
@@ -43,7 +42,8 @@ final class SegmentWriter {
   Segment append(Bodies bodies, ByteBuffer buffer, long nowMillis) throws IOException {
     Packing packing = segment.packing();
     if (packing == null) {
-      return segment.grownTo(writePlain(segment.end(), bodies, buffer, file -> file::write), null, nowMillis);
+      return segment.grownTo(
+          writePlain(segment.end(), bodies, buffer, file -> file::write), null, nowMillis);
     }
     try (Disk.File file = disk.openOrCreate(segment.fileName())) {
       var blocks =
@@ -77,7 +77,9 @@ final class SegmentWriter {
     return buffer;
   }
 
-  private Point writePlain(Point from, Bodies bodies, ByteBuffer buffer, Function<Disk.File, Sink> sinkFor) throws IOException {
+  private Point writePlain(
+      Point from, Bodies bodies, ByteBuffer buffer, Function<Disk.File, Sink> sinkFor)
+      throws IOException {
     Point end;
     try (Disk.File file = disk.openOrCreate(segment.fileName())) {
       end = layOut(from, bodies, buffer, buffer.capacity(), sinkFor.apply(file));
@@ -98,7 +100,11 @@ final class SegmentWriter {
     try (var contents = new SegmentContents(disk, segment, index.hintFor(from))) {
       PackedFile packed = contents.packed();
       if (packed == null) {
-        writePlain(from, bodies, ByteBuffer.allocate(chunkBytes / 2), file -> new UnreadablePages(disk, file)::overwrite);
+        writePlain(
+            from,
+            bodies,
+            ByteBuffer.allocate(chunkBytes / 2),
+            file -> new UnreadablePages(disk, file)::overwrite);
       } else {
         int bytes = 0;
         for (int i = 0; i < bodies.count(); i++) {

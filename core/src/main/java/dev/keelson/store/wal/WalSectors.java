@@ -1,8 +1,8 @@
 package dev.keelson.store.wal;
 
-import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.UnreadablePages;
 import java.nio.ByteBuffer;
 
 /**
@@ -29,8 +29,8 @@ final class WalSectors {
   }
 
   /** A file system caches and writes blocks of 4 KB. */
-
   private static final int MARK_BYTES = Long.BYTES;
+
   private static final int TRAILER_BYTES = Integer.BYTES + MARK_BYTES;
 
   /**

@@ -15,6 +15,7 @@ import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.controller.ControllerReply;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Release;
@@ -65,6 +66,16 @@ class DeletionDuringUpgradeTest {
     assertThat(cluster.metadata().placement(stream.partitionId)).isNull();
   }
 
+  private void upgrade() {
+    level = 7;
+    for (SimNode node : cluster.nodes()) {
+      node.restart();
+      cluster.runFor(seconds(5));
+    }
+    cluster.submit(new Command.SetFeatureLevel(7));
+    cluster.runFor(seconds(5));
+  }
+
   private boolean isLogGone() {
     return cluster.nodes().stream().allMatch(node -> node.log(stream.partitionId) == null);
   }
@@ -94,6 +105,23 @@ class DeletionDuringUpgradeTest {
   }
 
   @Test
+  void aStreamFromBeforeTheRaiseLeavesANodeThatWasAwayWhenItWasErased() {
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(1);
+    upgrade();
+    cluster.node(3).crash();
+    cluster.runFor(seconds(5));
+    cluster.submit(cluster.node(1), new Command.DeleteTopics(List.of(stream.topicId()), true));
+    cluster.runFor(seconds(60));
+
+    cluster.node(3).start();
+    cluster.runFor(seconds(20));
+
+    assertThat(isLogGone()).isTrue();
+    assertThat(ValueFamily.ERASED.names(cluster.metadata())).isEmpty();
+  }
+
+  @Test
   void theyLeaveAFullDisk() {
     deleteAsTheEarlierReleaseDoes();
     cluster
@@ -108,13 +136,7 @@ class DeletionDuringUpgradeTest {
   void whatTheBucketLacksOfItComesBackInAReturnedStream() {
     deleteAsTheEarlierReleaseDoes();
     assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Refused.class);
-    level = 7;
-    for (SimNode node : cluster.nodes()) {
-      node.restart();
-      cluster.runFor(seconds(5));
-    }
-    cluster.submit(new Command.SetFeatureLevel(7));
-    cluster.runFor(seconds(5));
+    upgrade();
     cluster.node(1).restart();
     cluster.runFor(seconds(5));
 

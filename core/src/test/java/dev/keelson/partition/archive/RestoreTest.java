@@ -77,6 +77,23 @@ class RestoreTest {
     return stream.cluster.restore((restores, reply) -> restores.restoreExpired(topic, reply));
   }
 
+  @Test
+  void aRestoredClusterIsBehindUntilItsOwnFolderHasItsMetadata() {
+    var stream = SoundBackupTest.atProductionPace();
+    stream.cluster.runFor(seconds(20));
+    Simulation next = restored(stream.cluster);
+
+    next.await(
+        "every node to be content with its backup",
+        () ->
+            next.nodes().stream()
+                .map(TieredStream::healthOf)
+                .allMatch(each -> each.problem() == null && each.neededBackup() == null));
+
+    assertThat(next.bucket().objects.keySet())
+        .anyMatch(key -> key.startsWith(folderOf(next) + "metadata/") && !key.contains("cut-"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"delete", "compact"})
   void theBucketIsAtMostAMinuteBehindThoughALeaderDiesJustBeforeItsUpload(String policy) {
@@ -478,7 +495,7 @@ class RestoreTest {
     next.node(3).restart();
 
     assertThat(next.restore()).isInstanceOf(RestoreResult.Done.class);
-    assertThat(next.metadata().featureLevel().current()).isEqualTo(7);
+    assertThat(next.metadata().featureLevel().current()).isEqualTo(Feature.LEVELS.max());
     assertThat(next.readAll(NAME)).isEqualTo(stream.texts);
   }
 

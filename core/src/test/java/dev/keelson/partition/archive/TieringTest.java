@@ -3,17 +3,22 @@ package dev.keelson.partition.archive;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.TieredStream.NAME;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.archive.SimBucket;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.ReplicaManager;
+import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.checks.WrittenEntry;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimProducer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -265,5 +270,28 @@ class TieringTest {
     assertThat(stream.logOf(follower).durableIndex())
         .as("its durable index")
         .isEqualTo(stream.logOf(stream.leader()).durableIndex());
+  }
+
+  @Test
+  @KnownBug(id = "SG2", failsWith = "the size that is reported")
+  void whatOnlyTheBucketHasIsReportedAtItsPackedSize() {
+    var stream = new TieredStream(3);
+    for (int i = 0; i < 10; i++) {
+      stream.publish(null, stream.cluster.wallMillis(), " ".repeat(20_000));
+    }
+    stream.withHistory(1);
+    var described = new ArrayList<ReplicaManager.Description>();
+    SimNode leader = stream.leader();
+    leader.loop().execute(() -> leader.core().replicaManager().describeReplicas(described::add));
+    stream.cluster.await("a description", () -> !described.isEmpty());
+    long storedBytes =
+        stream.keys().stream()
+            .mapToLong(key -> requireNonNull(stream.bucket.objects.get(key)).length)
+            .sum();
+
+    assertThat(
+            described.getFirst().replicas().stream().mapToLong(ReplicaStatus::archivedBytes).sum())
+        .as("the size that is reported")
+        .isBetween(1L, 2 * storedBytes);
   }
 }

@@ -1,11 +1,11 @@
 package dev.keelson.store.disk;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

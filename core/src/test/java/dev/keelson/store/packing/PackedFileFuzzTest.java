@@ -1,12 +1,12 @@
 package dev.keelson.store.packing;
 
-import dev.keelson.store.disk.UnreadablePages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.SimDisk;
+import dev.keelson.store.disk.UnreadablePages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
@@ -114,7 +114,13 @@ public class PackedFileFuzzTest {
       for (int at = 0; at < CONTENT.length; at += pieceBytes) {
         var piece = ByteBuffer.wrap(CONTENT).slice(at, Math.min(pieceBytes, CONTENT.length - at));
         new PackedFile(file::read, fileBytes, STAMP, BlockPlaces.UNKNOWN, patch::read)
-            .mend(piece, at, CONTENT.length, new UnreadablePages(disk, file), BLOCK_BYTES, patch::write);
+            .mend(
+                piece,
+                at,
+                CONTENT.length,
+                new UnreadablePages(disk, file),
+                BLOCK_BYTES,
+                patch::write);
       }
 
       if (!forges) {

@@ -4,6 +4,7 @@ import dev.keelson.access.Accounts;
 import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.http.etag.EntityTag;
 import dev.keelson.http.etag.VersionTag;
@@ -105,12 +106,17 @@ record AccountChanges(Cluster cluster, @Nullable Accounts accountsIfSecured) {
         });
   }
 
-  /** Carries out additions and removals. Only the removals need If-Match. */
-  void edit(Exchange exchange, List<Command> commands, String removal, String source) {
-    if (commands.stream().anyMatch(Command.DeleteValue.class::isInstance)) {
-      requireIfMatch(exchange, removal, source);
+  /** Carries out additions and removals. All need If-Match, but the additions that forbid. */
+  void edit(Exchange exchange, List<Command> commands, String change, String source) {
+    if (!commands.stream().allMatch(AccountChanges::onlyForbids)) {
+      requireIfMatch(exchange, change, source);
     }
     carryOut(exchange, commands);
+  }
+
+  private static boolean onlyForbids(Command command) {
+    return command instanceof Command.PutValue put
+        && ValueFamily.mergeRuleOf(put.key()) == ValueFamily.MergeRule.DENIAL;
   }
 
   private void submit(Exchange exchange, List<Command> commands, Runnable then) {

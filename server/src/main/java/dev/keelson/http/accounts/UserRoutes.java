@@ -218,7 +218,8 @@ public final class UserRoutes {
                   itemsOf(edits.remove()).map(Rule::binding).map(StoredAccounts::delete))
               .toList();
         },
-        commands -> changes.edit(exchange, commands, "Removing a rule", "/v1/rules"));
+        commands ->
+            changes.edit(exchange, commands, "Granting a right, or removing a rule,", "/v1/rules"));
   }
 
   private static Command put(AclBinding rule) {

@@ -182,7 +182,8 @@ public record ActivityRoutes(
                     Problem.Kind.OUTCOME_UNKNOWN, "A node did not answer, and no other has it."));
           }
         };
-    exchange.recordFirst(() -> clients.disconnect(name, address, reply));
+    exchange.recordFirst(
+        () -> clients.disconnect(name, address, exchange.session().client(), reply));
   }
 
   /** A user's name may have a slash too, so the name is looked up, and not taken apart. */
@@ -234,6 +235,7 @@ public record ActivityRoutes(
             clients.disconnect(
                 key.name(),
                 key.address(),
+                exchange.session().client(),
                 done ->
                     reply.accept(
                         done.disconnected() > 0 || done.complete() ? ending : Ending.UNKNOWN));

@@ -131,6 +131,18 @@ class ActivityRoutesTest {
   }
 
   @Test
+  void aDisconnectionSparesTheConnectionThatAsksForIt() {
+    SimHttpClient other = signIn(2, "operator");
+
+    assertThat(operator.call("DELETE /v1/clients/operator%2F", "").text("/disconnected"))
+        .isEqualTo("1");
+
+    cluster.runFor(seconds(1));
+    assertThat(other.isOpen()).isFalse();
+    assertThat(operator.isOpen()).isTrue();
+  }
+
+  @Test
   void answersSayWhenANodeIsMissing() {
     assertThat(operator.get("/v1/clients").text("/complete")).isEqualTo("true");
     cluster.node(3).crash();

@@ -159,7 +159,10 @@ public final class FleetCommand {
             .toList();
     client.send("PUT", pathOf(name), trust.over(JsonNodeFactory.instance.objectNode()));
     report(
-        api, name, client.send("PATCH", "/v1/rules", Map.of("add", rules)), "Added " + name + ".");
+        api,
+        name,
+        client.change("PATCH", "/v1/rules", client.tagOf("/v1/rules"), Map.of("add", rules)),
+        "Added " + name + ".");
   }
 
   @Command(

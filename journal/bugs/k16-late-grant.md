@@ -1,0 +1,13 @@
+# K16: A late grant brought back a right that had been removed
+
+**Found by** a model that tested late requests. It was a known issue of 0.6.0.
+
+**How it showed.** A proxy held a `PATCH /v1/rules` that added a rule, and delivered it after that rule had been removed.
+
+**Cause.** Only removals needed `If-Match`.
+
+**Fix.** Every change of rules or revocations needs it, unless it only forbids something. `keelson fleet add` sends it, as the console already did.
+
+**Test.** `DeviceRulesTest.accountIsReplacedWidenedOrRemovedOnlyWithATagFromAfterItsLastChange`.
+
+**Cost.** A program that grants over HTTP gets 428 until it gives a tag, or `*`.
