@@ -48,7 +48,7 @@ It excuses the duplicates of a Java producer that lets batches expire, once that
 On five nodes, a partition of three replicas that loses its majority is judged only by what is lost later. No wrong was planted in the models of large messages, of 2,000 partitions, or of settings and deletions.
 
 **"Held" does not mean that a promise is always kept.** A row with an entry under *open bugs* is broken by a known issue, mostly in a case that the check does not provoke.
-[The list of bugs](bugs/README.md) leads to their pages, and the [known issues](../docs/known-issues.md) name their tests.
+[The list of bugs](bugs/README.md) leads to their pages, and the [known issues](../README.md#known-issues) name their tests.
 
 ## The first promises
 

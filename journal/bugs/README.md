@@ -2,7 +2,7 @@
 
 An outside audit of that commit found 70 bugs: losses (L), attacks (X), wrong answers (W), and crashes or hangs (F). [Its other suspicions](../leads.md) gave eight more (N). Searches of seeds, the check of the promises and testers of the running system found the rest.
 Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Relatives that were found while a fix was attacked are on that bug's page.
-What is left of those that are *open* or fixed *in part* is in the [known issues](../../docs/known-issues.md).
+What is left of those that are *open* or fixed *in part* is in the [known issues](../../README.md#known-issues).
 
 ## What the fixes cost together
 

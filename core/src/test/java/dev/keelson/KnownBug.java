@@ -20,7 +20,7 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownBug.Expectation.class)
 public @interface KnownBug {
-  /** The bug's number in the journal and in docs/known-issues.md. */
+  /** The bug's number in the journal and in the README's known issues. */
   String id();
 
   /** A regular expression that is found in the message of the failure, or of one of its causes. */
