@@ -13,7 +13,7 @@ So a leader could compare the first record of a new epoch with the producer's la
 It has since been [built, with another error](bugs/n49-librdkafka-renumbers.md#fixed-in-060-by-answering-unknown).
 
 **J1.** To refuse each commit once, with a retriable error, should make Java's client see its unfinished batches before it retries. That is by its code as remembered, and was not run.
-Every commit would then wait out a back-off of 100 ms, five times its whole p99, for a race that `flush()` avoids. I first listed this as standing, and a second reader pointed out that a price is no proof. [A trial](bugs/j1-java-commits-ahead-of-its-messages.md) has since shown both the cure and the price.
+Every commit would then wait out a back-off of 100 ms, five times its whole p99, for a race that `flush()` avoids. I first listed this as standing, and a second reader pointed out that a price is no proof. [A trial](bugs/j1-java-commits-ahead-of-its-messages.md) has since shown both the cure and the price, and the cure is now on by default.
 
 **J19, after an upgrade from 0.3.0.** Two replicas whose digests began at different indexes could read and compare the entries that both still hold. Its own page says so. It takes a machine that went back with its memory under that release.
 

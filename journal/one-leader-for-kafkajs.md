@@ -14,7 +14,7 @@ Metadata tells kafkajs that one node, its gateway, leads every partition. A send
 | Who is kafkajs? | No software name, no handshake but ApiVersions 2, and its own version of the request (`Dialect.shownBy`). | The client ID is the user's. The handshake comes on only one of its connections. |
 | Which node? | Rendezvous hashing of the address and the client ID over the nodes that are well (`Gateways`). | "The node that was asked" puts everyone on the first seed, and changes with each refresh, since kafkajs asks any node to which it is connected. |
 | And its consumers? | They ask in the same words, so their reads are forwarded (`ForwardedReader`), by the calls that HTTP's readers use. | A fetch's answer could name the leader as the preferred replica. By kafkajs's code it then stays with a dead node for five minutes, and sleeps for `maxWaitTimeInMs` at each move. Not tried. |
-| A stopping or sick gateway? | It takes all of a request or none, and the client moves. | After a refusal in part, the retry would repeat what was stored. |
+| A stopping or sick gateway? | It takes all of a request or none, and the client moves, [unless its send may be split](bugs/ld2-kafkajs-splits-a-batch.md). | After a refusal in part, the retry would repeat what was stored. |
 
 A forwarded partition that is at its end has one long poll waiting at its leader. A fetch leaves such partitions out of its answer, so an idle one costs it nothing. One with messages costs two small calls for its ends, so that the high watermark is as fresh as any other client's.
 

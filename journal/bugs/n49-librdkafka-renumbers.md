@@ -57,9 +57,20 @@ A connection now counts only an unbroken run from number 0. So the innocent prod
 No client repeats a batch after that error. So a connection notes the checksum of the batch that failed, and if the next one there is the same, the program has sent it, and it is stored. Only an epoch's first batch pays for the checksum.
 The price is that if two saved and unanswered batches are equal in every byte and timestamp, the second is stored twice. A program that resends two such failures by turns, in separate batches and with nothing new before them, is still refused.
 
-**Still open.** Java does not limit how many batches follow an unanswered one. With nine, the same trial stored it twice. A search of the log by time could find it, and was not built.
+**Left open in 0.6.0.** Java does not limit how many batches follow an unanswered one. With nine, the same trial stored it twice. A search of the log by time could find it, and was not built.
 
 **Limits.** If the last batches are only in the bucket, the new epoch's first batch waits for it. Only the last batch is known of a producer that has been idle or has left memory. A batch that compaction has removed cannot be compared. Clients that take a new producer ID, as Java before 2.5 does, are new producers.
 The fix needs the leader to run 0.6.0.
 
 **Tests.** `RenumberedBatchTest`, `SequenceErrorsTest.connectionDoesNotVouchForABatchThatWentThroughAnother`, and `RenumberingIT`, which now expects that error in both worlds, and has a third with an unbroken connection.
+
+## Batches before the last eight
+
+If the last eight batches are not the whole epoch, the leader now asks the log for its first batch that is as late as the message. It reads back to there, or to the epoch's first batch.
+A new message with the present time costs one search by time, and little or no reading. After 32 MiB the leader stops: the message is stored if it is later than all that were compared, and otherwise gets the error.
+
+A review proposed to keep each epoch's highest timestamp. That takes eight bytes for each producer and a new format, and gives the error to every program with old timestamps. It was not built.
+
+**What is left.** The batch is stored twice if over 32 MiB follow it and all of its producer's later messages have earlier times. With `LogAppendTime` the search can miss it if the producer's clock is ahead.
+
+**Tests.** `RenumberedBatchTest.batchIsNotStoredAgainThoughManyHaveFollowedIt`. `batchIsNotStoredAgainThoughVeryMuchWithEarlierTimesHasFollowedIt` is expected to fail.

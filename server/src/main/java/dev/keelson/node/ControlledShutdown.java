@@ -31,18 +31,16 @@ record ControlledShutdown(
   private static final long NOTICE_NANOS = Nanos.seconds(1);
 
   /**
-   * The notice is this much longer while kafkajs may be about to send a part that it would drop.
+   * The notice lasts this long into the stop if kafkajs may yet send a part that it would drop.
    */
-  private static final long PART_OF_SEND_NANOS = Nanos.seconds(5);
+  private static final long LONGEST_NOTICE_NANOS = ReplicaManager.LEAVE_WITHIN_NANOS + NOTICE_NANOS;
 
   private static final long ANSWER_NANOS = Nanos.seconds(2);
   private static final long CHECKPOINT_NANOS = Nanos.seconds(3);
   private static final long POLL_NANOS = Nanos.millis(1);
 
   static final long MAX_NANOS =
-      ReplicaManager.LEAVE_WITHIN_NANOS
-          + NOTICE_NANOS
-          + PART_OF_SEND_NANOS
+      LONGEST_NOTICE_NANOS
           + ANSWER_NANOS
           + Links.STOP_WITHIN_NANOS
           + CHECKPOINT_NANOS;
@@ -60,12 +58,12 @@ record ControlledShutdown(
     ports.stopListening();
     listeners.stopKeepingAlive();
     loop.schedule(
-        NOTICE_NANOS, () -> endNotice(stopNanos, loop.nanos() + PART_OF_SEND_NANOS, exit));
+        NOTICE_NANOS, () -> endNotice(stopNanos, exit));
   }
 
-  private void endNotice(long stopNanos, long deadlineNanos, Runnable exit) {
-    if (loop.nanos() < deadlineNanos && listeners.awaitsPartOfSend(stopNanos)) {
-      loop.schedule(NOTICE_NANOS / 10, () -> endNotice(stopNanos, deadlineNanos, exit));
+  private void endNotice(long stopNanos, Runnable exit) {
+    if (loop.nanos() < stopNanos + LONGEST_NOTICE_NANOS && listeners.awaitsPartOfSend(stopNanos)) {
+      loop.schedule(NOTICE_NANOS / 10, () -> endNotice(stopNanos, exit));
     } else {
       listeners.refusePublishes();
       awaitAnswers(loop.nanos() + ANSWER_NANOS, exit);

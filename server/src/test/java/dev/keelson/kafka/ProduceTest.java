@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.KnownBug;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.only;
@@ -136,6 +137,14 @@ class ProduceTest {
 
     assertThat(wide).allMatch(partition -> partition.endOffset() == 1);
     assertThat(tooLarge.isOpen()).isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "KC4", failsWith = "the connection of a large send")
+  void aSendThroughAGatewayMayBeAsLargeAsThreeLeadersWouldTake() {
+    client.sendBytes(ByteBuffer.allocate(8).putInt(45 << 20).array());
+
+    assertThat(client.isOpen()).as("the connection of a large send").isTrue();
   }
 
   @Test

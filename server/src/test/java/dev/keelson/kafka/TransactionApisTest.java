@@ -608,6 +608,22 @@ class TransactionApisTest {
     assertThat(end(3, true)).containsOnly(hasLateWrite ? Errors.UNKNOWN_PRODUCER_ID : Errors.NONE);
   }
 
+  @Test
+  @KnownBug(id = "KC7", failsWith = "a sound commit.*UNKNOWN_PRODUCER_ID")
+  void aNewCoordinatorJudgesAPartitionThatJoinedBeforeItsMove() {
+    client = new Client(cluster.node(coordinator() % 3 + 1));
+    addPartition(3);
+    end(3, false);
+    client.ask(3, addingGroup());
+    end(3, true);
+    addPartition(3);
+    cluster.node(coordinator()).crash();
+    cluster.runFor(seconds(10));
+    produce(7, "own");
+
+    assertThat(end(3, true)).as("a sound commit").containsOnly(Errors.NONE);
+  }
+
   /** As when a disk has slowed down. kafka-python has no handshake, but a version of its own. */
   @ParameterizedTest
   @ValueSource(ints = {8, 11})

@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.KnownBug;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,6 +58,16 @@ class UnequalPartitionsTest {
     consume(20_000, 0);
 
     assertThat(offsets[1]).isEqualTo(BACKLOG);
+  }
+
+  @Test
+  @KnownBug(id = "KC3", failsWith = "messages of the far partition")
+  void backlogArrivesThoughEachOfItsRoundsTakesOverASecond() {
+    lead(List.of(QUICK, new Lane(1_500, DISK, false)));
+
+    consume(40_000, 0);
+
+    assertThat(offsets[1]).as("messages of the far partition").isPositive();
   }
 
   static IntStream seeds() {

@@ -1,0 +1,36 @@
+# LD2: kafkajs's `sendBatch` succeeds without one topic
+
+**Found by** a model, testing 0.6.0.
+
+**How it showed.** New producers called `sendBatch` for two topics, beside other sends, while their gateway stalled or stopped. One to five calls in 60 succeeded without the first topic's message.
+
+**Cause.** kafkajs looks up one topic's leader, awaits the connection, and then looks up the next. Another send refreshed the metadata meanwhile, so the send went to two gateways. The old one refused its part.
+The retry then skipped the node that had answered, as in [UC1](uc1-kafkajs-drops-a-retry.md).
+
+**Fix.** `SplitSends` keeps the old gateway from giving such a part a reason to retry.
+
+| rule | why |
+|---|---|
+| A sick or stopping gateway sends kafkajs away only 11 s after it connected, or was last sent away. | That is how long kafkajs may take to connect to the other gateway. |
+| A connection that signed in while the node was stalled, sick, stopping or cut off is not hung up on for those 11 s. Its publishes wait while the node is cut off. If one fails, the error is final. | A closed connection or a retriable error drops the part in silence. |
+| A stopping node serves for up to 4 s if such a client connected as the stop began. | The part may not have been sent yet. |
+
+**What failed.** The first rule alone, which the report proposed, still lost 3 of 233 calls: a node that has stalled finds itself cut off, and hangs up. With the second it lost 1 of 233. By the log, a sign-in had probably ended between the two steps of that hang-up.
+With that mended, two runs of nine faults lost none of 1,057, and the idempotent case none of 1,080.
+
+**Only reasoned about.**
+
+| idea | why not |
+|---|---|
+| Refuse the sign-in at a node that has stalled. | kafkajs takes a broken SCRAM exchange as final. |
+| The new gateway refuses each send once. | That ends the loss whatever the old one does. But it cannot tell when a part may come, so each send would wait 300 ms for 11 s after every change. An idempotent producer's part could be stored twice. |
+| One node ID for every gateway, so that both get the whole send. | kafkajs gives its seed the ID that is listed at its address, which is how it comes to send empty requests. |
+| A new rack in each answer, so that the retry sees a new node. | The seed's object is reused. |
+| Name a gateway again only after it has been well for some time. | Nodes would disagree for that time, and a change of gateway can refuse a sound commit (VT1). |
+
+**Cost.** A new kafkajs client stays with a sick gateway for up to 11 s. A send can fail with `UNKNOWN_SERVER_ERROR` where a retry would have saved it. A stop can take 3 s longer, within its old limit.
+
+**What is left.** The part is lost if the old gateway dies, or stays away for over 11 s, after it has let the client in. The second rule covers only clients that sign in, since other connections take one round trip.
+Nor does it cover a gateway that is named again, and fails again, while the client connects to another. A producer that awaits such a `sendBatch` is safe.
+
+**Tests.** `MovingProducersTest`. `StockClientsIT.kafkajsLosesNoTopicThoughItsGatewayStallsAsItConnectsAndThenDies` is expected to fail.
