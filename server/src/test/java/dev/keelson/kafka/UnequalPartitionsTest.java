@@ -1,6 +1,5 @@
 package dev.keelson.kafka;
 
-import dev.keelson.KnownBug;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,13 +60,15 @@ class UnequalPartitionsTest {
   }
 
   @Test
-  @KnownBug(id = "KC3", failsWith = "messages of the far partition")
   void backlogArrivesThoughEachOfItsRoundsTakesOverASecond() {
-    lead(List.of(QUICK, new Lane(1_500, DISK, false)));
+    lead(List.of(QUICK, new Lane(30, DISK, false)));
+    consume(1, 0);
+    lanes = List.of(QUICK, new Lane(1_500, DISK, false));
+    long before = offsets[1];
 
     consume(40_000, 0);
 
-    assertThat(offsets[1]).as("messages of the far partition").isPositive();
+    assertThat(offsets[1]).isGreaterThan(before + 30);
   }
 
   static IntStream seeds() {

@@ -54,7 +54,11 @@ final class FetchCursor {
   private static final long SERVED = -1;
   private static final long UNCONFIRMED = -1;
   private static final long NO_ROUND = Long.MAX_VALUE;
-  private static final long MAX_ROUND_NANOS = Nanos.seconds(1);
+
+  /** One slow round may have been a pause. So a longer wait than this takes several in a row. */
+  private static final long LONG_ROUND_NANOS = Nanos.seconds(1);
+
+  private static final long MAX_ROUND_NANOS = Nanos.seconds(8);
 
   /** Every idle partition of a gateway's client has such a read waiting, so it is small. */
   private static final int AWAITED_BYTES = 16 << 10;
@@ -87,7 +91,7 @@ final class FetchCursor {
   /** The ticket of the last fetch to wait for that round. */
   private long awaitedBy = UNCONFIRMED;
 
-  /** How long the last round took, if it confirmed the reader. */
+  /** How long the next round is expected to take, by the last if that confirmed the reader. */
   private long roundNanos;
 
   /** The ticket of the last fetch for which the reader was confirmed. */
@@ -272,7 +276,7 @@ final class FetchCursor {
   }
 
   private boolean isRoundOverdue() {
-    return roundDueNanos <= context.loop().nanos() - MAX_ROUND_NANOS;
+    return roundDueNanos <= context.loop().nanos() - LONG_ROUND_NANOS;
   }
 
   /** The size of the staged batches that have records. */
@@ -503,7 +507,7 @@ final class FetchCursor {
   private void beginRound(PartitionReader serving, long ticket) {
     long beganNanos = context.loop().nanos();
     // Where the replicas are far apart, a fixed wait would never see a round end.
-    long dueNanos = beganNanos + Math.min(roundNanos, MAX_ROUND_NANOS);
+    long dueNanos = beganNanos + roundNanos;
     boolean isAwaited = poll.rounds().await(dueNanos);
     if (isAwaited || roundDueNanos == NO_ROUND) {
       awaitedBy = isAwaited ? ticket : UNCONFIRMED;
@@ -520,7 +524,8 @@ final class FetchCursor {
     }
     if (confirmed) {
       confirmedFor = Math.max(confirmedFor, ticket);
-      roundNanos = context.loop().nanos() - beganNanos;
+      long mostNanos = Math.clamp(2 * roundNanos, LONG_ROUND_NANOS, MAX_ROUND_NANOS);
+      roundNanos = Math.min(context.loop().nanos() - beganNanos, mostNanos);
       poll.rounds().onConfirmed(ticket);
     } else if (readsAtFollower) {
       leaveFollower();
