@@ -30,9 +30,7 @@ record ControlledShutdown(
    */
   private static final long NOTICE_NANOS = Nanos.seconds(1);
 
-  /**
-   * The notice lasts this long into the stop if kafkajs may yet send a part that it would drop.
-   */
+  /** The notice lasts this long into the stop if kafkajs may yet send a part that it would drop. */
   private static final long LONGEST_NOTICE_NANOS = ReplicaManager.LEAVE_WITHIN_NANOS + NOTICE_NANOS;
 
   private static final long ANSWER_NANOS = Nanos.seconds(2);
@@ -40,10 +38,7 @@ record ControlledShutdown(
   private static final long POLL_NANOS = Nanos.millis(1);
 
   static final long MAX_NANOS =
-      LONGEST_NOTICE_NANOS
-          + ANSWER_NANOS
-          + Links.STOP_WITHIN_NANOS
-          + CHECKPOINT_NANOS;
+      LONGEST_NOTICE_NANOS + ANSWER_NANOS + Links.STOP_WITHIN_NANOS + CHECKPOINT_NANOS;
 
   /** {@code exit} ends the process. */
   void begin(Runnable exit) {
@@ -57,8 +52,7 @@ record ControlledShutdown(
     core.replicaManager().describeReplicas(ControlledShutdown::warnOfKept);
     ports.stopListening();
     listeners.stopKeepingAlive();
-    loop.schedule(
-        NOTICE_NANOS, () -> endNotice(stopNanos, exit));
+    loop.schedule(NOTICE_NANOS, () -> endNotice(stopNanos, exit));
   }
 
   private void endNotice(long stopNanos, Runnable exit) {
