@@ -14,14 +14,30 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the jobs for a take: first those that are to be delivered again, then new ones. */
+/**
+ * Chooses the jobs for a take: first those that are to be delivered again, then new ones. An old
+ * job that cannot be read, as while the bucket is away, is passed over.
+ */
 final class JobPicker {
+  private static final long SLOW_READ_MILLIS = 200;
+
+  /** Failed reads are tried again once none has failed for so long. */
+  private static final long REREAD_MILLIS = 1_000;
+
   private final PartitionReader reader;
   private final QueueRoom room;
 
   // Two, so that a retry does not throw away what was read ahead.
   private final JobSource fresh;
   private final JobSource again;
+
+  /** Jobs below this offset are not delivered again for now. */
+  private long passedBelow;
+
+  private long passedAtMillis;
+
+  /** When {@link #again} began the read that is under way. */
+  private long readSinceMillis;
 
   /** {@code onRead} runs when a read has ended for which a take may be waiting. */
   JobPicker(PartitionReader reader, QueueRoom room, Runnable onRead) {
@@ -43,14 +59,19 @@ final class JobPicker {
 
   private long roomIn(QueueWindow window, QueueSettings settings) {
     int most = room.isFull() ? QueueRoom.SURE_JOBS : Integer.MAX_VALUE;
-    return Math.min(most, settings.maxLocks()) - window.unfinished();
+    return Math.min(most, settings.maxLocks())
+        - window.unfinished()
+        + Math.min(window.dying(), room.spareDyingJobs());
   }
 
   /** Locks jobs. Null if the first of them is being read. */
   @Nullable QueueReply pick(LockJobs request, QueueRules rules) {
     var offer = new Picked(request, rules);
     boolean isReading = false;
-    for (Run next; !offer.isFull() && (next = nextRun(offer.endOffset, rules)) != null; ) {
+    long againFrom = offsetToDeliverAgainFrom(rules.nowMillis());
+    for (Run next;
+        !offer.isFull()
+            && (next = nextRun(Math.max(againFrom, offer.endOffset), rules)) != null; ) {
       if (next.deliveries() >= rules.settings().deliveryLimit()) {
         rules.putBack(next, next.deliveries(), next.excused()); // The limit has been lowered.
         continue;
@@ -80,6 +101,21 @@ final class JobPicker {
     return new QueueReply.Offer(jobs, waiting, offer.isAlone);
   }
 
+  private long offsetToDeliverAgainFrom(long nowMillis) {
+    if (again.isReading()) {
+      return nowMillis - readSinceMillis >= SLOW_READ_MILLIS ? Long.MAX_VALUE : passedBelow;
+    }
+    readSinceMillis = nowMillis;
+    long failedOffset = again.takeFailedOffset();
+    if (failedOffset >= 0) {
+      passedBelow = failedOffset + 1;
+      passedAtMillis = nowMillis;
+    } else if (nowMillis - passedAtMillis >= REREAD_MILLIS) {
+      passedBelow = 0;
+    }
+    return passedBelow;
+  }
+
   private @Nullable Run nextRun(long fromOffset, QueueRules rules) {
     QueueWindow window = rules.window();
     Run available = window.firstAvailable(fromOffset);
@@ -96,7 +132,7 @@ final class JobPicker {
   void rest(boolean isBusy) {
     for (JobSource source : List.of(fresh, again)) {
       source.forgetFailure();
-      if (!isBusy || room.isFull()) {
+      if (!isBusy || !room.mayReadAhead()) {
         source.clear();
       }
     }

@@ -25,6 +25,7 @@ final class JobSource {
   private boolean isReading;
   private boolean isInsideCall;
   private boolean hasFailed;
+  private long failedOffset = -1;
 
   /** {@code onRead} runs when a read has ended that {@link #batchFrom} did not wait for. */
   JobSource(PartitionReader reader, QueueRoom room, Runnable onRead) {
@@ -43,7 +44,10 @@ final class JobSource {
       isReading = true;
       isInsideCall = true;
       reader.read(
-          offset, room.isFull() ? 0 : READ_BYTES, wanted, result -> take(offset, wanted, result));
+          offset,
+          room.mayReadAhead() ? READ_BYTES : 0,
+          wanted,
+          result -> take(offset, wanted, result));
       isInsideCall = false;
     }
     return batches.peekFirst();
@@ -61,6 +65,7 @@ final class JobSource {
     }
     dropBelow(offset);
     hasFailed = batches.isEmpty();
+    failedOffset = hasFailed ? offset : failedOffset;
     if (!isInsideCall) {
       onRead.run();
     }
@@ -82,6 +87,13 @@ final class JobSource {
   /** After a read has failed, no other begins until this call. */
   void forgetFailure() {
     hasFailed = false;
+  }
+
+  /** Where a read has last failed, or -1. It is told only once. */
+  long takeFailedOffset() {
+    long offset = failedOffset;
+    failedOffset = -1;
+    return offset;
   }
 
   boolean isReading() {

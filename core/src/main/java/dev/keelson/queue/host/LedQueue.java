@@ -85,6 +85,7 @@ final class LedQueue {
   private boolean areLocksDue;
   private long takenAtNanos;
   private long chargedBytes;
+  private long readAheadBytes;
 
   /** When a worker last got or acknowledged a job. It may have been just before this leadership. */
   private long workedAtNanos;
@@ -345,6 +346,7 @@ final class LedQueue {
       areLocksDue = true;
       askAboutSessions(window);
       deadLetters.review();
+      charge();
     }
     if (!inbox.isEmpty()
         || editor.isInDoubt()
@@ -431,8 +433,15 @@ final class LedQueue {
 
   private void charge() {
     QueueWindow window = editor.window();
-    long bytes =
-        window == null || leadership.isOver() ? 0 : QueueRoom.bytesFor(window) + picker.sizeBytes();
+    long bytes = 0;
+    long readBytes = 0;
+    if (window != null && !leadership.isOver()) {
+      boolean isHidden = shared.cluster.metadata().isHidden(leadership.partitionId());
+      bytes = isHidden ? QueueRoom.bytesForHidden(window) : QueueRoom.bytesFor(window);
+      readBytes = picker.sizeBytes();
+    }
+    shared.room.chargeReadAhead(readBytes - readAheadBytes);
+    readAheadBytes = readBytes;
     shared.room.charge(bytes - chargedBytes);
     chargedBytes = bytes;
   }

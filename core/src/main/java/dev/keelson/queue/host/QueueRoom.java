@@ -18,6 +18,7 @@ final class QueueRoom {
   static final int MAX_QUEUES_OF_PARTITION = 100;
 
   private static final int QUEUE_BYTES = 20 << 10;
+  private static final int IDLE_QUEUE_BYTES = 2 << 10;
 
   /** As if each were a run of its own, which workers can bring about. */
   private static final int JOB_BYTES = 512;
@@ -25,11 +26,18 @@ final class QueueRoom {
   /** {@link #QUEUE_BYTES} pays for so many receipts for dead letters too. */
   private static final int SURE_RECEIPTS = 16;
 
+  private static final int SPARE_DYING_JOBS = 10_000;
   private static final int MAX_RECEIPTS = 4_000;
   private static final int RECEIPT_BYTES = 256;
 
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+
+  /**
+   * Jobs that are read ahead are only a cache, so they have half as much on top, and refuse
+   * nothing.
+   */
+  private final AtomicLong readAheadBytes = new AtomicLong();
 
   QueueRoom(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -39,6 +47,13 @@ final class QueueRoom {
     return QUEUE_BYTES
         + Math.max(0, window.unfinished() - SURE_JOBS) * JOB_BYTES
         + (long) Math.max(0, window.receipts().size() - SURE_RECEIPTS) * RECEIPT_BYTES;
+  }
+
+  /** A deleted stream's queue gets no more jobs, so it needs only what it has. */
+  static long bytesForHidden(QueueWindow window) {
+    return IDLE_QUEUE_BYTES
+        + window.unfinished() * JOB_BYTES
+        + (long) window.receipts().size() * RECEIPT_BYTES;
   }
 
   /** How many receipts a queue may keep. They give way before a new queue would be refused. */
@@ -53,7 +68,22 @@ final class QueueRoom {
   }
 
   long usedBytes() {
-    return usedBytes.get();
+    return usedBytes.get() + readAheadBytes.get();
+  }
+
+  void chargeReadAhead(long bytes) {
+    if (bytes != 0) {
+      readAheadBytes.addAndGet(bytes);
+    }
+  }
+
+  boolean mayReadAhead() {
+    return readAheadBytes.get() < limitBytes / 2;
+  }
+
+  /** So many of a queue's jobs may wait for their letters and use up none of its locks. */
+  int spareDyingJobs() {
+    return fullness() < 0.5 ? SPARE_DYING_JOBS : 0;
   }
 
   boolean isFull() {

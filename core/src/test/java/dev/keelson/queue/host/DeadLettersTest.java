@@ -13,6 +13,7 @@ import static dev.keelson.queue.host.QueueRig.numbered;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
@@ -21,6 +22,7 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.queue.Acknowledgment;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.queues.QueueNodes;
+import dev.keelson.sim.queues.QueueNodes.Job;
 import dev.keelson.sim.queues.QueueNodes.Letter;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +115,28 @@ class DeadLettersTest {
     rig.cluster.runFor(seconds(15));
     assertThat(rig.counts().dead()).isOne();
     assertThat(rig.nodes.letters(LETTERS)).isNotEmpty();
+  }
+
+  @Test
+  void jobsThatWaitForTheirLettersHoldUpNoOthers() {
+    assertThat(takeBehindDyingJobs(2_000)).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(id = "K19", failsWith = "the next job")
+  void anyNumberOfJobsThatWaitForTheirLettersHoldUpNoOthers() {
+    assertThat(takeBehindDyingJobs(12_000)).as("the next job").hasSize(1);
+  }
+
+  private List<Job> takeBehindDyingJobs(int count) {
+    for (int first = 0; first < count; first += 2_000) {
+      rig.publish(numbered(2_000));
+      rig.say(
+          rig.take(2_000).getFirst(), List.of(new Acknowledgment(first, first + 1_999, REJECT)));
+    }
+    assertThat(rig.counts().dying()).isEqualTo(count);
+    rig.publish("next");
+    return rig.take(1);
   }
 
   @Test

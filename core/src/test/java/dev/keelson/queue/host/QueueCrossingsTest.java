@@ -1,6 +1,7 @@
 package dev.keelson.queue.host;
 
 import static dev.keelson.cluster.metadata.QueueSetting.SHARE_ISOLATION_LEVEL;
+import static dev.keelson.cluster.metadata.QueueSetting.SHARE_RECORD_LOCK_DURATION_MS;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.queue.Acknowledgment.Kind.ACCEPT;
 import static dev.keelson.queue.Acknowledgment.Kind.RELEASE;
@@ -11,6 +12,7 @@ import static dev.keelson.queue.host.QueueRig.texts;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -20,17 +22,22 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.TransactionalBatches;
+import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.QueueOutcome.Reason;
 import dev.keelson.queue.Queues;
 import dev.keelson.queue.Take;
+import dev.keelson.queue.Taken;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.sim.queues.QueueNodes;
 import dev.keelson.sim.queues.QueueNodes.Job;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queues together with the other features of a stream. */
 class QueueCrossingsTest {
@@ -155,6 +162,91 @@ class QueueCrossingsTest {
       Job job = rig.takeOne();
       assertThat(job.text()).startsWith(i + " x");
       rig.say(ACCEPT, job);
+    }
+  }
+
+  /** The first of its 40 jobs are only in the bucket, which has just failed. */
+  private List<Job> holdJobsAndLoseTheBucket(int held, boolean stalls) {
+    rig =
+        with(
+            Simulation.setup(3).archive(true).start(),
+            SettingEdit.set(TopicSetting.LOCAL_RETENTION_MS, 1_000));
+    rig.set(SHARE_RECORD_LOCK_DURATION_MS, 600_000);
+    var jobs = new ArrayList<Job>();
+    for (int i = 0; i < 40; i++) {
+      rig.publish(i + " " + "x".repeat(40_000));
+      if (i < held) {
+        jobs.add(rig.takeOne());
+      }
+    }
+    rig.cluster.await(
+        "the log to drop what the bucket has",
+        () ->
+            rig.cluster.nodes().stream()
+                .allMatch(node -> requireNonNull(node.log(rig.partition())).startOffset() > 20));
+    rig.cluster.runFor(seconds(10));
+    if (stalls) {
+      rig.cluster.bucket().stall();
+    } else {
+      rig.cluster.bucket().failures = 1;
+    }
+    rig.cluster.nodes().forEach(SimNode::restart); // They forget what they have read.
+    rig.cluster.awaitReady();
+    rig.cluster.runFor(seconds(3));
+    return jobs;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldJobThatTheBucketCannotGiveHoldsUpNoNewOne(boolean stalls) {
+    Job old = holdJobsAndLoseTheBucket(40, stalls).getFirst();
+    rig.say(RELEASE, old);
+    rig.publish("new");
+
+    assertThat(rig.takeOne().offset()).isEqualTo(40);
+
+    rig.cluster.bucket().failures = 0;
+    rig.cluster.bucket().heal();
+    assertThat(rig.takeOne()).extracting(Job::offset, Job::delivery).containsExactly(0L, 2);
+  }
+
+  @Test
+  @KnownBug(id = "UR10", failsWith = "why the take got no job")
+  void aTakeThatCannotReadItsJobsSaysSo() {
+    holdJobsAndLoseTheBucket(0, false);
+
+    Taken taken = rig.ask(rig.request(rig.newToken(), 1, seconds(5)));
+
+    assertThat(taken.jobs()).isEmpty();
+    assertThat(taken.refusals()).as("why the take got no job").isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "UR3", failsWith = "the messages that count as read")
+  void aStreamsRateCountsOnlyTheJobsThatWereHandedOut() {
+    rig.publish(numbered(500));
+    rig.takeOne();
+    rig.cluster.runFor(seconds(3));
+
+    assertThat(requireNonNull(rig.leader().leadership(rig.partition())).traffic().fetchedMessages())
+        .as("the messages that count as read")
+        .isOne();
+  }
+
+  @Test
+  void aDeletedStreamsQueuesLeaveRoomForOthers() {
+    Simulation lone =
+        Simulation.setup(1).archive(bucket -> bucket.graceNanos = seconds(600)).start();
+    lone.hidesStreams = true;
+    var nodes = new QueueNodes(lone, 30 << 10);
+    for (int run = 0; run < 5; run++) {
+      String name = "run" + run;
+      long id = lone.withStream(name, 1).partitionOf(name);
+      assertThat(nodes.change(lone.node(1), (queues, reply) -> queues.open("g", id, 0, reply)))
+          .isEqualTo(QueueOutcome.DONE);
+      lone.submit(
+          new Command.DeleteTopics(List.of(requireNonNull(lone.metadata().topic(name)).id())));
+      lone.runFor(seconds(2));
     }
   }
 

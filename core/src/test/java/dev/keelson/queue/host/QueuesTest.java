@@ -305,6 +305,17 @@ class QueuesTest {
   }
 
   @Test
+  void whatIsReadAheadTurnsNoQueueAway() {
+    rig = new QueueRig(Simulation.ofNodes(3).withStream(JOBS), 100 << 10).open(Queues.EARLIEST);
+    for (int i = 0; i < 10; i++) {
+      rig.publish("x".repeat(20_000));
+    }
+    rig.takeOne();
+
+    assertThat(rig.open("second", rig.partition(), Queues.EARLIEST)).isEqualTo(DONE);
+  }
+
+  @Test
   void abandonedTakesForNewGroupsLeaveNothingBehind() {
     var wide =
         new QueueRig(

@@ -118,7 +118,10 @@ public record Memory(long totalBytes) {
     return Math.max(MIN_PRODUCERS, roomBytes / PRODUCER_BYTES);
   }
 
-  /** Heap: once for the windows and locks of queues, and once for the takes that are under way. */
+  /**
+   * Heap: once for the windows and locks of queues, once for the takes that are under way, and half
+   * as much for jobs that are read ahead.
+   */
   public long queueBytes() {
     return totalBytes / 32;
   }
