@@ -51,6 +51,10 @@ public final class Identity implements Rights {
   }
 
   @Override
+  public boolean hasLapsed() {
+    return !isCurrent();
+  }
+
   public boolean hasExpired() {
     return claim.expiresMillis() != Claim.NEVER && accounts.wallMillis() >= claim.expiresMillis();
   }

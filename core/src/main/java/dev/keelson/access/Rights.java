@@ -12,6 +12,9 @@ public interface Rights {
 
   Rights NONE = (_, _, _) -> false;
 
+  /** What a client is told if its rights {@linkplain #hasLapsed have lapsed}. */
+  String LAPSED = "The credential has expired, or has been revoked.";
+
   boolean allow(AclOperation operation, ResourceType type, String name);
 
   /** Whether the client may read or write the whole stream, or at least some of its keys. */
@@ -29,8 +32,11 @@ public interface Rights {
     return allow(operation, ResourceType.TOPIC, stream);
   }
 
-  /** If so, a refusal is not final: the client may have the right once it has signed in again. */
-  default boolean hasExpired() {
+  /**
+   * Whether what the client signed in with has expired, or has been changed or revoked. It then has
+   * no right at all, which says nothing of the rules: it must be made to sign in again.
+   */
+  default boolean hasLapsed() {
     return false;
   }
 

@@ -486,7 +486,7 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
     if (FORBIDDEN.equals(refusal)) {
       needsAllKeys = false; // If the right has only narrowed, a retry will have its keys read.
 
-      boolean stands = isConfirmed && !isAllowed() && !publication.rights.hasExpired();
+      boolean stands = isConfirmed && !isAllowed() && !publication.rights.hasLapsed();
       onRefusal(stands ? FORBIDDEN : tryAgain("Not stored: this node may have missed a grant."));
     } else if (refusal != null) {
       Topic now = currentTopic();

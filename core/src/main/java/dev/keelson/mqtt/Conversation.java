@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.access.Accounts;
+import dev.keelson.access.Rights;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.ClientSession;
@@ -160,7 +161,7 @@ public final class Conversation {
   /** The listener calls this a few times a second, unless it knows that there is nothing to do. */
   public void tick() {
     if (!user.isCurrent()) {
-      close(ReasonCode.NOT_AUTHORIZED.because("The credential has expired, or has been revoked."));
+      close(ReasonCode.NOT_AUTHORIZED.because(Rights.LAPSED));
     } else if (subscriber != null && !mayActForUsers()) {
       close(Subscriber.RIGHTS_UNKNOWN);
     } else if (subscriber != null) {
@@ -233,7 +234,8 @@ public final class Conversation {
               isFinal ->
                   close(
                       isFinal
-                          ? ReasonCode.NOT_AUTHORIZED.because("No rule allows that will.")
+                          ? ReasonCode.NOT_AUTHORIZED.because(
+                              user.isCurrent() ? "No rule allows that will." : Rights.LAPSED)
                           : ReasonCode.UNAVAILABLE));
     } else if (asked.clientId().isEmpty() && asked.expirySeconds() == 0 && will == null) {
       open(false);

@@ -3,6 +3,7 @@ package dev.keelson.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.access.Identity;
+import dev.keelson.access.Rights;
 import dev.keelson.door.Confirmations;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.Permission;
@@ -79,16 +80,22 @@ public final class ClientAuthorizer implements HttpAuthorizer {
                 () -> holds(identity, needed),
                 identity));
       }
+      case SignIn.Admitted(var identity) when identity.hasExpired() ->
+          done.accept(refusalOf(identity));
       case SignIn.Admitted _ when !signIn.accounts().areConfirmed() -> done.accept(new Busy());
       case SignIn.Admitted(var identity) -> {
         watch(identity);
         confirmations.ofRefusal(
             () -> !holds(identity, needed),
-            isFinal -> done.accept(isFinal ? new Forbidden(identity.user()) : new Busy()));
+            isFinal -> done.accept(isFinal ? refusalOf(identity) : new Busy()));
       }
       case SignIn.Refused(String reason) -> done.accept(new Unidentified(reason));
       case SignIn.NotNow() -> done.accept(new Busy());
     }
+  }
+
+  private static Decision refusalOf(Identity identity) {
+    return identity.hasLapsed() ? new Unidentified(Rights.LAPSED) : new Forbidden(identity.user());
   }
 
   /** A revoked device loses its connection. One whose token has only expired may send a new one. */

@@ -35,7 +35,8 @@ public final class Passwords {
 
   private record Verified(byte[] digest, Admitted finding) {}
 
-  private record Check(String user, byte[] digest, List<Consumer<Finding>> waiting) {}
+  private record Check(
+      String user, byte[] digest, List<Credential> stored, List<Consumer<Finding>> waiting) {}
 
   private final Accounts accounts;
   private final Executor hashers;
@@ -81,8 +82,11 @@ public final class Passwords {
       waiting++;
       // Many clients that sign in together with one user and password share one hash.
       Check check = newestChecks.get(user);
-      if (check == null || !MessageDigest.isEqual(check.digest(), digest)) {
-        begin(new Check(user, digest, new ArrayList<>(List.of(done))), password);
+      List<Credential> stored = accounts.credentials(user);
+      if (check == null
+          || !MessageDigest.isEqual(check.digest(), digest)
+          || !check.stored().equals(stored)) {
+        begin(new Check(user, digest, stored, new ArrayList<>(List.of(done))), password);
       } else {
         check.waiting().add(done);
       }
@@ -120,7 +124,7 @@ public final class Passwords {
 
   private void begin(Check check, String password) {
     newestChecks.put(check.user(), check);
-    List<Credential> stored = accounts.credentials(check.user());
+    List<Credential> stored = check.stored();
     List<Credential> credentials =
         stored.isEmpty()
             ? List.of(accounts.challenge(check.user(), ScramMechanism.SCRAM_SHA_256))

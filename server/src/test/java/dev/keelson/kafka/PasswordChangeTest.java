@@ -91,6 +91,23 @@ class PasswordChangeTest {
     }
   }
 
+  @Test
+  void aSignInAfterAChangeSharesNoCheckThatBeganBeforeIt() throws Exception {
+    var hashes = new ArrayList<Runnable>();
+    var busy = new Passwords(SimSignIn.accountsOn(node), hashes::add, node.loop());
+    var findings = new ArrayList<SignIn.Finding>();
+    set(SCRAM_SHA_256, "old");
+    node.loop().execute(() -> busy.check("eve", "new", _ -> {}));
+    set(SCRAM_SHA_256, "new");
+
+    node.loop().execute(() -> busy.check("eve", "new", findings::add));
+    cluster.runFor(Nanos.millis(10));
+    hashes.forEach(node.loop()::execute);
+    cluster.runFor(Nanos.millis(10));
+
+    assertThat(findings).singleElement().isInstanceOf(SignIn.Admitted.class);
+  }
+
   private void set(ScramMechanism mechanism, String password) throws GeneralSecurityException {
     assertThat(
             SimKafka.askAboutAccounts(cluster, node, Runnable::run, request(mechanism, password))

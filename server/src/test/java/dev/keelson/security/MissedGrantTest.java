@@ -190,6 +190,19 @@ class MissedGrantTest {
   }
 
   @Test
+  void connectionWhoseCredentialIsGoneGetsNeitherARefusalNorAShortList() {
+    Credential known = signIn.accounts().credentials("ann").getFirst();
+    KafkaListener listener =
+        listenerThatAllows(signIn.accounts().identify(Claim.ofPassword("ann", known)));
+    assertThat(errorOfMetadata(listener, "scans")).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+
+    addUser("ann"); // With another salt.
+
+    assertThat(answersTo(listener, 11, metadata("scans"))).isZero();
+    assertThat(answersTo(listener, 11, new MetadataRequestData().setTopics(null))).isZero();
+  }
+
+  @Test
   void doubtEndsOnceTheControllerIsBack() {
     addLoneStream();
     KafkaListener listener = listenerThatAllowsOnlyLone();
@@ -324,6 +337,11 @@ class MissedGrantTest {
           public boolean allows(
               ClientContext client, AclOperation operation, ResourceType type, String name) {
             return rights.allow(operation, type, name);
+          }
+
+          @Override
+          public Rights rightsOf(ClientContext client) {
+            return rights;
           }
         });
     return listener;

@@ -25,8 +25,12 @@ import dev.keelson.access.Identity;
 import dev.keelson.access.Revocation;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.http.ClientAuthorizer;
+import dev.keelson.http.network.HttpAuthorizer;
+import dev.keelson.http.network.Permission;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
@@ -132,6 +136,27 @@ class TokenSignInTest {
 
     assertThat(device.isCurrent()).isFalse();
     assertThat(findingFor(token)).isInstanceOf(SignIn.Refused.class);
+  }
+
+  @Test
+  void tokenThatExpiresJustAfterItsCheckGets401() {
+    String token = ISSUER.sign(TokenIssuer.claims("truck-7", nowMillis(), 5));
+    var checks = new ArrayList<Runnable>();
+    var authorizer =
+        new ClientAuthorizer(
+            SimSignIn.on(node, checks::add), node.door().confirmations(), new EmbeddedChannel());
+    var decisions = new ArrayList<HttpAuthorizer.Decision>();
+    var needed = new Permission.OnStream(AclOperation.READ, "scans");
+    node.loop().execute(() -> authorizer.admit("Bearer " + token, needed, decisions::add));
+    cluster.runFor(seconds(1));
+
+    node.pause();
+    checks.forEach(Runnable::run);
+    cluster.runFor(seconds(6));
+    node.resume();
+    cluster.await("a decision", () -> !decisions.isEmpty());
+
+    assertThat(decisions).singleElement().isInstanceOf(HttpAuthorizer.Unidentified.class);
   }
 
   @Test

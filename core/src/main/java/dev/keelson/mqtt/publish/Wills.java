@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.access.Accounts;
 import dev.keelson.access.Claim;
+import dev.keelson.access.Identity;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.door.Numbering;
 import dev.keelson.loop.Loop;
@@ -92,16 +93,20 @@ public final class Wills implements WillPublisher {
     Claim claim = will.claim();
     Loop loop = inflows.loops().current();
     Consumer<Result> later = result -> loop.execute(() -> done.accept(result));
+    // The credential was good when the will was accepted. Only a revocation takes that back.
+    Identity sender =
+        claim == null || accounts == null ? null : accounts.identify(claim.withoutExpiry());
     if (accounts != null && claim == null) {
       later.accept(Result.SETTLED); // The cluster has been secured since.
     } else if (accounts != null && claim != null && accounts.isKeyInDoubt(claim)) {
       later.accept(Result.NOT_STORED);
+    } else if (sender != null && sender.isRevoked()) {
+      door.confirmations()
+          .ofRefusal(
+              sender::isRevoked,
+              isFinal -> later.accept(isFinal ? Result.SETTLED : Result.NOT_STORED));
     } else {
-      // The credential was good when the will was accepted. Only a revocation takes that back.
-      var user =
-          new MqttUser(
-              claim == null || accounts == null ? null : accounts.identify(claim.withoutExpiry()),
-              will.address());
+      var user = new MqttUser(sender, will.address());
       new Attempt(user, fence, later).inflow.add(0, will.message(), will.to(), Numbering.NONE);
     }
   }

@@ -142,9 +142,14 @@ public final class Exchange {
   /** Throws the {@link Problem} that refuses the request, if its user has lost the right to it. */
   public void requireStillAllowed() {
     if (!isStillAllowed()) {
-      throw rights().hasExpired()
-          ? Problem.unidentified("The credential has expired.")
-          : noLongerAllowed();
+      requireCurrentCredential();
+      throw noLongerAllowed();
+    }
+  }
+
+  private void requireCurrentCredential() {
+    if (rights().hasLapsed() && rights().areKnown()) {
+      throw Problem.unidentified(Rights.LAPSED);
     }
   }
 
@@ -185,7 +190,11 @@ public final class Exchange {
 
   /** For a permission that depends on more than the request's path. */
   public boolean may(Permission permission) {
-    return admitted.may().test(permission);
+    boolean isAllowed = admitted.may().test(permission);
+    if (!isAllowed) {
+      requireCurrentCredential();
+    }
+    return isAllowed;
   }
 
   /** Throws the {@link Problem} that refuses the request, unless its user has the permission. */

@@ -260,7 +260,7 @@ public final class Call extends Pipeline.Entry {
     boolean allowed = rights().allow(operation, type, name);
     if (allowed && audit != null) {
       audit.usedRights.add(new Right(operation, type, name));
-    } else if (!allowed && (!metadataConfirmed || rights().hasExpired())) {
+    } else if (!allowed && (!metadataConfirmed || rights().hasLapsed())) {
       refusedInDoubt = refusedInDoubt == null ? new ArrayList<>() : refusedInDoubt;
       refusedInDoubt.add(new Right(operation, type, name));
     }
@@ -514,12 +514,11 @@ public final class Call extends Pipeline.Entry {
         audit.auditor.answered(response, audit.isRecorded);
       }
       ByteBuf frame = connection.canRespond() ? tryEncode(response, version) : null;
-      if (frame != null
-          && refusedInDoubt != null
-          && connection.shared.dispatcher.isDenial.test(response)) {
-        denyOnceConfirmed(frame, refusedInDoubt);
+      if (frame == null) {
+        finishSilently();
       } else {
-        finishWith(frame);
+        answerWith(
+            frame, refusedInDoubt != null && connection.shared.dispatcher.isDenial.test(response));
       }
     }
   }
@@ -542,7 +541,7 @@ public final class Call extends Pipeline.Entry {
         .ofRefusal(
             () ->
                 refused.stream().noneMatch(right -> right.isAmong(rights()))
-                    && !rights().hasExpired(),
+                    && !rights().hasLapsed(),
             end);
   }
 
@@ -626,11 +625,25 @@ public final class Call extends Pipeline.Entry {
 
   /** Answers with a whole frame, from its length on, and takes ownership of it. */
   public void reply(ByteBuf frame) {
-    if (refusedInDoubt != null) {
+    answerWith(frame, true);
+  }
+
+  private void answerWith(ByteBuf frame, boolean mayDeny) {
+    if (mayHaveLeftOut() && rights().hasLapsed()) {
+      frame.release();
+      disconnect("its credential has expired, or has been revoked");
+    } else if (mayDeny && refusedInDoubt != null) {
       denyOnceConfirmed(frame, refusedInDoubt);
     } else {
       finishWith(frame);
     }
+  }
+
+  /** Two lists leave out what the client may not see, and do not ask {@link #may}. */
+  private boolean mayHaveLeftOut() {
+    return refusedInDoubt != null
+        || api == ApiKeys.METADATA
+        || api == ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS;
   }
 
   /** Ends a call to which the client expects no answer. */
