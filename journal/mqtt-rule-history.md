@@ -27,6 +27,6 @@ The values are new keys, and the sessions' fields are ignorable, so no level is 
 **What is left.**
 
 - Lists from before the upgrade are unknown, so rules must not change in the same restart.
-- A shared subscription has no single place. Its member follows all lists since it subscribed, for good and in no order between streams. A backlog in a former stream needs a member from before the change.
+- A shared subscription has no single place. Its member follows all lists since it subscribed, for good and in no order between streams. A backlog in a former stream needs a member from before the change (DV15, open).
 - A node whose metadata lacks another's new list passes over a message that this has stored under a new key in the same stream.
 

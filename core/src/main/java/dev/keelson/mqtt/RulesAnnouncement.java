@@ -58,7 +58,8 @@ final class RulesAnnouncement {
   }
 
   private void goOn() {
-    if (!parts.door().hasCaughtUp()) {
+    if (!parts.door().hasCaughtUp()
+        || parts.cluster().metadata().node(parts.cluster().self()) == null) {
       goOnAfter(RETRY_NANOS);
       return;
     }
@@ -74,8 +75,18 @@ final class RulesAnnouncement {
     } else {
       isKnown = true;
       hasOpened |= metadata.isOn(Feature.OPENINGS);
-      goOnAfter(RECHECK_NANOS); // The level may be raised, or a recovery may undo the note.
+      // The level may be raised, a node removed, or the note undone by a recovery.
+      rules
+          .history()
+          .noteOfRemoval(metadata)
+          .filter(_ -> isFirstNodeUp(metadata))
+          .ifPresentOrElse(note -> submit(note, () -> {}), () -> goOnAfter(RECHECK_NANOS));
     }
+  }
+
+  private boolean isFirstNodeUp(Metadata metadata) {
+    return metadata.nodes().stream()
+        .noneMatch(each -> each.id() < parts.cluster().self() && parts.cluster().isUp(each.id()));
   }
 
   private boolean lacksOpening(Metadata metadata) {
@@ -96,7 +107,7 @@ final class RulesAnnouncement {
               if (result instanceof CommandResult.Decided) {
                 onDecided.run();
               }
-              goOnAfter(RETRY_NANOS);
+              goOnAfter(isKnown ? RECHECK_NANOS : RETRY_NANOS);
             });
   }
 }

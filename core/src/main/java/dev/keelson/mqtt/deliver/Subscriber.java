@@ -775,14 +775,14 @@ public final class Subscriber {
   }
 
   /** Reads as much of what a subscriber has written as an operator is shown. */
-  public static Progress progressIn(Decoder in) {
+  public static SavedProgress progressIn(Decoder in) {
     long nextPartitionId = in.number();
     in.number();
     List<Interest> interests = in.list(() -> Interest.read(in));
     var _ = in.list(in::text);
     Map<Long, Long> offsets = Reading.offsetsIn(in);
     Unacknowledged.lowerToFirst(offsets, in);
-    return new Progress(interests, nextPartitionId, offsets);
+    return new SavedProgress(interests, nextPartitionId, offsets);
   }
 
   public Subscriptions describe() {

@@ -39,7 +39,7 @@ public record StartSearch(Partitions partitions, SettledMetadata metadata) {
           if (opening.isPresent() && !found.isDeletedFirstAfter(since.version())) {
             take.accept(opening);
           } else {
-            partitions.findByTime(partitionId, since.millis(), take::accept);
+            partitions.findByTime(partitionId, since.millis(), take);
           }
         });
   }

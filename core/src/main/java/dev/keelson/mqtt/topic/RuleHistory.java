@@ -64,14 +64,14 @@ public record RuleHistory(
     notesByNode.forEach(
         (node, notes) -> {
           digestByNode.put(node, notes.lastEntry().getValue());
-          long end = metadata.node(node) == null ? version : IN_FORCE;
+
           notes.forEach(
               (from, digest) -> {
                 TopicMap rules = listByDigest.computeIfAbsent(digest, _ -> read(metadata, digest));
                 Long next = notes.higherKey(from);
                 if (rules != null) {
                   eraByDigest.merge(
-                      digest, new Era(rules, from, next == null ? end : next), Era::join);
+                      digest, new Era(rules, from, next == null ? IN_FORCE : next), Era::join);
                 }
               });
         });
@@ -110,9 +110,21 @@ public record RuleHistory(
             new Command.PutValue(RULE_LISTS.key(name), RULE_LISTS.encode(pieces.get(i)), false));
       }
     }
-    String name = node + "/" + Math.max(version, metadata.version());
-    notes.add(new Command.PutValue(NODE_RULES.key(name), NODE_RULES.encode(digest), false));
+    notes.add(noteOf(node, digest, metadata));
     return notes;
+  }
+
+  /** A note that ends the list of a node that has been removed, if one is lacking. */
+  public Optional<Command.PutValue> noteOfRemoval(Metadata metadata) {
+    return digestByNode.entrySet().stream()
+        .filter(each -> each.getValue() != NO_LIST && metadata.node(each.getKey()) == null)
+        .map(each -> noteOf(each.getKey(), NO_LIST, metadata))
+        .findFirst();
+  }
+
+  private Command.PutValue noteOf(int node, long digest, Metadata metadata) {
+    String name = node + "/" + Math.max(version, metadata.version());
+    return new Command.PutValue(NODE_RULES.key(name), NODE_RULES.encode(digest), false);
   }
 
   private List<List<String>> pieces() {

@@ -481,9 +481,10 @@ paths:
                         subscriptions: {type: integer}
                         filters: {type: array, items: {type: string}, description: The first five.}
                         backlog: {type: [integer, "null"], description: "The messages that it has yet to pass in their streams, whether or not they match. Null over more than 256 partitions."}
+                        etag: {type: [string, "null"], description: "For If-Match, to end its MQTT session. If it is null, give `*`."}
                   total: {type: integer}
                   next: {type: [string, "null"]}
-                  complete: {type: boolean, description: False if a node did not answer.}
+                  complete: {type: boolean, description: "False if a node did not answer, or has just restarted."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/clients/{client}:
@@ -507,7 +508,7 @@ paths:
       operationId: endSession
       summary: End an MQTT session, as a clean start of its client would
       x-needs: ALTER on the cluster
-      parameters: [*clientName]
+      parameters: [*clientName, {$ref: "#/components/parameters/ifMatch"}]
       responses:
         "204": {description: "Its connection is closed, its will is due, and its subscriptions have ended."}
         default: {$ref: "#/components/responses/Problem"}
@@ -1687,7 +1688,7 @@ components:
       name: If-Match
       in: header
       description: >-
-        The `etag` that a GET of the stream, the group, a list of accounts or the list of nodes gave, or `*` for no condition.
+        The `etag` that a GET of the stream, the group, a list of accounts, of clients or of nodes gave, or `*` for no condition.
         If the target has been changed since, the answer is 412. A change that deletes or replaces something gets 428 without
         this header: a deletion, a reset, settings that keep less, a new password or new keys, a removed rule or revocation,
         a node's death, and the resumption of cleanup.

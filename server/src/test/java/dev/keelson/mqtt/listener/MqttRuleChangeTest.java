@@ -275,4 +275,35 @@ class MqttRuleChangeTest {
 
     assertThat(truck(3).takeAll()).isEqualTo(owed);
   }
+
+  @Test
+  void aRemovedNodesRulesCountNoLonger() {
+    int removed = cluster.addNode().id();
+    cluster.runFor(Nanos.seconds(5));
+    truck(1).subscribe(1, DOOR).leave();
+    restartWith("commands/{key}/#=orders", 1, 2, 3);
+    cluster.submit(new Command.DrainNode(removed));
+    cluster.await("the drain", () -> cluster.metadata().partitionsOn(removed) == 0);
+    cluster.submit(new Command.RemoveNode(removed));
+    cluster.runFor(Nanos.seconds(5));
+    assertThat(visit(1)).isEmpty();
+
+    mqtt.produce("commands", new SimpleRecord("7/door".getBytes(UTF_8), new byte[1]));
+    cluster.addNode();
+    cluster.runFor(Nanos.seconds(5));
+
+    assertThat(visit(2)).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "DV15", failsWith = "the backlog")
+  void aNewWorkerGetsItsSharesBacklogInAFormerStream() {
+    truck(1).subscribe(1, "$share/g/" + DOOR).leave();
+    List<String> owed = send(DOOR, "", 3);
+    restartWith("commands/{key}/#=orders", 1, 2, 3);
+
+    SimMqttClient van = mqtt.resume(2, "van", 5).subscribe(1, "$share/g/" + DOOR);
+
+    assertThat(van.takeAll()).as("the backlog").isEqualTo(owed);
+  }
 }

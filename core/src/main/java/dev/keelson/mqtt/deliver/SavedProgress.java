@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param nextPartitionId partitions from this id on are new to the session, and are owed whole
  * @param offsets by partition, of the first message that it has yet to acknowledge
  */
-public record Progress(List<Interest> interests, long nextPartitionId, Map<Long, Long> offsets) {
+public record SavedProgress(
+    List<Interest> interests, long nextPartitionId, Map<Long, Long> offsets) {
   /** Counts the partitions that have been created since the session last looked. */
   public Subscriptions describe(Metadata metadata, RuleLists lists) {
     var all = new TreeMap<>(offsets);
