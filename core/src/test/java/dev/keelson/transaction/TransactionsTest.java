@@ -1,5 +1,6 @@
 package dev.keelson.transaction;
 
+import dev.keelson.cluster.metadata.ValueFamily;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
@@ -1357,11 +1358,7 @@ class TransactionsTest {
         .loop()
         .execute(
             () -> requireNonNull(leader.leadership(partitionId)).openTransactions(open::addAll));
-    cluster
-        .nodes()
-        .forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes() + (1 << 20)));
-    cluster.await("its replicas to go", () -> cluster.metadata().placement(partitionId) == null);
-    cluster.nodes().forEach(node -> node.disk().setCapacityBytes(1L << 40));
+    dropAsAnEarlierReleaseDid();
     cluster.runFor(seconds(3));
     after(end(holder, true));
     cluster.runFor(seconds(1));
@@ -1382,6 +1379,16 @@ class TransactionsTest {
     cluster.runFor(seconds(90));
 
     assertThat(read()).isEqualTo(hasLeft ? List.of("credit") : List.of());
+  }
+
+  /** It took the replicas from full disks though a transaction was open, and left the objects. */
+  private void dropAsAnEarlierReleaseDid() {
+    cluster.runFor(seconds(3));
+    Topic hidden = List.copyOf(cluster.metadata().hiddenTopics()).getFirst();
+    cluster.bucket().failures = 1;
+    cluster.submit(new Command.EraseHidden(hidden.id(), hidden.hiddenAt()));
+    hidden.partitionIds().forEach(id -> cluster.submit(new Command.DeleteValue(ValueFamily.ERASED.key(id))));
+    cluster.bucket().heal();
   }
 
   private void restoreTheStream() {
