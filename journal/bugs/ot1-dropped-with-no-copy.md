@@ -17,9 +17,10 @@ Any deleted stream went that way while the controller's leader had no `--archive
 | the lookup of a hidden stream | a final point, though its objects might be gone | It lists the objects and copies too. |
 | the result of that lookup | good for the whole grace, even after the bucket was lost | It holds for 45 s, until the next loss, and only while the bucket works. |
 | local retention, a full disk, a spare's history, a move | the log names the object, and the replica has listed it since the last loss | none |
+| the same, while a restored partition still copies the old folder | none: it was not checked, and so lacked nothing. The simulator lost 20 of 20 new messages with the new folder. | Its own objects are checked meanwhile, and uploaded again. |
 
 **A wrong guess.** The first test of a point without its objects expected the new stream to be refused. But a replica uploaded the object again within seconds, and the drop was then right.
 
-**Tests.** In `HiddenStreamTest`: `aNewStreamIsRefusedTheRoomOfOneWithUploadsOff`, `aLeaderThatHasNoArchiveYetDropsNothing`, `fullDisksKeepAStreamWithUploadsOff` and `aPointIsNoEvidenceWithoutTheObjectsThatItNames`. `DeletedStreamTest.fullDisksKeepWhatAFailingBucketLacks`.
+**Tests.** In `HiddenStreamTest`: `aNewStreamIsRefusedTheRoomOfOneWithUploadsOff`, `aLeaderThatHasNoArchiveYetDropsNothing`, `fullDisksKeepAStreamWithUploadsOff` and `aPointIsNoEvidenceWithoutTheObjectsThatItNames`. `DeletedStreamTest.fullDisksKeepWhatAFailingBucketLacks`. `LostBucketTest.aRestoredStreamKeepsWhatItsNewFolderHasLostThoughItStillInherits`.
 
 **Cost.** Full disks whose bucket fails are freed only by `stream erase` or `delete --erase`. A drop takes one more listing for each thousand objects.

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 record SettingChanges(Map<String, @Nullable String> values) {
   /** The settings that a node has described. */
   static TopicSettings settingsOf(Map<String, String> described) {
-    return TopicSettings.DEFAULT.with(new SettingChanges(new LinkedHashMap<>(described)).edits());
+    return TopicSettings.DEFAULT.with(new SettingChanges(new LinkedHashMap<String, @Nullable String>(described)).edits());
   }
 
   /** Leaves out the names that this release lacks, which the node judges. */
@@ -58,7 +58,7 @@ record SettingChanges(Map<String, @Nullable String> values) {
 
   /** Without the resets of those, which a node of an earlier release would carry out. */
   SettingChanges effectiveFor(TopicSettings present) {
-    var rest = new LinkedHashMap<>(values);
+    var rest = new LinkedHashMap<String, @Nullable String>(values);
     staying(present).forEach(setting -> rest.remove(setting.key()));
     return new SettingChanges(rest);
   }

@@ -286,14 +286,10 @@ class OperatorIT {
     piped("publish scans --key-separator ,", "\ufeffGöteborg,delivered\r\nOslo,loaded\r\n")
         .output();
 
-    String get = "LC_ALL=C exec %s get scans $'G\\xc3\\xb6teborg' --server %s";
-    assertThat(
-            Ran.program(
-                    "",
-                    "bash",
-                    "-c",
-                    get.formatted(LocalCluster.launcher(), cluster.node(1).http()))
-                .output())
+    String get =
+        "LC_ALL=C exec %s get scans $'G\\xc3\\xb6teborg' --server %s"
+            .formatted(LocalCluster.launcher(), cluster.node(1).http());
+    assertThat(Ran.program("", "bash", "-c", get).output())
         .isEqualTo("delivered\n");
   }
 

@@ -50,6 +50,7 @@ public final class Reupload {
   private int checksWithoutChange;
   private long wantedMove;
   private long checkedMove;
+  private boolean skippedInherited;
   private boolean isLeaving;
   private boolean isBusy;
   private boolean isClosed;
@@ -97,8 +98,12 @@ public final class Reupload {
     return isOfASpare;
   }
 
-  /** Whether the last check still holds, and found no gap above the start. */
+  /** Whether the last check still holds, covered every object, and found no gap above the start. */
   public boolean isWhole() {
+    return !skippedInherited && hasFoundNoGap();
+  }
+
+  private boolean hasFoundNoGap() {
     return checkedLosses == client.losses()
         && (gaps.isEmpty() || gaps.getLast().endOffset() <= startOffset());
   }
@@ -110,7 +115,7 @@ public final class Reupload {
   public boolean isWholeFor(long moveVersion) {
     wantedMove = moveVersion;
     return !hasObjectsFrom(startOffset(), state.get().archive())
-        || (checkedMove == moveVersion && isWhole());
+        || (checkedMove == moveVersion && hasFoundNoGap());
   }
 
   /** A replica that is being moved away checks often, and leaves no gap to a leader. */
@@ -135,19 +140,22 @@ public final class Reupload {
     term = ledTerm;
     long losses = client.losses();
     long move = wantedMove;
+    boolean inherits = !index.inherited().isCopied();
     boolean isNews =
         losses != checkedLosses
+            || inherits != skippedInherited
             || (term != FOLLOWING && (term != checkedTerm || move != checkedMove));
     boolean isRoutine =
         (term != FOLLOWING || isLeaving || !gaps.isEmpty()) && loop.nanos() >= checkAtNanos;
     if (isBusy || loop.nanos() < retryAtNanos || !(isNews || isRoutine)) {
       return;
     }
-    long lowest = term == FOLLOWING && !isOfASpare ? heldOffset() : startOffset();
+    long lowest = ownFrom(term == FOLLOWING && !isOfASpare ? heldOffset() : startOffset(), index);
     long from = isNews || gaps.isEmpty() ? lowest : Math.max(lowest, gaps.getFirst().firstOffset());
     Consumer<List<Gap>> onChecked =
         found -> {
           checkedLosses = losses;
+          skippedInherited = inherits;
           checkedTerm = ledTerm;
           checkedMove = ledTerm == FOLLOWING ? 0 : move;
           long end = isCompacted ? heldOffset() : Long.MAX_VALUE;
@@ -159,7 +167,7 @@ public final class Reupload {
         };
     if (hasObjectsFrom(from, index)) {
       listFrom(new Page(List.of(), from, null), index, new ArrayList<>(), onChecked);
-    } else if (index.inherited().isCopied()) {
+    } else {
       onChecked.accept(List.of());
     }
   }
@@ -178,9 +186,13 @@ public final class Reupload {
         });
   }
 
-  /** A restored partition is checked once it has copied its objects. */
   private static boolean hasObjectsFrom(long offset, ArchiveIndex index) {
-    return index.endOffset() > offset && index.inherited().isCopied();
+    return index.endOffset() > ownFrom(offset, index);
+  }
+
+  /** What a restored partition has inherited is checked only once all of that has been copied. */
+  private static long ownFrom(long offset, ArchiveIndex index) {
+    return index.inherited().isCopied() ? offset : Math.max(offset, index.inherited().endOffset());
   }
 
   private void onGaps(List<Gap> found, ArchiveIndex index) {

@@ -90,6 +90,29 @@ class LostBucketTest {
   }
 
   @Test
+  void aRestoredStreamKeepsWhatItsNewFolderHasLostThoughItStillInherits() {
+    stream.withHistory(100).set(TopicSetting.LOCAL_RETENTION_MS, 20_000);
+    cluster.runFor(seconds(2));
+    Simulation next = RestoreTest.emptyNodesAfter(cluster);
+    next.bucket().hidden.add(stream.keys().getFirst());
+    next.restore();
+    var texts = new ArrayList<>(stream.texts);
+    for (int i = 0; i < 20; i++) {
+      texts.add("after the restore " + i);
+      next.await("a message", next.publish(NAME, texts.getLast())::isSaved);
+    }
+    next.runFor(seconds(3));
+
+    String folder = "%016x/".formatted(next.metadata().clusterId());
+    next.bucket().objects.keySet().removeIf(key -> key.startsWith(folder) && !key.contains("/marker-"));
+    next.runFor(seconds(40));
+    next.bucket().hidden.clear();
+    next.runFor(seconds(15));
+
+    assertThat(next.readAll(NAME)).isEqualTo(texts);
+  }
+
+  @Test
   void theStatusRecoversOnceAMissingObjectIsBack() {
     stream.withHistory(100);
     stream.bucket.hidden.add(stream.keys().getFirst());
