@@ -1,6 +1,5 @@
 package dev.keelson.transaction;
 
-import dev.keelson.cluster.metadata.ValueFamily;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
@@ -15,6 +14,7 @@ import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.coordinator.StateTopic;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader.Isolation;
@@ -1387,7 +1387,9 @@ class TransactionsTest {
     Topic hidden = List.copyOf(cluster.metadata().hiddenTopics()).getFirst();
     cluster.bucket().failures = 1;
     cluster.submit(new Command.EraseHidden(hidden.id(), hidden.hiddenAt()));
-    hidden.partitionIds().forEach(id -> cluster.submit(new Command.DeleteValue(ValueFamily.ERASED.key(id))));
+    hidden
+        .partitionIds()
+        .forEach(id -> cluster.submit(new Command.DeleteValue(ValueFamily.ERASED.key(id))));
     cluster.bucket().heal();
   }
 

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 record SettingChanges(Map<String, @Nullable String> values) {
   /** The settings that a node has described. */
   static TopicSettings settingsOf(Map<String, String> described) {
-    return TopicSettings.DEFAULT.with(new SettingChanges(new LinkedHashMap<String, @Nullable String>(described)).edits());
+    return TopicSettings.DEFAULT.with(
+        new SettingChanges(new LinkedHashMap<String, @Nullable String>(described)).edits());
   }
 
   /** Leaves out the names that this release lacks, which the node judges. */

@@ -289,8 +289,7 @@ class OperatorIT {
     String get =
         "LC_ALL=C exec %s get scans $'G\\xc3\\xb6teborg' --server %s"
             .formatted(LocalCluster.launcher(), cluster.node(1).http());
-    assertThat(Ran.program("", "bash", "-c", get).output())
-        .isEqualTo("delivered\n");
+    assertThat(Ran.program("", "bash", "-c", get).output()).isEqualTo("delivered\n");
   }
 
   @Test

@@ -104,7 +104,10 @@ class LostBucketTest {
     next.runFor(seconds(3));
 
     String folder = "%016x/".formatted(next.metadata().clusterId());
-    next.bucket().objects.keySet().removeIf(key -> key.startsWith(folder) && !key.contains("/marker-"));
+    next.bucket()
+        .objects
+        .keySet()
+        .removeIf(key -> key.startsWith(folder) && !key.contains("/marker-"));
     next.runFor(seconds(40));
     next.bucket().hidden.clear();
     next.runFor(seconds(15));
