@@ -76,12 +76,9 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
         });
   }
 
-  /** Only a read from between the start and the stable offset is told the latter. */
+  /** The attempt fails while the partition cannot tell. */
   void findStableOffset(long partitionId, LongConsumer done) {
-    read(
-        partitionId,
-        0,
-        first -> read(partitionId, first.nextOffset(), page -> done.accept(page.endOffset())));
+    read(partitionId, Long.MAX_VALUE, page -> done.accept(page.endOffset()));
   }
 
   /**
