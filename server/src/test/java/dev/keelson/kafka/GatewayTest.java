@@ -2,7 +2,6 @@ package dev.keelson.kafka;
 
 import static dev.keelson.kafka.KafkaRequests.fetch;
 import static dev.keelson.kafka.KafkaRequests.listOffsets;
-import static dev.keelson.kafka.KafkaRequests.values;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
@@ -229,7 +228,7 @@ class GatewayTest {
     var near = new Client(1);
     long[] saved = new long[PARTITIONS];
     for (int i = 0; i < 1_000; i++) {
-      cluster.after(millis(10 * i), () -> publishToEach(saved));
+      cluster.after(millis(10L * i), () -> publishToEach(saved));
     }
 
     for (long endNanos = cluster.nanos() + seconds(10); cluster.nanos() < endNanos; ) {
@@ -298,7 +297,7 @@ class GatewayTest {
     publish("wide", 7, "new");
     var other = new Client(4);
     other.send(11, fetch("wide", new long[8]));
-    assertThat(other.fetched().stream().flatMap(part -> values(part.records()).stream()))
+    assertThat(other.fetched().stream().flatMap(part -> KafkaRequests.values(part.records()).stream()))
         .containsExactly("new");
   }
 
@@ -389,7 +388,7 @@ class GatewayTest {
             .as("version %d, partition %d", version, partition)
             .containsOnly(Errors.NONE);
         if (answer.data() instanceof FetchResponseData fetched) {
-          assertThat(values(fetched.responses().getFirst().partitions().getFirst().records()))
+          assertThat(KafkaRequests.values(fetched.responses().getFirst().partitions().getFirst().records()))
               .containsExactly("a");
         }
       }
