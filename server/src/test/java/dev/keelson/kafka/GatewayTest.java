@@ -297,7 +297,8 @@ class GatewayTest {
     publish("wide", 7, "new");
     var other = new Client(4);
     other.send(11, fetch("wide", new long[8]));
-    assertThat(other.fetched().stream().flatMap(part -> KafkaRequests.values(part.records()).stream()))
+    assertThat(
+            other.fetched().stream().flatMap(part -> KafkaRequests.values(part.records()).stream()))
         .containsExactly("new");
   }
 
@@ -388,7 +389,9 @@ class GatewayTest {
             .as("version %d, partition %d", version, partition)
             .containsOnly(Errors.NONE);
         if (answer.data() instanceof FetchResponseData fetched) {
-          assertThat(KafkaRequests.values(fetched.responses().getFirst().partitions().getFirst().records()))
+          assertThat(
+                  KafkaRequests.values(
+                      fetched.responses().getFirst().partitions().getFirst().records()))
               .containsExactly("a");
         }
       }
