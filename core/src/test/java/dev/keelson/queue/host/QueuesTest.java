@@ -19,6 +19,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.Partitions;
@@ -306,12 +307,16 @@ class QueuesTest {
 
   @Test
   void whatIsReadAheadTurnsNoQueueAway() {
-    rig = new QueueRig(Simulation.ofNodes(3).withStream(JOBS), 100 << 10).open(Queues.EARLIEST);
-    for (int i = 0; i < 10; i++) {
-      rig.publish("x".repeat(20_000));
-    }
-    rig.takeOne();
+    rig = new QueueRig(Simulation.ofNodes(3).withStream(JOBS), 30 << 10).open(Queues.EARLIEST);
+    rig.publish("a", "x".repeat(20_000));
+    rig.nodes.take(rig.leader(), rig.request(rig.newToken(), 1, seconds(1)), _ -> {});
+    rig.cluster.await(
+        "a read",
+        () ->
+            rig.nodes.on(rig.leader()).fullness() >= 1
+                || rig.nodes.on(rig.leader()).usedBytes() > 40_000);
 
+    assertThat(rig.nodes.on(rig.leader()).fullness()).isLessThan(1);
     assertThat(rig.open("second", rig.partition(), Queues.EARLIEST)).isEqualTo(DONE);
   }
 
@@ -370,6 +375,40 @@ class QueuesTest {
     assertThat(rig.counts().held()).isBetween(1L, 17L);
     rig.cluster.runFor(seconds(30));
     assertThat(got).extracting(Job::delivery).hasSize(40).containsOnly(1);
+  }
+
+  /** Node 1 leads all. The followers of partition 0 are frozen. */
+  @Test
+  @KnownBug(id = "LD6", failsWith = "the sound partition's jobs")
+  void largeJobsInAStalledPartitionStopNoOtherPartitionsTakes() {
+    Simulation roomy = Simulation.setup(5).store(node -> SimDisk.settings(node, 64 << 20)).start();
+    var placed =
+        Stream.concat(Stream.of(List.of(1, 2, 3)), Stream.generate(() -> List.of(1, 4, 5)).limit(4))
+            .toList();
+    rig =
+        new QueueRig(
+                roomy.withTopics(
+                    List.of(new Command.NewTopic(JOBS, 5, 3, TopicSettings.DEFAULT, placed))))
+            .open(Queues.EARLIEST);
+    rig.via = roomy.node(4);
+    for (int i = 0; i < 20; i++) {
+      rig.publish("x".repeat(500_000));
+    }
+    List<Long> sound = rig.partitions().subList(1, 5);
+    sound.forEach(id -> rig.publishTo(id, "small"));
+    List.of(2, 3).forEach(id -> roomy.node(id).disk().freeze());
+    for (int i = 0; i < 20; i++) {
+      rig.nodes.take(
+          rig.via,
+          new Take(GROUP, rig.newToken(), List.of(rig.partition()), 1, false, 1, seconds(9)),
+          _ -> {});
+    }
+    roomy.runFor(seconds(1));
+
+    assertThat(
+            rig.ask(new Take(GROUP, rig.newToken(), sound, 4, false, 1 << 20, seconds(2))).jobs())
+        .as("the sound partition's jobs")
+        .hasSize(4);
   }
 
   @Test

@@ -107,15 +107,8 @@ final class ShareFetch {
         answer.refused(partition, resolved.error());
       } else if (other == null) {
         asked.put(id, partition);
-      } else if (session.holdsAnyIn(id)) {
-        continue;
-      } else if (session.sendAway(partition, other.epoch())) {
-        answer.redirect(partition, other);
-        redirects = true;
-      } else {
-        // Java 4.4 ignores a hint whose epoch it has paired with this node. With none, it asks for
-        // metadata.
-        answer.refused(partition, Errors.NOT_LEADER_OR_FOLLOWER);
+      } else if (!session.holdsAnyIn(id)) {
+        redirects |= sendAway(partition, other);
       }
     }
     if (asked.isEmpty() || shared.responses().isFull()) {
@@ -157,6 +150,20 @@ final class ShareFetch {
             onResult(new WorkerPoll.Result(List.of(), Map.of()));
           }
         });
+  }
+
+  /**
+   * Returns whether the leader is news to the client. Java 4.4 ignores a hint whose epoch it has
+   * paired with this node, so a repeat has none. The client then asks for metadata.
+   */
+  private boolean sendAway(SharePartition partition, LeaderAndEpoch leader) {
+    boolean isNews = session.sendAway(partition, leader.epoch());
+    if (isNews) {
+      answer.redirect(partition, leader);
+    } else {
+      answer.refused(partition, Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+    return isNews;
   }
 
   private @Nullable LeaderAndEpoch leaderToGoTo(long partitionId) {
