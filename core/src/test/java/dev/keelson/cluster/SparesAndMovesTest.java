@@ -9,6 +9,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
@@ -145,6 +146,43 @@ class SparesAndMovesTest {
 
     scene.expectWholeReplicas();
     assertThat(scene.cluster.submit(new Command.RemoveNode(scene.dead.id()))).isEqualTo(DONE);
+  }
+
+  @Test
+  @KnownBug(id = "K20", failsWith = "replicas left on the drained node")
+  void soundNodeIsDrainedWhileAnotherStaysFrozen() {
+    Simulation cluster = Simulation.ofNodes(6).withStream("scans");
+    load(cluster, 20);
+    cluster.runFor(seconds(10));
+    SimNode frozen = cluster.followersOf("scans").getFirst();
+    SimNode sound = cluster.followersOf("scans").getLast();
+    frozen.disk().freeze();
+    new Cover(cluster).awaitVotersOff(frozen);
+
+    assertThat(cluster.submit(new Command.DrainNode(sound.id()))).isEqualTo(DONE);
+    cluster.runFor(seconds(90));
+
+    assertThat(cluster.metadata().partitionsOn(sound.id()))
+        .as("replicas left on the drained node")
+        .isZero();
+  }
+
+  @Test
+  @KnownBug(id = "DR9", failsWith = "replicas left on the drained node")
+  void nodeIsDrainedThoughItsOnlyTargetIsSlow() {
+    var placed = List.of(List.of(1, 2, 3));
+    Simulation cluster =
+        Simulation.ofNodes(4)
+            .withTopics(
+                List.of(new Command.NewTopic("scans", 1, 3, TopicSettings.DEFAULT, placed)));
+    load(cluster, 10);
+    cluster.node(4).disk().setSyncNanos(seconds(2));
+    cluster.runFor(seconds(15));
+
+    assertThat(cluster.submit(new Command.DrainNode(3))).isEqualTo(DONE);
+    cluster.runFor(seconds(120));
+
+    assertThat(cluster.metadata().partitionsOn(3)).as("replicas left on the drained node").isZero();
   }
 
   @Test

@@ -807,6 +807,17 @@ class KeyedPublishTest {
   }
 
   @Test
+  @KnownBug(id = "K9", failsWith = "the next number.*OutOfSequence")
+  void aDeviceThatHasLostNothingInARecoveryIsToldOfNoGap() {
+    compactAwayTheSecondOfAPartitionAndDropItsDevice();
+    recoverFromNodeThree();
+
+    assertThat(stream.connect(2).publish(4, keyIn(1, 1) + "=next"))
+        .as("the next number")
+        .isInstanceOf(Saved.class);
+  }
+
+  @Test
   void aDeviceThatAnOldCompactedStreamCannotJudgeHasItsRetriesRecognizedUntilItBeginsAgain() {
     compactAtLevelFiveAndDropTheDevice(1, "kept=0", "replaced=1");
     assertThat(stream.connect(2).publish(0, "kept=0")).isInstanceOf(Duplicate.class);
@@ -1108,6 +1119,14 @@ class KeyedPublishTest {
         .isInstanceOf(Refusal.class)
         .asString()
         .contains("--resume-cleanup");
+  }
+
+  @Test
+  @KnownBug(id = "N72", failsWith = "--resume-cleanup")
+  void numberedPublishesGoOnWhileLostPartitionsMayYetReturn() {
+    loseAnAddedPartitionInARecoveryOfTheController(3, false);
+
+    assertThat(stream.connect(3).publish(0, SCANS[0])).isInstanceOf(Outcome.class);
   }
 
   @ParameterizedTest(name = "cleanup resumes: {0}")

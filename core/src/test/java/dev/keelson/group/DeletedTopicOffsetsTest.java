@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command.DeleteTopics;
 import dev.keelson.cluster.Command.RestoreHidden;
@@ -59,6 +60,22 @@ class DeletedTopicOffsetsTest {
     cluster.withStream(GroupCluster.TOPIC).runFor(seconds(1));
 
     assertThat(survey(rig).offsets()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "K15", failsWith = "the offset that a restore will bring back")
+  void aConsumerIsNotToldThatAHiddenStreamHasNoOffset() {
+    var rig =
+        new GroupCluster(
+            Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(600)).start());
+    assertThat(rig.await(rig.consumer().commit(7))).isEqualTo(Errors.NONE);
+    Topic topic = requireNonNull(rig.cluster.metadata().topic(GroupCluster.TOPIC));
+    rig.cluster.submit(new DeleteTopics(List.of(topic.id())));
+    rig.cluster.runFor(seconds(1));
+
+    assertThat(rig.await(rig.consumer().fetch(0)))
+        .as("the offset that a restore will bring back")
+        .isNotEqualTo(-1);
   }
 
   private static GroupSurvey.Result survey(GroupCluster rig) {

@@ -1,11 +1,18 @@
 package dev.keelson.transaction;
 
 import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.state.RecentAborts;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.sim.transactions.TransactionNodes;
 import dev.keelson.transaction.TransactionRequest.Holder;
 import dev.keelson.transaction.TransactionRequest.Origin;
@@ -13,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -69,5 +77,50 @@ class LongTransactionsTest {
     call.accept(answers::add);
     cluster.await("an answer", () -> !answers.isEmpty());
     return answers.getFirst();
+  }
+
+  @Test
+  @KnownBug(id = "RE3", failsWith = "the bytes read for one replay")
+  void aReplayReadsTheLogOnlyAFewTimesThoughManyAbortsHaveFollowed() {
+    cluster.isolation = Isolation.STORED;
+    var overlapping = new ArrayList<Holder>();
+    for (int i = 0; i < 20; i++) {
+      overlapping.add(beginTransaction("long " + i));
+      publishNoise(1);
+    }
+    for (Holder holder : overlapping) {
+      publishNoise(2);
+      ask(new TransactionRequest.End(holder, true, true, Origin.NONE));
+    }
+    for (int i = 0; i <= RecentAborts.REMEMBERED; i++) {
+      ask(new TransactionRequest.End(beginTransaction("brief"), false, true, Origin.NONE));
+    }
+    cluster.runFor(seconds(10));
+    SimNode leader = cluster.leaderOf(orders);
+    long beforeBytes = leader.disk().readBytes();
+
+    for (long offset = 0; offset < 100; ) {
+      long from = offset;
+      ReadResult page =
+          await(
+              done ->
+                  leader.<ReadResult>request(
+                      (core, reply) ->
+                          core.partitions()
+                              .read(orders, from, 1, 0, it -> reply.accept(SimBatches.copyOf(it))),
+                      new ReadResult.Unavailable(),
+                      done));
+      offset = RecordBatches.offsetAfter(((ReadResult.Batches) page).batches().getLast());
+    }
+
+    assertThat(leader.disk().readBytes() - beforeBytes)
+        .as("the bytes read for one replay")
+        .isLessThan(5 * requireNonNull(leader.log(orders)).diskBytes());
+  }
+
+  private void publishNoise(int count) {
+    for (int i = 0; i < count; i++) {
+      cluster.await("a message", cluster.publish("orders", SimBatches.noise(50_000))::isSaved);
+    }
   }
 }

@@ -325,6 +325,32 @@ class TransactionsTest {
     assertThat(end(zombie, true).error()).isEqualTo(Errors.PRODUCER_FENCED);
   }
 
+  @Test
+  @KnownBug(id = "TI1", failsWith = "the repeated commit.*CONCURRENT_TRANSACTIONS")
+  void aDecidedCommitGetsAFinalAnswerAfterAnyNumberOfSuccessors() {
+    Holder old = init("a", TIMEOUT_MILLIS);
+    write(old, 0, "payment");
+    after(end(old, true));
+    for (int i = 0; i < 9; i++) {
+      after(end(init("a", TIMEOUT_MILLIS), true));
+    }
+    cluster.runFor(seconds(10));
+
+    assertThat(end(old, true).error()).as("the repeated commit").isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @KnownBug(id = "J24", failsWith = "the retry of a stored message")
+  void aStoredMessagesRetryIsNotRefusedAsFenced() {
+    Holder old = init("a", TIMEOUT_MILLIS);
+    write(old, 0, "payment");
+    init("a", TIMEOUT_MILLIS);
+
+    assertThat(tryWrite(old, true, 0, "payment"))
+        .as("the retry of a stored message")
+        .isNotIn(Errors.PRODUCER_FENCED, Errors.INVALID_PRODUCER_EPOCH);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCommitThatARecoveryKeptIsAcknowledgedIfItNamesItsTransaction(boolean raisesEpoch) {
@@ -622,6 +648,26 @@ class TransactionsTest {
     assertThat(resolve(successor, true)).isEqualTo(Errors.TRANSACTIONAL_ID_NOT_FOUND);
     assertThat(read()).containsExactly("afterwards");
     assertThat(inDoubt()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "K18", failsWith = "long after the timeout")
+  void aTransactionInDoubtHoldsReadersOnlyForItsTimeout() {
+    write(init("a", 10_000), 0, "in doubt");
+    cluster.runFor(seconds(1));
+    cluster.node(2).wipe();
+    cluster.node(3).wipe();
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(cluster.node(1));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(20));
+    via = nodes.connect(cluster.node(1));
+    Holder successor = init("a", TIMEOUT_MILLIS);
+    write(successor, 0, "afterwards");
+    after(end(successor, true));
+    cluster.runFor(seconds(60));
+
+    assertThat(read()).as("long after the timeout").containsExactly("afterwards");
   }
 
   @Test

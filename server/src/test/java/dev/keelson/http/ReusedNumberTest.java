@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.Arrays;
@@ -125,6 +126,18 @@ class ReusedNumberTest {
 
     assertUsed(upload(0, "x".repeat(10_000)), 100);
     assertDuplicate(upload(99, "x".repeat(10_000)));
+  }
+
+  @Test
+  @KnownBug(id = "J13", failsWith = "sequence-used")
+  void trueRetryIsADuplicateThoughItsOriginalWasDeleted() {
+    for (int i = 0; i < 100; i++) {
+      upload(i, "x".repeat(10_000));
+    }
+    cluster.trimBefore(cluster.partitionOf("scans"), 99);
+    cluster.runFor(seconds(30));
+
+    assertDuplicate(upload(0, "x".repeat(10_000)));
   }
 
   @Test

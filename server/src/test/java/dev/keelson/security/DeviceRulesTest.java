@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.access.Accounts;
 import dev.keelson.access.Claim;
 import dev.keelson.access.Credential;
@@ -19,6 +20,7 @@ import dev.keelson.http.network.Json;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -327,6 +329,26 @@ class DeviceRulesTest {
     assertThat(device("a", Claim.SERIAL + "1").isRevoked()).isFalse();
     assertThat(revoke("startsBefore", time)).isEqualTo(204);
     assertThat(device("a", Claim.SERIAL + "1").isRevoked()).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "GU11", failsWith = "the token that is dated ahead")
+  void revocationByTimeCoversATokenWhoseIssuersClockWasTenMinutesAhead() {
+    var tokens = requireNonNull(requireNonNull(accounts.fleets().get("trucks")).tokens());
+    long nowMillis = accounts.wallMillis();
+    var claim =
+        new Claim(
+            "trucks:a",
+            tokens.anchorOf(tokens.keys().getFirst()),
+            0,
+            Claim.TOKEN_ID + "1",
+            nowMillis + 600_000,
+            Claim.NEVER);
+
+    assertThat(revoke("issuedBefore", Instant.ofEpochMilli(nowMillis + 1).toString()))
+        .isEqualTo(204);
+
+    assertThat(accounts.identify(claim).isRevoked()).as("the token that is dated ahead").isTrue();
   }
 
   private int revoke(String field, String value) {

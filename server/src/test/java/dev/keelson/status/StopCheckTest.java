@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -200,5 +201,14 @@ class StopCheckTest {
 
   private ReceivedResponse get(String path) {
     return http.connect(cluster.node(1)).get(path);
+  }
+
+  @Test
+  @KnownBug(id = "K14", failsWith = "the second check")
+  void twoNodesOfThreeAreNotBothToldThatTheyMayStop() {
+    cluster.runFor(seconds(20));
+
+    assertThat(check(2)).startsWith("true");
+    assertThat(check(3)).as("the second check").startsWith("false");
   }
 }

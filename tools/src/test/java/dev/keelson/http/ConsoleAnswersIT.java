@@ -10,14 +10,17 @@ import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.Route.FulfillOptions;
+import dev.keelson.KnownBug;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -125,6 +128,57 @@ class ConsoleAnswersIT {
     values.first().click();
     assertThat(page.locator(".filter")).hasText("Live, paused");
     tab.photograph("live");
+  }
+
+  @Test
+  @KnownBug(id = "CN2", failsWith = "the newest messages")
+  void aMessageThatIsDatedEarlyHidesNoOtherOfItsPartition() throws IOException {
+    create("dated", 2);
+    publishDated(0, "older", 2_000, 60);
+    publishDated(1, "newer", 3_000, 60);
+    publishDated(1, "late", 1_000, 1);
+
+    tab.open(HOME, "streams/dated/messages");
+
+    assertThat(page.locator(".more")).containsText("50 messages");
+    Assertions.assertThat(values.allTextContents()).as("the newest messages").contains("newer");
+  }
+
+  private static void publishDated(int partition, String value, long timeMillis, int times)
+      throws IOException {
+    var messages = Collections.nCopies(times, Map.of("value", value, "timestamp", timeMillis));
+    API.send(
+        "POST", "/v1/streams/dated/batches?partition=" + partition, Map.of("messages", messages));
+  }
+
+  @Test
+  @KnownBug(id = "CN3", failsWith = "the place after the publish")
+  void liveGoesOnAfterAPublishFromItsOwnTab() throws IOException {
+    create("own", 1);
+    tab.open(HOME, "streams/own/messages");
+    tab.press("Live");
+
+    tab.press("Publish a message");
+    page.fill("dialog [name=value]", "mine");
+    tab.press("Publish");
+
+    assertThat(page.locator("dialog")).isHidden();
+    Assertions.assertThat(page.evaluate("location.hash"))
+        .as("the place after the publish")
+        .isEqualTo("#/streams/own/messages");
+  }
+
+  @Test
+  @KnownBug(id = "CN9", failsWith = "No worker has asked")
+  void aQueueWhoseStreamIsDeletedIsNotSaidToBeUnused() throws IOException {
+    create("jobs", 1);
+    publish("jobs", "job", 1);
+    API.send("POST", "/v1/streams/jobs/take?group=dispatch", Map.of());
+    API.send("DELETE", "/v1/streams/jobs", ANY_VERSION, null);
+
+    tab.open(HOME, "queues/dispatch");
+
+    Assertions.assertThat(page.locator("#jobs").innerText()).doesNotContain("No worker has asked");
   }
 
   @Test

@@ -4,12 +4,16 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
+import dev.keelson.KnownBug;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import org.assertj.core.api.Assertions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -79,6 +83,42 @@ class ConsoleKeysIT {
     page.fill("[name=to]", "2001-01-01T00:00");
     tab.press("Find");
     assertThat(page.locator(".empty")).containsText("No message was found");
+  }
+
+  @Test
+  @KnownBug(id = "CN4", failsWith = "the messages under the new stream's figures")
+  void aKeysMessagesGoWhenItsStreamIsMadeAgain() throws IOException {
+    API.send("PUT", "/v1/streams/again", Map.of("partitions", 1));
+    publish("again", "p7", "old", 1);
+    tab.open(HOME, "streams/again/keys?key=p7&show=history");
+    assertThat(values).hasText("old");
+
+    API.send("DELETE", "/v1/streams/again", Map.of("If-Match", "*"), null);
+    API.send("PUT", "/v1/streams/again", Map.of("partitions", 3));
+
+    assertThat(page.locator("body")).containsText(Pattern.compile("Partitions\\s*3"));
+    Assertions.assertThat(values.allTextContents())
+        .as("the messages under the new stream's figures")
+        .isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "CN7", failsWith = "the binary key's messages")
+  void aBinaryKeyIsFoundAsItIsShown() throws IOException {
+    API.send("PUT", "/v1/streams/binary", Map.of("partitions", 1));
+    var message = Map.of("keyBase64", "/wAABw==", "value", "found");
+    API.send("POST", "/v1/streams/binary/batches", Map.of("messages", List.of(message)));
+    tab.open(HOME, "streams/binary/messages");
+    assertThat(page.locator("#messages")).containsText("ff 00 00 07");
+
+    tab.follow("Find a key");
+    page.fill("[name=key]", "ff 00 00 07");
+    tab.press("Find");
+
+    assertThat(values.or(page.getByText("No message was found"))).isVisible();
+    Assertions.assertThat(values.allTextContents())
+        .as("the binary key's messages")
+        .containsExactly("found");
   }
 
   @Test

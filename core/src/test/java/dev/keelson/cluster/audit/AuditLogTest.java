@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.AuditRecord;
@@ -468,5 +469,19 @@ class AuditLogTest {
     cluster.runFor(seconds(2));
 
     assertThat(targets(readAll(cluster.node(1)))).containsAll(old);
+  }
+
+  @Test
+  @KnownBug(id = "J33", failsWith = "the refused attempt")
+  void aRefusedAttemptIsRecordedThoughItsNodeRestartsWhileTheControllerIsDown() {
+    loseTheController();
+    via.loop().execute(() -> auditOf(via).report(ANN, "Trim", DENIED));
+    cluster.runFor(seconds(5));
+
+    via.restart();
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(20));
+
+    assertThat(targets(readAll(via))).as("the refused attempt").contains("payroll");
   }
 }

@@ -469,6 +469,21 @@ class LastCopyTest {
   }
 
   @Test
+  @KnownBug(id = "K4", failsWith = "the value beside the damage")
+  void aValueBesideAFlippedBitIsKept() {
+    List<String> shared = keyedTexts(0, 20);
+    loseTheOthersAfterTheyCompact(shared, List.of(keyed(4) + "lost"), false);
+    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
+    cluster.history.of(cluster.partitionOf("scans")).compaction.isOnNoDisk(4);
+
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).as("the value beside the damage").contains(shared.get(4));
+  }
+
+  @Test
   @KnownBug(id = "J9", failsWith = "a value of that key")
   void aKeyWhoseDamagedValueWasPassedOverStillHasAValue() {
     damageTheOnlyCopyOfAValue();

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.Sealed;
 import dev.keelson.archive.SimBucket;
@@ -478,6 +479,22 @@ class RestoreTest {
 
     assertThat(unexpire(stream)).isEqualTo(new RestoreResult.Untrimmed(List.of(100L)));
     assertThat(stream.cluster.readAll(NAME)).isEqualTo(stream.texts.subList(100, 150));
+  }
+
+  @Test
+  @KnownBug(id = "J6", failsWith = "what the bucket had")
+  void undoingAnExpiryBringsBackWhatLiesBeforeAGapToo() {
+    var stream = withLongGrace().withHistory(50);
+    stream.bucket.failures = 1;
+    stream.set(TopicSetting.RETENTION_MS, 1);
+    stream.publish(1);
+    stream.cluster.await("all to expire", () -> stream.startOffset() == 51);
+    stream.bucket.heal();
+    stream.set(TopicSetting.RETENTION_MS, -1);
+
+    unexpire(stream);
+
+    assertThat(stream.startOffset()).as("the start of what the bucket had").isZero();
   }
 
   @Test

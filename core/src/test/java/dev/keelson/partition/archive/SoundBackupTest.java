@@ -438,6 +438,21 @@ class SoundBackupTest {
   }
 
   @Test
+  @KnownBug(id = "K3", failsWith = "healthy with an empty bucket")
+  void aLossInTheBucketIsNoticedWithinSeconds() {
+    var stream = atProductionPace();
+    stream.publish(1);
+    stream.cluster.runFor(seconds(70));
+    stream.cluster.history.of(stream.partitionId).mayLoseCommits = true;
+
+    stream.bucket.objects.keySet().removeIf(key -> !key.contains("/marker-"));
+
+    assertThat(stream.cluster.runUntil(() -> !isHealthy(stream.cluster), seconds(2)))
+        .as("no longer healthy with an empty bucket")
+        .isTrue();
+  }
+
+  @Test
   void aFalseAlarmIsSoonOverThoughANodeIsDown() {
     Simulation cluster = atProductionPace().cluster;
     cluster.runFor(seconds(70));

@@ -6,10 +6,12 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.list;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Cover;
+import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.sim.Simulation;
@@ -179,6 +181,24 @@ class SpareRackTest {
 
     assertThat(cluster.submit(new Command.DrainNode(6)))
         .isEqualTo(new CommandResult.Decided(List.of(expected)));
+  }
+
+  @Test
+  @KnownBug(id = "TL6", failsWith = "a new stream.*NO_CAPACITY")
+  void streamsAreMadeThoughADeadNodesReplicasHaveFilledItsRackMate() {
+    cluster =
+        Simulation.setup(6)
+            .racks(3)
+            .maxReplicas(_ -> 60)
+            .rebuildAfterNanos(seconds(10))
+            .start()
+            .withStreams("s", 70);
+    cluster.node(6).cutPower();
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.submit(Stories.createTopic("new")))
+        .as("a new stream")
+        .isEqualTo(Stories.DONE);
   }
 
   /** Each letter is a node's rack. */

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -14,6 +15,7 @@ import dev.keelson.http.SimHttpClient;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +79,32 @@ class ActivityRoutesTest {
 
     assertThat(reader.get("/v1/traffic").json().at("/streams/0/perSecond/messagesOut").asDouble())
         .isBetween(0.5, 5.0);
+  }
+
+  @Test
+  @KnownBug(id = "CN1", failsWith = "messages out a second")
+  void aPageCountsOnlyTheMessagesThatItHas() {
+    String messages = String.join(",", Collections.nCopies(1_000, "{\"value\":\"x\"}"));
+    operator.call("POST /v1/streams/scans/batches", "{\"messages\":[" + messages + "]}");
+    for (int i = 0; i < 12; i++) {
+      assertThat(operator.get("/v1/streams/scans/messages?from=0&limit=10").values()).hasSize(10);
+      cluster.runFor(seconds(1));
+    }
+
+    assertThat(operator.get("/v1/traffic").json().at("/streams/0/perSecond/messagesOut").asDouble())
+        .as("messages out a second")
+        .isBetween(5.0, 15.0);
+  }
+
+  @Test
+  @KnownBug(id = "CN10", failsWith = "No client is connected as")
+  void aClientThatHasAnotherAddressByNowIsNotSaidToBeAbsent() {
+    signIn(2, "ann");
+
+    ReceivedResponse answer = operator.call("DELETE /v1/clients/ann%2F?address=10.0.0.7:4711", "");
+
+    assertThat(answer.status()).isEqualTo(404);
+    assertThat(answer.text("/detail")).doesNotContain("No client is connected as");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.access.Credential;
 import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Command;
@@ -178,6 +179,21 @@ class KeyRoutesTest {
     assertThat(client.get(LATEST + "p7").text("/certain")).isEqualTo("false");
     save("p8&partition=" + (1 - home), "beside what was lost");
     assertThat(client.get(LATEST + "p8").text("/certain")).isEqualTo("true");
+  }
+
+  @Test
+  @KnownBug(id = "KE1", failsWith = "the latest message")
+  void anOlderMessageIsNotTheLatestThoughAnotherPartitionHasLostTheNewer() {
+    grow(2);
+    int other = 1 - Home.of("p7".getBytes(UTF_8), 2).partition();
+    save("p7", "old");
+    save("p7&partition=" + other, "new");
+    cluster.trimBefore(requireNonNull(cluster.metadata().topic("scans")).partitionId(other), 1);
+    cluster.runFor(millis(100));
+
+    assertThat(client.get(LATEST + "p7").text("/message/value"))
+        .as("the latest message")
+        .isNotEqualTo("old");
   }
 
   @Test

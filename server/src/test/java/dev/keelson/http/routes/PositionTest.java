@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Operator;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
@@ -201,6 +202,34 @@ class PositionTest {
         .isEqualTo(5);
     assertThat(lagFrom(1_000)).isEqualTo("2");
     assertThat(lagFrom(end - 1)).isEqualTo("1");
+  }
+
+  @Test
+  @KnownBug(id = "US6", failsWith = "the lag by the metrics")
+  void theMetricsLagHasWhatOnlyTheSurvivorKept() {
+    recoverAfterReading(1);
+    via = survivor;
+    assertThat(lagFrom(0)).isEqualTo("4");
+
+    long end = Long.parseLong(page("end").text("/endOffset"));
+    SimNode coordinator = cluster.leaderOf(http.groupsOn(via).partitionOf("night"));
+    String series = "group_skipped_offsets{group=\"night\",partition=\"0\",stream=\"scans\"}";
+    assertThat(end - (long) http.metric(coordinator, series))
+        .as("the lag by the metrics")
+        .isEqualTo(4);
+  }
+
+  @Test
+  @KnownBug(id = "CN8", failsWith = "the group that has missed them")
+  void aGroupShowsThatUnreadMessagesHaveExpired() {
+    save("read", "unread", "unread");
+    assertThat(lagFrom(1)).isEqualTo("2");
+    cluster.trimBefore(cluster.partitionOf("scans"), 3);
+    cluster.runFor(seconds(1));
+
+    assertThat(http.connect(via).get("/v1/groups/night").body())
+        .as("the group that has missed them")
+        .contains("expired");
   }
 
   private String lagFrom(long offset) {

@@ -246,6 +246,28 @@ class MqttDeliveryTest {
   }
 
   @Test
+  @KnownBug(id = "UD4", failsWith = "the earlier messages")
+  void aLargeTransactionHoldsBackNoEarlierMessageAfterPartitionsAreAdded() {
+    cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
+    truck(1).subscribe(1, "doors/#").leave();
+    var doors = requireNonNull(cluster.metadata().topic("doors"));
+    cluster.submit(new Command.AddPartitions(doors.id(), 3));
+    cluster.runFor(seconds(3));
+    IntStream.range(0, 20).forEach(key -> mqtt.publish("doors/" + key, "lock"));
+    SimNode node = cluster.node(1);
+    for (int sequence = 0; sequence < 3; sequence++) {
+      ByteBuffer open =
+          SimBatches.transactional(
+              7, (short) 0, sequence, cluster.wallMillis(), " ".repeat(150_000));
+      node.loop()
+          .execute(() -> node.core().partitions().publish(doors.partitionId(0), 0, open, _ -> {}));
+      cluster.runFor(millis(300));
+    }
+
+    assertThat(truck(2).takeAll()).as("the earlier messages").hasSize(20);
+  }
+
+  @Test
   void aKeyThatHasMovedStillWaitsForItsOlderMessageBehindATransaction() {
     cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
     truck(1).subscribe(1, "doors/#").leave();

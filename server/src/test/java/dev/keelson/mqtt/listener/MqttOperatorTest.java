@@ -3,9 +3,11 @@ package dev.keelson.mqtt.listener;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -76,6 +78,23 @@ class MqttOperatorTest {
 
     assertThat(list("truck").text("/complete")).isEqualTo("true");
     assertThat(end("truck", list("truck").text("/clients/0/etag"))).isEqualTo(204);
+  }
+
+  @Test
+  @KnownBug(id = "CN5", failsWith = "since when it is away")
+  void aRestartDoesNotChangeSinceWhenAClientIsAway() {
+    truck().subscribe(1, "commands/#").leave();
+    long sinceMillis = Long.parseLong(list("truck").text("/clients/0/sinceMillis"));
+    cluster.runFor(seconds(30));
+
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.runFor(seconds(60));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(40));
+
+    assertThat(Long.parseLong(list("truck").text("/clients/0/sinceMillis")))
+        .as("since when it is away")
+        .isBetween(sinceMillis - 5_000, sinceMillis + 5_000);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.MqttSettings;
@@ -348,5 +349,20 @@ class MqttRetainedAndWillsTest {
     mqtt.connect(2, Packets.connect(MQTT_5, "far").build());
 
     assertThat(watcher.soon()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "K5", failsWith = "the wills")
+  void aDisconnectCancelsTheWillThoughItsNodeThenLosesPower() {
+    SimMqttClient watcher = mqtt.connect(3).subscribe(0, "status/#");
+    SimMqttClient truck = truck(1, 0);
+    cluster.runFor(Nanos.seconds(2));
+
+    truck.send(MqttMessage.DISCONNECT);
+    cluster.runFor(Nanos.micros(50));
+    cluster.node(1).cutPower();
+    cluster.runFor(Nanos.seconds(30));
+
+    assertThat(watcher.received()).as("the wills").isEmpty();
   }
 }

@@ -1,0 +1,81 @@
+package dev.keelson.queue.host;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.queue.Acknowledgment.Kind;
+import dev.keelson.queue.Queues;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.queues.QueueNodes;
+import dev.keelson.sim.queues.QueueNodes.Job;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What keeps a queue's workers from jobs that they could have. */
+class QueueWaitsTest {
+  private static final String JOBS = QueueRig.JOBS;
+
+  @Test
+  @KnownBug(id = "LD7", failsWith = "the restored jobs")
+  void anUndoneRetentionGivesAQueueItsJobsBack() {
+    QueueRig rig =
+        queueOn(Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(60)).start());
+    rig.publish("waiting");
+    rig.cluster.runFor(seconds(3));
+    setRetention(rig, 1);
+    rig.cluster.runFor(seconds(15));
+    assertThat(rig.cluster.readAll(JOBS)).isEmpty();
+
+    setRetention(rig, -1);
+    rig.cluster.restore((restores, reply) -> restores.restoreExpired(streamOf(rig), reply));
+
+    assertThat(rig.cluster.readAll(JOBS)).containsExactly("waiting");
+    assertThat(takeWithinTenSeconds(rig)).as("the restored jobs").contains("waiting");
+  }
+
+  @Test
+  @KnownBug(id = "J26", failsWith = "the jobs, which are far below the limit")
+  void whatWorkersSayDoesNotCountTowardsTheRetention() {
+    QueueRig rig =
+        queueOn(Simulation.ofNodes(3), SettingEdit.set(TopicSetting.RETENTION_BYTES, 10_000));
+    rig.publish("held", "waiting");
+    Job held = rig.takeOne();
+    for (int i = 0; i < 1_000; i++) {
+      rig.say(Kind.RENEW, held);
+      rig.cluster.runFor(millis(10));
+    }
+    rig.publish("last");
+    rig.cluster.runFor(seconds(10));
+
+    assertThat(rig.cluster.readAll(JOBS))
+        .as("the jobs, which are far below the limit")
+        .containsExactly("held", "waiting", "last");
+  }
+
+  private static QueueRig queueOn(Simulation cluster, SettingEdit... edits) {
+    var topic = new Command.NewTopic(JOBS, 1, 3, TopicSettings.DEFAULT.with(List.of(edits)));
+    return new QueueRig(cluster.withTopics(List.of(topic))).open(Queues.EARLIEST);
+  }
+
+  private static Topic streamOf(QueueRig rig) {
+    return requireNonNull(rig.cluster.metadata().topic(JOBS));
+  }
+
+  private static void setRetention(QueueRig rig, long retentionMillis) {
+    var edit = SettingEdit.set(TopicSetting.RETENTION_MS, retentionMillis);
+    rig.cluster.submit(new Command.AlterSettings(streamOf(rig).id(), List.of(edit)));
+  }
+
+  private static List<String> takeWithinTenSeconds(QueueRig rig) {
+    var holder = rig.newToken();
+    return QueueRig.texts(QueueNodes.jobsIn(rig.ask(rig.request(holder, 10, seconds(10))), holder));
+  }
+}

@@ -1,0 +1,50 @@
+package dev.keelson.status;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.KnownBug;
+import dev.keelson.http.ReceivedResponse;
+import dev.keelson.http.SimHttp;
+import dev.keelson.http.SimHttpClient;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The status in the first moments of a fault. */
+class EarlyStatusTest {
+  @Test
+  @KnownBug(id = "K13", failsWith = "a publish after the second fault")
+  void aSpareThatIsShownAsAVoterHidesASecondFault() {
+    Simulation cluster = Simulation.ofNodes(6).withStream("scans");
+    SimNode leader = cluster.leaderOf("scans");
+    List<SimNode> followers = cluster.followersOf("scans");
+    var http = new SimHttp(cluster);
+    cluster.producer("scans").sendSteadily(20, 100);
+    cluster.runFor(seconds(16));
+    followers.getFirst().disk().freeze();
+    cluster.await("a spare", () -> cluster.metadata().hasSpares());
+    followers.getLast().disk().setSyncNanos(millis(200));
+    SimHttpClient operator = http.connect(leader);
+    for (int look = 0; !showsVotingSpare(operator.get("/v1/streams/scans")); look++) {
+      assertThat(look).isLessThan(10_000);
+    }
+
+    followers.getLast().cutPower();
+
+    assertThat(cluster.runUntil(cluster.publish(leader, "scans", "after")::isSaved, seconds(10)))
+        .as("a publish after the second fault")
+        .isTrue();
+  }
+
+  private static boolean showsVotingSpare(ReceivedResponse stream) {
+    return stream
+        .json()
+        .at("/partitions/0/replicas")
+        .valueStream()
+        .anyMatch(
+            it -> it.path("spare").asBoolean() && it.path("role").asText().equals("follower"));
+  }
+}
