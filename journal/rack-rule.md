@@ -23,9 +23,10 @@ The leader reads the racks from its own copy of the metadata, so they are as new
 
 ## What it costs
 
-| a partition with one replica in each of three racks | 0.6.0 | now |
+| with three racks, unless it says otherwise | 0.6.0 | now |
 |---|---|---|
 | one bad node, with a free node in its rack | hidden, with slack | the same |
 | a bad node in a rack with no free node, while another rack has a spare | had three sound voters, two in one rack | has two sound voters, as with no spare |
+| two racks of two nodes, and a bad node in the rack that has two of the replicas | a spare moved the majority to the other rack | no spare |
 | two slow disks, of which only one has a free rack mate | the spare took the slower one's vote | it takes its rack mate's |
 | a dead node with no free rack mate, and then a slow disk | hidden after one swap | publishes wait for the slow disk for 10 s more, and for the copy of the history. With a bucket there is no copy. |

@@ -46,7 +46,8 @@ final class SparePlacer {
   /** Whether the voters would be as well spread over the racks with the node in that place. */
   boolean mayStandIn(int node, int forNode, List<Integer> voters) {
     List<Integer> after = voters.stream().map(id -> id == forNode ? node : id).toList();
-    return racks.sharedPairs(after) <= racks.sharedPairs(voters);
+    return racks.sharedPairs(after) <= racks.sharedPairs(voters)
+        && !racks.givesAMajority(voters, after);
   }
 
   Optional<Integer> choose(Placement placement, int forNode, List<Integer> voters) {

@@ -82,7 +82,7 @@ public final class Capacity {
       mostInARack += (long) shape.getValue() * racks.mostInOneRack(replicas);
     }
     for (Node node : nodes()) {
-      long added = partitionsOn(node.id()) - delta.committed().partitionsOn(node.id());
+      long added = (long) partitionsOn(node.id()) - delta.committed().partitionsOn(node.id());
       wanted += added;
       mostInARack += Math.max(0, added);
     }

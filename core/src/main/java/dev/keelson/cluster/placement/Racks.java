@@ -1,6 +1,7 @@
 package dev.keelson.cluster.placement;
 
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.partition.leadership.RackRule;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -120,6 +121,11 @@ public final class Racks {
     return replicas < 1 || replicas >= fewestPairs.size()
         ? replicas
         : fewestPairs(replicas) - fewestPairs(replicas - 1) + 1;
+  }
+
+  /** Whether a leader would refuse to change its voters so: see {@link RackRule}. */
+  public boolean givesAMajority(List<Integer> before, List<Integer> after) {
+    return RackRule.givesAMajority(before, after, node -> rackByNode.getOrDefault(node, ""));
   }
 
   public int sharedPairs(List<Integer> nodes) {

@@ -13,21 +13,40 @@ import java.util.function.IntFunction;
  *
  * @param rackOf gives a node's rack, or the empty string if it has none and so shares none
  */
-record RackRule(Membership now, Assignment assignment, IntFunction<String> rackOf) {
+public record RackRule(Membership now, Assignment assignment, IntFunction<String> rackOf) {
   /** A swap is judged when it begins. */
   boolean allows(Membership next) {
-    return now.swapping() || allowsVotesOn(nodesOf(next));
+    return now.swapping() || allowsVotesOn(nodesOf(next)) || leadsToAnEvenSplit(next);
   }
 
   boolean allowsVotesOn(List<Integer> nodes) {
-    String rack = rackWithMajority(nodes);
-    return rack.isEmpty()
-        || rack.equals(rackWithMajority(nodesOf(now)))
-        || rack.equals(
-            rackWithMajority(assignment.slots().stream().map(ReplicaSlot::node).toList()));
+    return !givesAMajority(nodesOf(now), nodes, rackOf) || !givesAMajority(placed(), nodes, rackOf);
   }
 
-  private String rackWithMajority(List<Integer> nodes) {
+  /** Whether some rack has a majority of the nodes {@code after}, but not of those before. */
+  public static boolean givesAMajority(
+      List<Integer> before, List<Integer> after, IntFunction<String> rackOf) {
+    String rack = rackWithMajority(after, rackOf);
+    return !rack.isEmpty() && !rack.equals(rackWithMajority(before, rackOf));
+  }
+
+  /**
+   * Voters come and go one at a time. So if the placement gives two racks half each, no number of
+   * voters can grow or shrink to it without one of them having a majority on the way.
+   */
+  private boolean leadsToAnEvenSplit(Membership next) {
+    List<String> racks = placed().stream().map(rackOf::apply).toList();
+    return Math.abs(nodesOf(next).size() - racks.size())
+            < Math.abs(now.voters().size() - racks.size())
+        && racks.contains(rackWithMajority(nodesOf(next), rackOf))
+        && racks.stream().allMatch(rack -> 2 * Collections.frequency(racks, rack) == racks.size());
+  }
+
+  private List<Integer> placed() {
+    return assignment.slots().stream().map(ReplicaSlot::node).toList();
+  }
+
+  private static String rackWithMajority(List<Integer> nodes, IntFunction<String> rackOf) {
     List<String> racks = nodes.stream().map(rackOf::apply).toList();
     return racks.stream()
         .filter(rack -> 2 * Collections.frequency(racks, rack) > racks.size())

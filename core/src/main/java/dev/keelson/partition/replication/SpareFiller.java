@@ -191,11 +191,12 @@ final class SpareFiller {
           } else if (range.logStartOffset() >= spare.log().startOffset()) {
             onCopied(spare, true);
           } else {
+            long lackedBytes = Math.max(0, range.diskBytes() - spare.log().diskBytes());
             copier.refill(
                 spare,
                 leader,
                 range.logStartOffset(),
-                range.diskBytes(),
+                lackedBytes,
                 source -> onCopied(spare, source >= 0));
           }
         });

@@ -201,6 +201,27 @@ class SpareRackTest {
         .isEqualTo(Stories.DONE);
   }
 
+  @Test
+  void numberOfReplicasChangesBetweenEvenSplitsOverTwoRacks() {
+    start("abab");
+
+    for (List<Integer> nodes : List.of(List.of(1, 2), List.of(1, 2, 3, 4), List.of(1, 2))) {
+      moveTo(nodes.toArray(Integer[]::new));
+      cluster.await("the move", () -> !new Cover(cluster).placementOf(STREAM).isMoving());
+      assertThat(cluster.votersOf(cluster.partitionOf(STREAM)).getFirst()).hasSameElementsAs(nodes);
+    }
+  }
+
+  @Test
+  void noSpareIsMadeThatWouldPassTheMajorityToAnotherRack() {
+    start("aabb");
+
+    cluster.node(2).crash();
+    cluster.runFor(seconds(15));
+
+    assertThat(new Cover(cluster).placementOf(STREAM).spares()).isEmpty();
+  }
+
   /** Each letter is a node's rack. */
   private void start(String racks) {
     var topic = new NewTopic(STREAM, 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)));

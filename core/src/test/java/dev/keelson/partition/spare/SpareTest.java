@@ -611,6 +611,25 @@ class SpareTest {
     cluster.await("the copy", () -> !replicaOn(spare).lacksHistory());
   }
 
+  @Test
+  void spareNeedsRoomOnlyForWhatItLacks() {
+    start();
+    replaceOld();
+    var random = new Random(1);
+    for (int i = 0; i < 400; i++) {
+      save(new BigInteger(40_000, random).toString(36));
+    }
+    cluster.runFor(seconds(5));
+    long reserveBytes = cluster.setup.store.apply(spare.id()).reserveBytes();
+    long ownBytes = replicaOn(spare).log().diskBytes();
+    spare.disk().setCapacityBytes(spare.disk().usedBytes() + reserveBytes * 5 / 4 + ownBytes / 2);
+    cluster.runFor(seconds(2));
+
+    cluster.submit(new Command.DrainNode(old.id()));
+
+    cluster.await("the copy", () -> !replicaOn(spare).lacksHistory());
+  }
+
   private void leaveOtherBehind() {
     startCompacted();
     replaceOld();

@@ -15,7 +15,7 @@ import java.util.Set;
 
 /**
  * Checks that the loss of one rack would leave each of a partition's saved messages, unless one of
- * its placements has put a majority of the replicas in one rack.
+ * its placements has put a majority of the replicas in one rack, or half in each of two.
  */
 final class RackSpread {
   private final PartitionHistory partition;
@@ -37,7 +37,19 @@ final class RackSpread {
   }
 
   private void note(List<Integer> nodes, Simulation simulation) {
-    wasPlacedInOneRack |= placements.add(nodes) && isMostlyInOneRack(nodes, simulation);
+    wasPlacedInOneRack |=
+        placements.add(nodes)
+            && (isMostlyInOneRack(nodes, simulation) || isSplitInHalves(nodes, simulation));
+  }
+
+  /**
+   * No number of voters can change to such a placement by single steps that each keep two racks.
+   */
+  private boolean isSplitInHalves(List<Integer> nodes, Simulation simulation) {
+    List<String> racks = nodes.stream().map(node -> rackOf(node, simulation)).toList();
+    return racks.stream()
+        .allMatch(
+            rack -> !rack.isEmpty() && 2 * Collections.frequency(racks, rack) == nodes.size());
   }
 
   /**

@@ -296,8 +296,8 @@ class KeyRoutesTest {
     assertThat(answer.text("/heldBack")).isEqualTo("true");
 
     for (int turn = 1; turn <= 2; turn++) {
-      store(SimBatches.transactional(16 * (turn + 2), (short) 0, 0, 1000, "key:p7=later"));
-      store(TransactionalBatches.marker(new Transaction(16 * turn, 0), true, 5000));
+      store(SimBatches.transactional(16L * (turn + 2), (short) 0, 0, 1000, "key:p7=later"));
+      store(TransactionalBatches.marker(new Transaction(16L * turn, 0), true, 5000));
     }
     answer = client.get(route + "p7&cursor=" + answer.text("/cursor"));
 
