@@ -22,7 +22,10 @@ These options were weighed, and not built:
 
 The values are new keys, and the sessions' fields are ignorable, so no level is needed.
 
-**A wrong guess.** 0 first stood for "no list", and that is the digest of the empty one. So the default was never noted, which the tests showed at once.
+**Cost.** One publisher sent 40,000 messages at QoS 0 to 20 subscribers, with three nodes and the clients on four shared cores. That was done in three alternating runs of each build, with three warm rounds in each.
+The nodes took 6.9 to 8.9 s of CPU in 0.6.0 (mean 7.8), and 6.2 to 9.3 s with this and the fixes for slow clients (mean 8.1). The rounds took 4.1 to 6.3 s, and 4.6 to 7.1 s. The noise is larger than the difference.
+
+**Wrong guesses.** A removed node's list first ended "at the latest note", and so counted again whenever a node was added. Its end is now a note of its own. 0 first stood for "no list", and that is the digest of the empty one. So the default was never noted, which the tests showed at once.
 
 **What is left.**
 
