@@ -14,6 +14,7 @@
 
 - A reset goes to Keelson's own default. It leaves a value that keeps more, or that is the cluster's default. It ends no pause.
 - A stream that is made during the pause is paused in each setting that its creator left out.
+- A value that ends a pause is compared with what is in force, and so needs `If-Match`.
 - Defaults that keep less in any setting need `--yes` or `If-Match`.
 - A stream that is made for dead letters gets no default policy.
 

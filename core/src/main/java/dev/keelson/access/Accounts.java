@@ -56,7 +56,11 @@ public final class Accounts {
     this.cluster = cluster;
     this.administrator = administrator;
     this.wallMillis = wallMillis;
-    cluster.setMergeRules(new AccountKeys.MergeRules(administrator.name(), Fleet::sharedPartOf));
+    cluster.setMergeRules(
+        new AccountKeys.MergeRules(
+            administrator.name(),
+            administrator.firstCredentials().getFirst().saltAnchor(),
+            Fleet::sharedPartOf));
   }
 
   /** Changes whenever a user, a fleet, a rule or a revocation may have. */

@@ -25,11 +25,18 @@ public final class AccountKeys {
    * What a merge must know of accounts, whose values it cannot read.
    *
    * @param administrator who falls back to a password in the nodes' files if none is stored
+   * @param firstPassword tells that password from any other, and is no secret
    * @param sharedFleet gives what two stored versions of a fleet both trust, if anything
    */
   public record MergeRules(
-      String administrator, BiFunction<ByteBuffer, ByteBuffer, Optional<ByteBuffer>> sharedFleet) {
-    public static final MergeRules NONE = new MergeRules("", (_, _) -> Optional.empty());
+      String administrator,
+      long firstPassword,
+      BiFunction<ByteBuffer, ByteBuffer, Optional<ByteBuffer>> sharedFleet) {
+    public static final MergeRules NONE = new MergeRules("", 0, (_, _) -> Optional.empty());
+
+    public boolean isAdministratorsPassword(String key) {
+      return key.startsWith(USERS + administrator + "/");
+    }
   }
 
   private AccountKeys() {}

@@ -14,6 +14,7 @@ import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -123,13 +124,23 @@ public final class PausedCleanup {
   /** Resumes the settings that the edits give a value, even the one that they have. */
   public static void onEdits(MetadataDelta delta, Topic topic, List<SettingEdit> edits) {
     int paused = pausedIn(topic, delta);
-    int given =
-        bitsOf(
-            setting ->
-                edits.stream().anyMatch(edit -> edit.setting() == setting && !edit.isReset()));
-    if ((paused & given) != 0) {
-      delta.add(PAUSED_SETTINGS.put(topic.partitionId(0), (byte) (paused & ~given)));
+    if ((paused & givenBy(edits)) != 0) {
+      delta.add(PAUSED_SETTINGS.put(topic.partitionId(0), (byte) (paused & ~givenBy(edits))));
     }
+  }
+
+  private static int givenBy(List<SettingEdit> edits) {
+    return bitsOf(
+        setting -> edits.stream().anyMatch(edit -> edit.setting() == setting && !edit.isReset()));
+  }
+
+  /** Whether no message could go after the edits that must stay now. To end a pause keeps less. */
+  public static boolean keepsAsMuchAfter(List<SettingEdit> edits, Topic topic, Values values) {
+    int paused = pausedIn(topic, values);
+    TopicSettings edited = StreamDefaults.edited(topic.settings(), edits, values);
+    return edited.keepsAsMuchAs(topic.settings())
+        && inForce(edited, paused & ~givenBy(edits), -1)
+            .keepsAsMuchAs(inForce(topic.settings(), paused, -1));
   }
 
   /** Gives each old partition a value of its own, which tells it from those that may yet return. */
@@ -158,20 +169,21 @@ public final class PausedCleanup {
   }
 
   private static TopicSettings settingsInForce(Topic topic, Metadata metadata, long noLimit) {
-    int paused = topic.isHidden() ? ALL : pausedIn(topic, metadata);
+    return inForce(topic.settings(), topic.isHidden() ? ALL : pausedIn(topic, metadata), noLimit);
+  }
+
+  private static TopicSettings inForce(TopicSettings settings, int paused, long noLimit) {
     if (paused == 0) {
-      return topic.settings();
+      return settings;
     }
     Predicate<TopicSetting> isPaused = setting -> (paused & bitOf(setting)) != 0;
     // The stream still counts as compacted, since its log may have been.
     boolean mayNotCompact = isPaused.test(CLEANUP_POLICY);
-    return topic
-        .settings()
-        .keepingAtLeast(
-            isPaused.test(RETENTION_MS) ? noLimit : 0,
-            isPaused.test(RETENTION_BYTES) ? noLimit : 0,
-            mayNotCompact || isPaused.test(DELETE_RETENTION_MS) ? Long.MAX_VALUE : 0,
-            mayNotCompact || isPaused.test(MIN_COMPACTION_LAG_MS) ? Long.MAX_VALUE : 0);
+    return settings.keepingAtLeast(
+        isPaused.test(RETENTION_MS) ? noLimit : 0,
+        isPaused.test(RETENTION_BYTES) ? noLimit : 0,
+        mayNotCompact || isPaused.test(DELETE_RETENTION_MS) ? Long.MAX_VALUE : 0,
+        mayNotCompact || isPaused.test(MIN_COMPACTION_LAG_MS) ? Long.MAX_VALUE : 0);
   }
 
   /** The names of the streams that keep more than their settings say. */

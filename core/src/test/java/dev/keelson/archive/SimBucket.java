@@ -78,11 +78,40 @@ public final class SimBucket implements Bucket {
     return new ArchiveSettings(
         "sim://bucket",
         this,
-        _ -> this,
+        this::at,
         this::run,
         MemoryAccount.unlimited().share(64 << 10),
         intervalNanos,
         graceNanos);
+  }
+
+  /** The whole bucket, or the cluster's folder in which the URL ends. */
+  private Bucket at(String url) {
+    if (!url.matches(".*/[0-9a-f]{16}")) {
+      return this;
+    }
+    String prefix = url.substring(url.lastIndexOf('/') + 1) + "/";
+    return new Bucket() {
+      @Override
+      public InputStream get(String key, long position, int bytes) throws IOException {
+        return SimBucket.this.get(prefix + key, position, bytes);
+      }
+
+      @Override
+      public List<String> list(String folder, String after) throws IOException {
+        return SimBucket.this.list(prefix + folder, after);
+      }
+
+      @Override
+      public void put(String key, List<byte[]> parts) {
+        throw new AssertionError("a backup is only read");
+      }
+
+      @Override
+      public void delete(List<String> keys) {
+        throw new AssertionError("a backup is only read");
+      }
+    };
   }
 
   private void run(Runnable job) {

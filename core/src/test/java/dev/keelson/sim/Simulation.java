@@ -38,9 +38,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +75,7 @@ public final class Simulation {
   public Isolation isolation = Isolation.MESSAGES;
 
   private final SimNetwork network;
+  private final String backupUrl;
   private final @Nullable SimBucket bucket;
 
   /** Whether its clients' streams may be deleted for a while. */
@@ -91,6 +95,7 @@ public final class Simulation {
     world = new SimLoop(scheduler);
     trace = new Trace(scheduler, setup.trace);
     Simulation old = setup.destroyed;
+    backupUrl = old == null ? "sim://bucket" : old.urlOfBackup();
     history = old == null ? new RunHistory(nodes) : old.history.movedTo(nodes);
     if (old != null) {
       scheduler.runFor(old.nanos());
@@ -511,7 +516,28 @@ public final class Simulation {
 
   /** As {@code keelson init --restore}, through any node that runs, until it has an outcome. */
   public RestoreResult restore() {
-    return restore((restores, reply) -> restores.restoreCluster("sim://bucket", 0, reply));
+    return restore((restores, reply) -> restores.restoreCluster(backupUrl, 0, reply));
+  }
+
+  /** Beside the folder of a cluster from which this one was restored, its own must be named. */
+  private String urlOfBackup() {
+    Simulation parent = setup.destroyed;
+    if (parent == null) {
+      return backupUrl;
+    }
+    Set<String> earlier = parent.foldersWithMetadata();
+    return foldersWithMetadata().stream()
+        .filter(folder -> !earlier.contains(folder))
+        .map(folder -> "sim://bucket/" + folder)
+        .findFirst()
+        .orElse(backupUrl);
+  }
+
+  private Set<String> foldersWithMetadata() {
+    return bucket().objects.keySet().stream()
+        .filter(key -> key.contains("/metadata/") && !key.contains("/cut-"))
+        .map(key -> key.substring(0, key.indexOf('/')))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   public RestoreResult restore(BiConsumer<Restores, Consumer<RestoreResult>> order) {

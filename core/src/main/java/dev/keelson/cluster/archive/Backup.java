@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -34,9 +35,27 @@ record Backup(
 
   /**
    * Blocks. The URL is a cluster's {@code --archive}, or its folder in there. Among several
-   * clusters it passes over those that had ended before another was restored from them.
+   * clusters only the operator can choose, since nothing tells a rehearsal from a real restore.
    */
   static Backup find(Bucket bucket, String url) throws IOException {
+    List<Backup> all = allIn(bucket, url);
+    if (all.isEmpty()) {
+      throw new IOException(
+          "it has no backup of a cluster. Give the URL that the old nodes had as --archive");
+    } else if (all.size() > 1) {
+      throw new IOException(
+          all.stream()
+              .sorted(Comparator.comparingLong(Backup::currentUntilMillis))
+              .map(Backup::describe)
+              .collect(
+                  Collectors.joining(
+                      ", ", "it has the backups of several clusters. Give one of these: ", "")));
+    }
+    return all.getFirst();
+  }
+
+  /** Blocks. */
+  private static List<Backup> allIn(Bucket bucket, String url) throws IOException {
     var folders = new ArrayList<>(List.of(""));
     bucket.listAll("", "").stream().filter(CLUSTER_FOLDER.asMatchPredicate()).forEach(folders::add);
     var all = new ArrayList<Backup>();
@@ -51,30 +70,16 @@ record Backup(
                 new MetadataFolder(new MountedBackup(bucket, name), name).newestCut()));
       }
     }
-    List<Backup> latest =
-        all.stream().filter(each -> all.stream().noneMatch(each::isSucceededBy)).toList();
-    if (latest.isEmpty()) {
-      throw new IOException(
-          "it has no backup of a cluster. Give the URL that the old nodes had as --archive");
-    } else if (latest.size() > 1) {
-      throw new IOException(
-          latest.stream()
-              .map(
-                  each ->
-                      "%s (until %s)"
-                          .formatted(each.origin, Instant.ofEpochMilli(each.currentUntilMillis)))
-              .collect(
-                  Collectors.joining(
-                      ", ", "it has the backups of several clusters. Give one of these: ", "")));
-    }
-    return latest.getFirst();
+    return all;
   }
 
-  private boolean isSucceededBy(Backup other) {
-    RestoredFrom parent = RestoredFrom.in(other.metadata);
-    return parent != null
-        && parent.clusterId() == metadata.clusterId()
-        && currentUntilMillis <= parent.metadataMillis();
+  private String describe() {
+    RestoredFrom parent = RestoredFrom.in(metadata);
+    return "%s (until %s%s)"
+        .formatted(
+            origin,
+            Instant.ofEpochMilli(currentUntilMillis),
+            parent == null ? "" : "; it was restored from %016x".formatted(parent.clusterId()));
   }
 
   /** What a cluster that is restored from this backup remembers of it. */

@@ -105,8 +105,7 @@ record CommandOrder(MetadataDelta delta) {
   private boolean isHarmless(Command command) {
     if (command instanceof Command.AlterSettings(var id, var edits)) {
       Topic topic = delta.topic(id);
-      return topic != null
-          && StreamDefaults.edited(topic.settings(), edits, delta).keepsAsMuchAs(topic.settings());
+      return topic != null && PausedCleanup.keepsAsMuchAfter(edits, topic, delta);
     }
     return command instanceof Command.CreateTopics;
   }

@@ -234,6 +234,7 @@ public final class Controller {
         placer,
         hidden::makeRoom,
         hidden.hasBucket(),
+        mergeRules.get(),
         health::isUp,
         announcedEpoch,
         loop.random(),
@@ -298,7 +299,7 @@ public final class Controller {
                   var logic = logicFor(delta);
                   merge(
                       isUnmerged && cache.version() == version
-                          ? logic.merge(theirs, mergeRules.get())
+                          ? logic.merge(theirs)
                           : Collections.emptyIterator(),
                       delta,
                       version,

@@ -46,7 +46,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
@@ -84,6 +86,8 @@ final class ControllerLogic {
   /** Only those that kept more than a topic with the defaults does. */
   private final RefusedTopics deletedTopics;
 
+  private final AccountKeys.MergeRules accounts;
+
   private int nodesInService = UNCOUNTED;
   private int widestCreated;
 
@@ -95,11 +99,13 @@ final class ControllerLogic {
       Placer placer,
       RoomMaker hidden,
       boolean hasBucket,
+      AccountKeys.MergeRules accounts,
       IntPredicate isUp,
       LongToIntFunction announcedEpoch,
       RandomGenerator random,
       long wallMillis) {
     this.wallMillis = wallMillis;
+    this.accounts = accounts;
     audit = new AuditRecorder(delta, wallMillis);
     this.isUp = isUp;
     this.announcedEpoch = announcedEpoch;
@@ -145,8 +151,8 @@ final class ControllerLogic {
   }
 
   /** See {@link HistoryMerge}. This is in place of all else, {@link #begin} included. */
-  Iterator<Runnable> merge(Metadata theirs, AccountKeys.MergeRules rules) {
-    return new HistoryMerge(delta, audit, deletions, rules, theirs)
+  Iterator<Runnable> merge(Metadata theirs) {
+    return new HistoryMerge(delta, audit, deletions, accounts, theirs)
         .steps()
         .then(
             () -> {
@@ -390,7 +396,7 @@ final class ControllerLogic {
     if (!ValueFamily.RESTORING.has(delta, ValueFamily.ONLY)) {
       return Verdict.NOT_FOUND;
     }
-    part.values().forEach((key, value) -> delta.add(new Change.ValuePut(key, value)));
+    new TreeMap<>(part.values()).forEach(this::restore);
     for (RestoredTopic topic : part.topics()) {
       Verdict verdict = restore(topic);
       // A deleted stream that finds no room must not hold up the others.
@@ -401,6 +407,18 @@ final class ControllerLogic {
       }
     }
     return Verdict.DONE;
+  }
+
+  /**
+   * Nodes with a new security folder keep its administrator's password. The values come in the
+   * order of their keys, so {@link ValueFamily#FIRST_PASSWORD} is there before any password.
+   */
+  private void restore(String key, ByteBuffer value) {
+    Long replaced = ValueFamily.FIRST_PASSWORD.get(delta, ValueFamily.ONLY);
+    if (!accounts.isAdministratorsPassword(key)
+        || Objects.equals(replaced, accounts.firstPassword())) {
+      delta.add(new Change.ValuePut(key, value));
+    }
   }
 
   private Verdict restore(RestoredTopic restored) {
@@ -852,6 +870,9 @@ final class ControllerLogic {
       deletions.accountChanged();
     } else if (ValueFamily.TOPIC_RULES.owns(key)) {
       LastOpening.recordIn(delta);
+    }
+    if (accounts.isAdministratorsPassword(key) && delta.committed().isOn(Feature.FIRST_PASSWORD)) {
+      delta.add(ValueFamily.FIRST_PASSWORD.put(ValueFamily.ONLY, accounts.firstPassword()));
     }
     return done(change);
   }

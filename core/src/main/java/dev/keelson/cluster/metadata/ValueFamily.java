@@ -186,6 +186,10 @@ public final class ValueFamily<V> {
               (rules, out) -> out.list(rules, out::text).end(), in -> in.end(in.list(in::text))),
           MergeRule.NOTE);
 
+  /** Tells which password of the nodes' files the administrator's stored one has replaced. */
+  public static final ValueFamily<Long> FIRST_PASSWORD =
+      of("first-password", Codec.LONG, MergeRule.NOTE);
+
   /** A {@link LastOpening}. */
   static final ValueFamily<ByteBuffer> LAST_OPENING =
       of("last-opening", Codec.BYTES, MergeRule.OF_ONE_HISTORY);

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Change;
@@ -86,7 +87,16 @@ public final class ControllerRig {
   public List<ControllerReply> decide(ControllerRequest... requests) {
     var delta = new MetadataDelta(metadata(), cache.version() + 1);
     var decider =
-        new ControllerLogic(delta, placer, (_, _) -> false, false, _ -> true, _ -> 1, random, 0);
+        new ControllerLogic(
+            delta,
+            placer,
+            (_, _) -> false,
+            false,
+            AccountKeys.MergeRules.NONE,
+            _ -> true,
+            _ -> 1,
+            random,
+            0);
     decider.begin(_ -> true);
     List<ControllerReply> replies =
         Stream.of(requests)

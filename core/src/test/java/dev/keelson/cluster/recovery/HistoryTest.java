@@ -327,7 +327,7 @@ class HistoryTest {
   }
 
   private void secureWith(String administrator) {
-    var rules = new AccountKeys.MergeRules(administrator, Fleet::sharedPartOf);
+    var rules = new AccountKeys.MergeRules(administrator, 0, Fleet::sharedPartOf);
     cluster.nodes().stream()
         .filter(SimNode::isRunning)
         .forEach(node -> node.core().cluster().setMergeRules(rules));

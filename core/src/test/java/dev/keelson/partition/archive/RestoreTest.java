@@ -11,6 +11,7 @@ import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.Sealed;
 import dev.keelson.archive.SimBucket;
+import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
@@ -28,8 +29,10 @@ import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimBatches;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -341,6 +344,49 @@ class RestoreTest {
     assertThat(reasonOf(cluster.restore()))
         .contains("several clusters", folderOf(other.cluster).replace("/", ""));
     assertThat(cluster.nodes()).allMatch(node -> node.core().cluster().isEmptyNode());
+  }
+
+  @Test
+  void aRehearsalsFolderIsNotTakenInPlaceOfTheRealOne() {
+    var stream = new TieredStream(3).withHistory(10);
+    Simulation rehearsal = restored(stream.cluster);
+    rehearsal.submit(new Command.DeleteTopics(List.of(stream.topicId()), true));
+    rehearsal.runFor(seconds(10));
+    Simulation next = emptyNodesAfter(rehearsal);
+    String real = folderOf(stream.cluster).replace("/", "");
+
+    assertThat(
+            reasonOf(
+                next.restore(
+                    (restores, reply) -> restores.restoreCluster("sim://bucket", 0, reply))))
+        .contains("several clusters", "sim://bucket/" + real, "restored from " + real);
+
+    next.restore((restores, reply) -> restores.restoreCluster("sim://bucket/" + real, 0, reply));
+    assertThat(next.readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theAdministratorsChangedPasswordIsRestoredOnlyOntoNodesWithTheSameFirstOne(boolean isSame) {
+    var stream = new TieredStream(3);
+    secure(stream.cluster, 1);
+    for (String user : List.of("admin", "ann")) {
+      stream.cluster.submit(
+          new Command.PutValue("u/" + user + "/1", ByteBuffer.allocate(8), false));
+    }
+    stream.cluster.runFor(seconds(5));
+    Simulation next = emptyNodesAfter(stream.cluster);
+    secure(next, isSame ? 1 : 2);
+
+    next.restore();
+
+    assertThat(next.metadata().value("u/ann/1")).isNotNull();
+    assertThat(next.metadata().value("u/admin/1") != null).isEqualTo(isSame);
+  }
+
+  private static void secure(Simulation cluster, long firstPassword) {
+    var rules = new AccountKeys.MergeRules("admin", firstPassword, (_, _) -> Optional.empty());
+    cluster.nodes().forEach(node -> node.core().cluster().setMergeRules(rules));
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
@@ -289,7 +290,7 @@ public final class StreamRoutes {
     List<SettingEdit> edits =
         asked.stream().filter(edit -> !topic.settings().withstands(edit)).toList();
     Command command = alteration(exchange, topic, edits);
-    if (topic.settings().with(edits).keepsAsMuchAs(topic.settings())) {
+    if (PausedCleanup.keepsAsMuchAfter(edits, topic, cluster.metadata())) {
       exchange.onlyIfUnchangedSince(cluster.metadata().version());
     } else {
       requireIfMatch(exchange, "Making a stream keep less");

@@ -2,6 +2,8 @@ package dev.keelson.http.routes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
@@ -60,6 +62,17 @@ class DefaultsRoutesTest {
         .isEqualTo(204);
 
     assertThat(client.get("/v1/streams/scans").text("/retentionMillis")).isEqualTo("-1");
+  }
+
+  @Test
+  void aValueThatEndsAPauseOfCleanupNeedsATag() {
+    call("PUT /v1/streams/scans", "{'retentionMillis':5000}");
+    ValueFamily<Long> pause = ValueFamily.PAUSE;
+    cluster.submit(
+        new Command.PutValue(pause.key(ValueFamily.ONLY), pause.encode(Long.MAX_VALUE), false));
+
+    assertThat(untagged("PATCH /v1/streams/scans", "{'retentionMillis':5000}")).isEqualTo(428);
+    assertThat(untagged("PATCH /v1/streams/scans", "{'retentionMillis':-1}")).isEqualTo(204);
   }
 
   @Test
