@@ -341,7 +341,8 @@ class DeviceIT {
     String rule = "{\"add\":[{\"user\":\"ann\",\"operation\":\"write\",\"name\":\"scans-c\"}]}";
     assertThat(request("users/ann", "-u", admin, "-XPUT", "-d", "{\"password\":\"hers\"}"))
         .isEqualTo("204");
-    assertThat(request("rules", "-u", admin, "-XPATCH", "-HIf-Match: *", "-d", rule)).isEqualTo("204");
+    assertThat(request("rules", "-u", admin, "-XPATCH", "-HIf-Match: *", "-d", rule))
+        .isEqualTo("204");
 
     send(
         cluster.kafkaSettings(cluster.access("ann", "hers")), new ProducerRecord<>("scans-c", "x"));
