@@ -33,7 +33,7 @@ I had expected LZ4 to win. Level -1 is as quick, and has no entropy coding, so i
 | once the volume has been saturated | Waits pass 20 ms well before that, and the first burst would be the test. Not built. |
 | frames of 32 KB or more | Built. That is 32 MB/s on a quick disk. On a smaller volume frames grow with the wait, so packing begins by itself. |
 
-Packing is under the writer's lock, so it may take only half of the time, and the other frames are plain. After a frame that does not shrink by a quarter, 64 times its bytes are plain.
+Packing is under the writer's lock, so it may take only half of the time, and the other frames are plain. A frame must shrink by a quarter, and frames are tried [as blocks are](bugs/pb7-photo-stops-packing.md).
 Positions still count the records' own bytes, so nothing above the writer and the reader knows of it. It begins only once the note of the feature level is durable, so an earlier release reads that note and refuses the folder.
 
 ## Bytes

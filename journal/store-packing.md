@@ -100,5 +100,5 @@ Noise keeps 1.122 against 1.121, and took no more CPU to write (1.47 against 1.7
 
 ## When a block is packed
 
-A block that does not shrink to half (or by an eighth, under 8 KB) is stored as it is, and then only one in 64 is tried.
+A block that does not shrink to half (or by an eighth, under 8 KB) is stored as it is. What looks like noise is not tried. After other failures the pause [doubles](bugs/pb7-photo-stops-packing.md), until only one block in 64 is tried.
 While 32 or more partitions fill less than a block each, timed flushes come every 16 s, and not every 2.

@@ -1,7 +1,9 @@
 package dev.keelson.partition.archive;
 
 import dev.keelson.store.packing.Compressor;
+import dev.keelson.store.packing.PackingTries;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +17,9 @@ final class ObjectPacker implements AutoCloseable {
    */
   static final int MAX_BYTES = 2 << 20;
 
-  /** After a block that did not shrink, so many are not tried. */
-  private static final int SKIPPED_BLOCKS = 7;
-
+  private final PackingTries tries = new PackingTries(Compressor.MAX_BYTES, 0);
   private @Nullable Compressor compressor;
-  private int blocksToSkip;
+  private long position;
 
   private Compressor compressor() {
     if (compressor == null) {
@@ -29,12 +29,29 @@ final class ObjectPacker implements AutoCloseable {
   }
 
   byte[] pack(byte[] content) {
-    if (content.length > MAX_BYTES || blocksToSkip-- > 0) {
+    long at = position;
+    position += content.length;
+    if (content.length == 0
+        || content.length > MAX_BYTES
+        || !tries.tries(ByteBuffer.wrap(content), at, content.length)) {
       return content;
     }
-    ByteBuffer packed = compressor().pack(content, 0, content.length);
-    blocksToSkip = packed == null ? SKIPPED_BLOCKS : 0;
-    return packed == null ? content : arrayOf(packed);
+    var pieces = new ArrayList<byte[]>();
+    int packedBytes = 0;
+    for (int from = 0; from < content.length; from += Compressor.MAX_BYTES) {
+      int bytes = Math.min(Compressor.MAX_BYTES, content.length - from);
+      ByteBuffer piece = compressor().packPiece(content, from, bytes, false);
+      if (piece == null
+          || packedBytes + piece.limit() >= Compressor.mostWorthStoring(content.length)) {
+        return content;
+      }
+      pieces.add(arrayOf(piece));
+      packedBytes += piece.limit();
+    }
+    tries.shrank();
+    var joined = ByteBuffer.allocate(packedBytes);
+    pieces.forEach(joined::put);
+    return joined.array();
   }
 
   static byte[] arrayOf(ByteBuffer bytes) {

@@ -14,10 +14,15 @@ import org.jspecify.annotations.Nullable;
  * may use it. See journal/store-packing.md for the choice of codec and level.
  */
 public final class Compressor implements AutoCloseable {
+  /**
+   * The most that is packed at once. A compressor keeps two arrays of that size, which must stay
+   * below half of the collector's smallest region, or each would take a whole one.
+   */
+  public static final int MAX_BYTES = Block.MAX_BYTES;
+
   private static final int LEVEL = 1;
   private static final int QUICK_LEVEL = -1;
 
-  /** A smaller gain than one part in so many is not worth unpacking at every read. */
   private static final int LEAST_GAIN = 8;
 
   private static final int MAGIC = 0xFD2FB528;
@@ -41,26 +46,43 @@ public final class Compressor implements AutoCloseable {
   /**
    * The bytes in packed form, which is valid until the next call; null if they hardly shrink. The
    * result has been unpacked and compared, since the original will be given up for it.
+   *
+   * @param length up to {@link #MAX_BYTES}
    */
   public @Nullable ByteBuffer pack(byte[] bytes, int from, int length) {
-    return pack(LEVEL, bytes, from, length);
+    int packedBytes = compress(LEVEL, bytes, from, length);
+    return packedBytes < mostWorthStoring(length) ? checked(packedBytes, bytes, from, length) : null;
   }
 
-  /** As {@link #pack(byte[], int, int)}, in less time and to a larger size. */
-  public @Nullable ByteBuffer packQuickly(byte[] bytes, int length) {
-    return pack(QUICK_LEVEL, bytes, 0, length);
+  /**
+   * As {@link #pack}, but whether or not they shrink. The packed pieces of something longer can be
+   * joined, and {@link #unpack} then takes them as one.
+   *
+   * @param isQuick takes less time, and gives a larger size
+   */
+  public @Nullable ByteBuffer packPiece(byte[] bytes, int from, int length, boolean isQuick) {
+    return checked(compress(isQuick ? QUICK_LEVEL : LEVEL, bytes, from, length), bytes, from, length);
   }
 
-  private @Nullable ByteBuffer pack(int level, byte[] bytes, int from, int length) {
+  /** A smaller gain is not worth unpacking at every read. */
+  public static int mostWorthStoring(int length) {
+    return length - length / LEAST_GAIN;
+  }
+
+  private int compress(int level, byte[] bytes, int from, int length) {
+    assert length <= MAX_BYTES;
     packer.setLevel(level);
     if (unpacked.length < length) {
       unpacked = new byte[length];
       packed = new byte[(int) Zstd.compressBound(length)];
     }
-    int packedBytes =
-        length == 0 ? 0 : packer.compressByteArray(packed, 0, packed.length, bytes, from, length);
-    return packedBytes < length - length / LEAST_GAIN
-            && unpack(packed, 0, packedBytes, unpacked, 0, length)
+    return length == 0
+        ? 0
+        : packer.compressByteArray(packed, 0, packed.length, bytes, from, length);
+  }
+
+  private @Nullable ByteBuffer checked(int packedBytes, byte[] bytes, int from, int length) {
+    return unpack(packed, 0, packedBytes, unpacked, 0, length)
             && Arrays.equals(unpacked, 0, length, bytes, from, from + length)
         ? ByteBuffer.wrap(packed, 0, packedBytes)
         : null;

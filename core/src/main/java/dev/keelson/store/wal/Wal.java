@@ -20,6 +20,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -209,6 +212,11 @@ public final class Wal {
     packer.allow();
   }
 
+  /** The direct memory that packing has taken. Any thread may ask. */
+  public long packingBytes() {
+    return packer.offHeapBytes();
+  }
+
   public WalMemory memory() {
     return memory;
   }
@@ -293,11 +301,16 @@ public final class Wal {
   }
 
   private final class Cut {
-    private final Consumer<ShardLoop> atCut;
+    /**
+     * For each shard, until it has passed. The cut itself is kept until the next, and the callback
+     * holds a whole checkpoint, with a snapshot of every log.
+     */
+    private final Map<ShardLoop, Consumer<ShardLoop>> toCall = new ConcurrentHashMap<>();
+
     private final AtomicLong position = new AtomicLong(-1);
 
     Cut(Consumer<ShardLoop> atCut) {
-      this.atCut = atCut;
+      control.loops().shards().forEach(shard -> toCall.put(shard, atCut));
     }
 
     /**
@@ -512,7 +525,7 @@ public final class Wal {
       if (reached != passedCut) {
         passedCut = reached;
         if (loop instanceof ShardLoop shard) {
-          reached.atCut.accept(shard);
+          Objects.requireNonNull(reached.toCall.remove(shard)).accept(shard);
         }
       }
     }

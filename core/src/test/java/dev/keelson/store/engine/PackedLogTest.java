@@ -38,7 +38,7 @@ class PackedLogTest {
   }
 
   @Test
-  void afterNoisePackingRests() throws IOException {
+  void noiseDoesNotKeepTheNextFrameFromBeingPacked() throws IOException {
     startPacking();
     var random = new SplittableRandom(1);
     var noise = new ArrayList<Entry>();
@@ -49,10 +49,25 @@ class PackedLogTest {
     }
     bytesWrittenFor(1, noise);
 
-    assertThat(bytesWrittenFor(2, ENTRIES)).isGreaterThan(PAYLOAD_BYTES);
+    assertThat(bytesWrittenFor(2, ENTRIES)).isLessThan(PAYLOAD_BYTES / 3);
 
     rig.cutPowerAndStart();
     assertThat(committed(1)).isEqualTo(noise);
+  }
+
+  @Test
+  void anEntryOfManyChunksIsPackedToo() throws IOException {
+    startPacking();
+    var payload = new byte[30_000];
+    for (int i = 0; i < payload.length; i++) {
+      payload[i] = (byte) (i % 50 == 0 ? i / 50 : 'a');
+    }
+    var entries = List.of(new Entry(1, 1, Entry.Kind.DATA, 1, 0, ByteBuffer.wrap(payload)));
+
+    assertThat(bytesWrittenFor(1, entries)).isLessThan(payload.length / 3);
+
+    rig.cutPowerAndStart();
+    assertThat(committed(1)).isEqualTo(entries);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.keelson.store.disk.SimDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,40 @@ class BlockWriterTest {
     }
 
     assertThat(fileBytesOf(content)).isLessThan(BLOCK_BYTES / 2);
+  }
+
+  @Test
+  void photosCostNoMoreThanTheirOwnSize() throws IOException {
+    byte[] content = new byte[320 * BLOCK_BYTES];
+    for (int block = 0; block < 320; block += 32) {
+      for (int i = 0; i < 2 * BLOCK_BYTES; i++) {
+        content[block * BLOCK_BYTES + i] = (byte) random.nextInt();
+      }
+    }
+
+    assertThat(fileBytesOf(content)).isLessThan(21 * BLOCK_BYTES);
+  }
+
+  /** Such a photo does not look like noise, so only a try shows that it does not halve. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5, 16, 70})
+  void aPhotoInBase64DelaysPackingByItsOwnSizeAtMost(int blocks) throws IOException {
+    byte[] content = new byte[300 * BLOCK_BYTES];
+    for (int i = 0; i < blocks * BLOCK_BYTES; i++) {
+      content[3 * BLOCK_BYTES + i] = (byte) ('0' + random.nextInt(64));
+    }
+
+    assertThat(fileBytesOf(content)).isLessThan((2L * blocks + 1) * BLOCK_BYTES);
+  }
+
+  @Test
+  void whatNeverShrinksIsSeldomTried() {
+    var letters = ByteBuffer.wrap(new byte[BLOCK_BYTES]);
+    var tries = new PackingTries(BLOCK_BYTES, 0);
+
+    assertThat(LongStream.range(0, 6_400))
+        .filteredOn(block -> tries.tries(letters, block * BLOCK_BYTES, BLOCK_BYTES))
+        .hasSizeBetween(100, 110);
   }
 
   private byte[] repeatedNoise(int blocks) {
