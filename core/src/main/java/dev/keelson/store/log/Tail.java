@@ -137,11 +137,11 @@ public final class Tail {
       }
 
       @Override
-      public void copy(int i, ByteBuffer into) {
+      public void copy(int i, int from, int bytes, ByteBuffer into) {
         if (i < onHeap.size()) {
-          into.put(onHeap.get(i).duplicate());
+          into.put(onHeap.get(i).slice(from, bytes));
         } else {
-          Objects.requireNonNull(view).copy(positions[i], length(i), into);
+          Objects.requireNonNull(view).copy(positions[i] + from, bytes, into);
         }
       }
     };

@@ -15,7 +15,12 @@ public interface Bodies {
   int length(int i);
 
   /** Puts body number {@code i} at the position of {@code into}, and advances that. */
-  void copy(int i, ByteBuffer into);
+  default void copy(int i, ByteBuffer into) {
+    copy(i, 0, length(i), into);
+  }
+
+  /** The same for a part of that body. */
+  void copy(int i, int from, int bytes, ByteBuffer into);
 
   /** All but the first {@code skipped}. */
   default Bodies skip(int skipped) {
@@ -32,8 +37,8 @@ public interface Bodies {
       }
 
       @Override
-      public void copy(int i, ByteBuffer into) {
-        all.copy(skipped + i, into);
+      public void copy(int i, int from, int bytes, ByteBuffer into) {
+        all.copy(skipped + i, from, bytes, into);
       }
 
       @Override
@@ -56,8 +61,8 @@ public interface Bodies {
       }
 
       @Override
-      public void copy(int i, ByteBuffer into) {
-        into.put(bodies.get(i).duplicate());
+      public void copy(int i, int from, int bytes, ByteBuffer into) {
+        into.put(bodies.get(i).slice(from, bytes));
       }
     };
   }

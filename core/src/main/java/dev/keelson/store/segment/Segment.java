@@ -149,6 +149,11 @@ public record Segment(
 
   /** Mixes in the serial, so that bytes which belong in another segment do not pass. */
   int checksum(Checksum checksum, ByteBuffer bytes, int from, int length) {
-    return checksum.ofOwn(bytes, from, length) + Long.hashCode(serial);
+    return checksum(checksum.ofOwn(bytes, from, length));
+  }
+
+  /** The same, from the plain CRC32C of those bytes. */
+  int checksum(int crc) {
+    return crc + Long.hashCode(serial);
   }
 }

@@ -14,15 +14,19 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.zip.CRC32C;
 
 /** Lays entries out, and writes them to a segment's files. It serves one job. */
 final class SegmentWriter {
-  /** Takes whole entries in their plain layout. */
+  /** Takes whole entries in their plain layout, or a long one piece by piece. */
   private interface Sink {
-    void write(ByteBuffer entries, long position) throws IOException;
+    void write(ByteBuffer entries, long position, boolean beginsEntry) throws IOException;
   }
 
-  /** Where entries are laid out before they are packed. A loop never has one. */
+  /**
+   * Where entries are laid out before they are packed. A loop never has one. It is half a chunk,
+   * since a whole one would take a region of the heap to itself.
+   */
   private static final ThreadLocal<ByteBuffer> UNPACKED = new ThreadLocal<>();
 
   private final Disk disk;
@@ -43,7 +47,7 @@ final class SegmentWriter {
     Packing packing = segment.packing();
     if (packing == null) {
       return segment.grownTo(
-          writePlain(segment.end(), bodies, buffer, file -> file::write), null, nowMillis);
+          writePlain(segment.end(), bodies, buffer, file -> (run, at, _) -> file.write(run, at)), null, nowMillis);
     }
     try (Disk.File file = disk.openOrCreate(segment.fileName())) {
       var blocks =
@@ -60,7 +64,7 @@ final class SegmentWriter {
               bodies,
               unpackedBuffer(),
               blockBytes,
-              (run, at) -> blocks.add(run, at, true));
+              blocks::add);
       blocks.flush();
       index.write(blocks.places());
       var grown = new Packing(packing.marker(), blocks.fileEnd(), false, blocks.unshrunkBytes());
@@ -70,8 +74,8 @@ final class SegmentWriter {
 
   private ByteBuffer unpackedBuffer() {
     ByteBuffer buffer = UNPACKED.get();
-    if (buffer == null || buffer.capacity() < chunkBytes) {
-      buffer = ByteBuffer.allocate(chunkBytes);
+    if (buffer == null || buffer.capacity() != chunkBytes / 2) {
+      buffer = ByteBuffer.allocate(chunkBytes / 2);
       UNPACKED.set(buffer);
     }
     return buffer;
@@ -104,7 +108,7 @@ final class SegmentWriter {
             from,
             bodies,
             ByteBuffer.allocate(chunkBytes / 2),
-            file -> new UnreadablePages(disk, file)::overwrite);
+            file -> (run, at, _) -> new UnreadablePages(disk, file).overwrite(run, at));
       } else {
         int bytes = 0;
         for (int i = 0; i < bodies.count(); i++) {
@@ -114,7 +118,7 @@ final class SegmentWriter {
           PackedFile.Patcher patcher = (part, at) -> isWhole[0] &= patch(part, at, claimsRoom);
           var pages = new UnreadablePages(disk, file);
           long length = segment.isCut() ? Long.MAX_VALUE : segment.bytes();
-          Sink sink = (copy, at) -> packed.mend(copy, at, length, pages, blockBytes, patcher);
+          Sink sink = (copy, at, _) -> packed.mend(copy, at, length, pages, blockBytes, patcher);
           layOut(from, bodies, ByteBuffer.allocate(bytes), bytes, sink);
         }
       }
@@ -177,15 +181,15 @@ final class SegmentWriter {
       if (size > runBytes - buffer.position()) {
         flush(buffer, at, sink);
       }
-      boolean fits = size <= buffer.remaining();
-      ByteBuffer into = fits ? buffer : ByteBuffer.allocate(size);
-      int start = into.position();
-      bodies.copy(i, into.putInt(0).putInt(length));
-      into.putInt(
-          start, segment.checksum(checksum, into, start + Integer.BYTES, Integer.BYTES + length));
-      Point after = at.after(into, start + Segment.RECORD_HEADER_BYTES, length);
-      if (!fits) {
-        flush(into, after, sink);
+      Point after;
+      if (size <= buffer.remaining()) {
+        int start = buffer.position();
+        bodies.copy(i, buffer.putInt(0).putInt(length));
+        buffer.putInt(
+            start, segment.checksum(checksum, buffer, start + Integer.BYTES, Integer.BYTES + length));
+        after = at.after(buffer, start + Segment.RECORD_HEADER_BYTES, length);
+      } else {
+        after = layOutInPieces(at, bodies, i, buffer, sink);
       }
       index.pass(at, after);
       at = after;
@@ -194,9 +198,39 @@ final class SegmentWriter {
     return at;
   }
 
+  /** A whole copy of such an entry, on each of the flush threads, would not fit in a small heap. */
+  private Point layOutInPieces(Point at, Bodies bodies, int i, ByteBuffer buffer, Sink sink)
+      throws IOException {
+    int length = bodies.length(i);
+    var crc = new CRC32C();
+    buffer.putInt(length);
+    for (int from = 0; from < length; buffer.clear()) {
+      from += copyPiece(bodies, i, from, buffer);
+      crc.update(buffer);
+    }
+    int from = copyPiece(bodies, i, 0, buffer.putInt(segment.checksum((int) crc.getValue())).putInt(length));
+    Point after = at.after(buffer, Segment.RECORD_HEADER_BYTES, length);
+    sink.write(buffer, at.position(), true);
+    while (from < length) {
+      long position = at.position() + Segment.RECORD_HEADER_BYTES + from;
+      from += copyPiece(bodies, i, from, buffer.clear());
+      sink.write(buffer, position, false);
+    }
+    buffer.clear();
+    return after;
+  }
+
+  /** Adds as much of a body as fits, flips the buffer, and says how much that was. */
+  private static int copyPiece(Bodies bodies, int i, int from, ByteBuffer buffer) {
+    int bytes = Math.min(buffer.remaining(), bodies.length(i) - from);
+    bodies.copy(i, from, bytes, buffer);
+    buffer.flip();
+    return bytes;
+  }
+
   private static void flush(ByteBuffer buffer, Point end, Sink sink) throws IOException {
     if (buffer.flip().hasRemaining()) {
-      sink.write(buffer, end.position() - buffer.limit());
+      sink.write(buffer, end.position() - buffer.limit(), true);
     }
     buffer.clear();
   }
@@ -208,9 +242,10 @@ final class SegmentWriter {
       var blocks =
           new BlockWriter(file, segment.stamp(), 0, blockBytes, ByteBuffer.allocate(chunkBytes), 0);
       ByteBuffer buffer = unpackedBuffer();
-      for (long at = 0; at < segment.bytes(); at += chunkBytes) {
+      for (long at = 0; at < segment.bytes(); at += buffer.capacity()) {
+        int bytes = (int) Math.min(buffer.capacity(), segment.bytes() - at);
         try {
-          contents.read(buffer.clear().limit((int) Math.min(chunkBytes, segment.bytes() - at)), at);
+          contents.read(buffer.clear().limit(bytes), at);
         } catch (IOException _) {
           // A bad sector may be why there is a patch. The entries' checksums judge the rest.
         }
