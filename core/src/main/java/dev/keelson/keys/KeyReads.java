@@ -28,7 +28,11 @@ public final class KeyReads {
   private static final long REPLY_WITHIN_NANOS =
       BUDGET_NANOS + PartitionSearch.OVERTIME_NANOS + Nanos.seconds(1);
 
-  private static final int MAX_PARTITION_SEARCHES = 16_384;
+  /** The heap for one partition's search. One for a long key takes several places. */
+  private static final int PLACE_BYTES = 1 << 10;
+
+  private static final int MIN_PLACES = 1_024;
+  private static final int MAX_PLACES = 16_384;
 
   private final Loop loop;
   private final PeerRpc rpc;
@@ -36,11 +40,13 @@ public final class KeyReads {
   private final PartitionSearch.Means means;
   private final MemoryAccount.Share gathered;
   private final long indexBytes;
-  private final Places places = new Places(MAX_PARTITION_SEARCHES);
+  private final Places places;
+  private final MemoryAccount.Share searching;
 
   /**
    * @param scanners threads that nothing else needs
-   * @param indexBytes the most heap for filters. Messages that have been found get half as much.
+   * @param indexBytes the most heap for filters. Messages that have been found get half as much, and
+   *     so do the searches themselves.
    */
   public KeyReads(
       Loop loop,
@@ -59,6 +65,9 @@ public final class KeyReads {
         new PartitionSearch.Means(
             loop, partitions, index, new Turns(loop), scanners, heap.share(indexBytes / 4));
     gathered = heap.share(indexBytes / 4);
+    int capacity = Math.clamp(indexBytes / 2 / PLACE_BYTES, MIN_PLACES, MAX_PLACES);
+    places = new Places(capacity);
+    searching = heap.share((long) capacity * PLACE_BYTES);
     loop.every(Nanos.seconds(1), index::shrink);
     rpc.respond(
         Service.KEY_SEARCH,
@@ -129,13 +138,16 @@ public final class KeyReads {
   private void searchHere(PartitionQuestion asked, Consumer<PartitionAnswer> done) {
     Topic topic = cluster.metadata().topicOf(asked.partitionId());
     String user = asked.question().user();
-    if (topic == null || !places.tryTake(user)) {
+    int count = 1 + asked.question().key().remaining() / (PLACE_BYTES / 2);
+    if (topic == null || searching.isFull() || !places.tryTake(user, count)) {
       done.accept(PartitionAnswer.unavailable(asked.progress()));
       return;
     }
+    searching.charge((long) count * PLACE_BYTES);
     Consumer<PartitionAnswer> leave =
         answer -> {
-          places.leave(user);
+          places.leave(user, count);
+          searching.charge((long) -count * PLACE_BYTES);
           done.accept(answer);
         };
     new PartitionSearch(means, topic, asked, answer -> addSpreads(asked, answer, leave)).begin();

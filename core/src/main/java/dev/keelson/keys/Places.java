@@ -18,16 +18,25 @@ public final class Places {
   }
 
   public boolean tryTake(String user) {
+    return tryTake(user, 1);
+  }
+
+  /** For a search that counts as so many. */
+  boolean tryTake(String user, int count) {
     if (byUser.getOrDefault(user, 0) >= capacity - taken.get()) {
       return false;
     }
-    byUser.merge(user, 1, Integer::sum);
-    taken.incrementAndGet();
+    byUser.merge(user, count, Integer::sum);
+    taken.addAndGet(count);
     return true;
   }
 
   public void leave(String user) {
-    byUser.computeIfPresent(user, (_, held) -> held == 1 ? null : held - 1);
-    taken.decrementAndGet();
+    leave(user, 1);
+  }
+
+  void leave(String user, int count) {
+    byUser.computeIfPresent(user, (_, held) -> held == count ? null : held - count);
+    taken.addAndGet(-count);
   }
 }

@@ -45,6 +45,15 @@ class TurnsTest {
     assertThat(places.tryTake("ann")).isTrue();
   }
 
+  @Test
+  void searchesForLongKeysTakeSeveralPlacesEach() {
+    var places = new Places(100);
+
+    assertThat(IntStream.range(0, 100).filter(_ -> places.tryTake("greedy", 10))).hasSize(5);
+    places.leave("greedy", 10);
+    assertThat(places.tryTake("greedy", 10)).isTrue();
+  }
+
   private void ask(String user, long takesNanos) {
     loop.execute(
         () ->

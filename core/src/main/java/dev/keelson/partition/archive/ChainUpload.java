@@ -98,7 +98,7 @@ public final class ChainUpload {
   }
 
   private void send(UploadQueue.Turn turn) {
-    turn.hasRead(bytes);
+    turn.hasRead(bytes, CopyFormat.HEAP_PER_BYTE * bytes);
     var copies = new ArrayList<>(chain.copies());
     copies.add(new Chain.Copy(name, endOffset, bytes));
     long compactedOffset =

@@ -4,7 +4,6 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -12,6 +11,9 @@ import java.util.List;
  * field 1 has the plain record in blocks. Only a job for the bucket may call.
  */
 final class CopyFormat {
+  /** While a copy is made: its payloads, its blocks, and two encoders that may be half empty. */
+  static final int HEAP_PER_BYTE = 6;
+
   private static final int BLOCK_BYTES = 256 << 10;
 
   /** More than any copy has: see {@code ArchiveSettings.copyBytes}. */
@@ -27,11 +29,12 @@ final class CopyFormat {
     if (!packs) {
       return plain;
     }
-    byte[] record = plain.toArray();
+    ByteBuffer record = plain.written();
     var blocks = new ArrayList<Block>();
     try (var packer = new ObjectPacker()) {
-      for (int at = 0; at < record.length; at += BLOCK_BYTES) {
-        byte[] content = Arrays.copyOfRange(record, at, Math.min(record.length, at + BLOCK_BYTES));
+      for (int at = 0; at < record.limit(); at += BLOCK_BYTES) {
+        byte[] content =
+            ObjectPacker.arrayOf(record.slice(at, Math.min(BLOCK_BYTES, record.limit() - at)));
         blocks.add(new Block(content.length, ByteBuffer.wrap(packer.pack(content))));
       }
     }

@@ -15,13 +15,20 @@ final class UploadQueue {
   /** One upload's turn. It calls {@link #hasRead} and then {@link #hasEnded}. */
   final class Turn {
     private long bytes;
+    private long heapBytes;
 
     void hasRead(long readBytes) {
+      hasRead(readBytes, readBytes);
+    }
+
+    /** For an upload that makes copies of what it has read, and so holds more. */
+    void hasRead(long readBytes, long mostHeapBytes) {
       bytes = readBytes;
+      heapBytes = mostHeapBytes;
       loop.execute(
           () -> {
             isReading = false;
-            hold(bytes);
+            hold(heapBytes);
           });
     }
 
@@ -37,7 +44,7 @@ final class UploadQueue {
             uploads--;
             storedObjects += isStored ? 1 : 0;
             storedBytes += isStored ? bytes : 0;
-            hold(-bytes);
+            hold(-heapBytes);
           });
     }
   }
