@@ -49,6 +49,7 @@ public final class Loops {
   private final List<ShardLoop> shards;
   Stage.Listener stageListener = (_, _, _) -> {};
   private final Headroom headroom = new Headroom();
+  private final KeptBuffers keptBuffers = new KeptBuffers();
 
   public Loops(Loop control, int shardCount, SplittableRandom seeds, Runner runner) {
     if (shardCount < 1 || shardCount > MAX_SHARDS) {
@@ -73,6 +74,10 @@ public final class Loops {
 
   public Headroom headroom() {
     return headroom;
+  }
+
+  public KeptBuffers keptBuffers() {
+    return keptBuffers;
   }
 
   public List<ShardLoop> shards() {

@@ -16,9 +16,11 @@ public final class Scratch {
   private final Loops loops;
   private final @Nullable ByteBuffer[] buffers;
   private final int[] borrowers;
+  private final KeptBuffers.Keeper keeper;
 
   public Scratch(Loops loops) {
     this.loops = loops;
+    keeper = loops.keptBuffers().new Keeper();
     buffers = new ByteBuffer[loops.count()];
     borrowers = new int[STRIDE * (loops.count() + 2)];
   }
@@ -31,7 +33,11 @@ public final class Scratch {
     }
     ByteBuffer buffer = buffers[thread];
     if (buffer == null || buffer.capacity() <= bytes) {
-      buffer = ByteBuffer.allocate(MIN_BYTES + BitUtil.findNextPositivePowerOfTwo(bytes));
+      int capacity = MIN_BYTES + BitUtil.findNextPositivePowerOfTwo(bytes);
+      if (!keeper.tryReplace(buffer == null ? 0 : buffer.capacity(), capacity)) {
+        return ByteBuffer.allocate(bytes);
+      }
+      buffer = ByteBuffer.allocate(capacity);
       buffers[thread] = buffer;
     }
     return buffer.clear().limit(bytes);

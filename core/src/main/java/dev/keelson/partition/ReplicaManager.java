@@ -225,6 +225,9 @@ public interface ReplicaManager {
   /** The memory that they take, counted in idle producers. */
   long producerWeight();
 
+  /** The heap for queues' windows in all its replicas, spares included, as last counted. */
+  long windowBytes();
+
   /** Whether replicas are waiting to move to this node, for lack of room for their producers. */
   boolean keepsMovesWaiting();
 

@@ -7,7 +7,8 @@ import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
 class ScratchTest {
-  private final Scratch scratch = new Scratch(Simulation.ofNodes(1).node(1).loop().loops());
+  private final Loops loops = Simulation.ofNodes(1).node(1).loop().loops();
+  private final Scratch scratch = new Scratch(loops);
 
   @Test
   void keptBytesOutliveTheNextLoanOfTheSameBuffer() {
@@ -19,6 +20,15 @@ class ScratchTest {
     assertThat(scratch.borrow(Long.BYTES).putLong(0, 8)).isSameAs(lent);
     assertThat(kept.getLong(0)).isEqualTo(7);
     assertThat(keptSlice.getLong(0)).isEqualTo(7);
+  }
+
+  @Test
+  void aBufferThatFindsNoRoomIsNotKept() {
+    loops.keptBuffers().setLimitBytes(900 << 10);
+    ByteBuffer lent = scratch.borrow(500_000);
+    scratch.giveBack();
+
+    assertThat(scratch.borrow(500_000)).isNotSameAs(lent);
   }
 
   @Test

@@ -179,6 +179,11 @@ public final class KafkaListener implements ApiRegistry {
         });
   }
 
+  /** See {@link ProduceApi#sessionBytes}. */
+  public long producerSessionBytes() {
+    return produce.sessionBytes();
+  }
+
   /** Offers transactions to clients. The APIs for groups must be given them too. */
   public void serveTransactions(
       Loop loop, Transactions transactions, Groups groups, Executor matcher) {

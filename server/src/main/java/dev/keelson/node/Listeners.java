@@ -110,7 +110,7 @@ final class Listeners {
                 loop,
                 confirmations,
                 threads("keelson-hash-", Wire.SIGN_IN_THREADS),
-                memory.totalBytes() / 32);
+                memory.tokenBytes());
 
     long kafkaBytes = memory.kafkaListenerBytes();
     kafka =
@@ -207,8 +207,11 @@ final class Listeners {
               groups.stateBytes()
                   + transactions.usedBytes()
                   + queueHost.usedBytes()
+                  + core.replicaManager().windowBytes()
                   + broker.state().usedBytes()
+                  + kafka.producerSessionBytes()
                   + store.heapBytes()
+                  + Math.max(0, loop.loops().keptBuffers().usedBytes() - Memory.MIN_KEPT_BUFFER_BYTES)
                   + core.cluster().metadata().sizeBytes() * Room.HEAP_PER_BYTE
                   + (core.archive() == null ? 0 : memory.archiveStateBytes(core.replicaCount()))
                   + (signIn == null ? 0 : signIn.heapBytes()));

@@ -21,6 +21,7 @@ import dev.keelson.record.CraftedBatches;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -392,14 +393,14 @@ class ProduceTest {
   void usersWithOneProducerIdHaveDifferentSequences() throws Exception {
     var sha256 = MessageDigest.getInstance("SHA-256");
     var user = new ClientContext(client.channel);
-    var producer = new ProducerSession(user);
+    var producer = new ProducerSession(user, new LongAdder());
     user.signIn("scanner");
     long scanners = producer.keyOf(7, () -> sha256);
 
     user.signIn("intruder");
     assertThat(producer.keyOf(7, () -> sha256)).isNotEqualTo(scanners);
     user.signIn("scanner");
-    assertThat(new ProducerSession(user).keyOf(7, () -> sha256)).isEqualTo(scanners);
+    assertThat(new ProducerSession(user, new LongAdder()).keyOf(7, () -> sha256)).isEqualTo(scanners);
   }
 
   @Test

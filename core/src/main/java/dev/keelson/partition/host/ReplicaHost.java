@@ -523,6 +523,11 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
+  public long windowBytes() {
+    return producerRoom.windowBytes();
+  }
+
+  @Override
   public boolean keepsMovesWaiting() {
     return producerRoom.keepsMovesWaiting();
   }

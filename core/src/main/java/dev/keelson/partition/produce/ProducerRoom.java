@@ -117,6 +117,11 @@ public final class ProducerRoom implements Peers.Listener {
     return shards.stream().mapToLong(RememberedProducers::lastWeight).sum();
   }
 
+  /** The heap that the replicas' queues take from this room. Any loop may ask. */
+  public long windowBytes() {
+    return shards.stream().mapToLong(RememberedProducers::lastWindowBytes).sum();
+  }
+
   /** Whether replicas are waiting to move here, for lack of room for their producers. */
   public boolean keepsMovesWaiting() {
     return loop.nanos() < movesWaitUntilNanos;

@@ -79,6 +79,7 @@ public final class RememberedProducers {
   private volatile long lastCount;
   private volatile long lastCountOfSpares;
   private volatile long lastWeight;
+  private volatile long lastWindowBytes;
 
   /** {@code replicas} is a live view. */
   public RememberedProducers(
@@ -116,6 +117,11 @@ public final class RememberedProducers {
   /** Any loop may ask. */
   long lastWeight() {
     return lastWeight;
+  }
+
+  /** The walk that counts producers also weighs the windows of queues. Any loop may ask. */
+  long lastWindowBytes() {
+    return lastWindowBytes;
   }
 
   LogScans scans() {
@@ -223,6 +229,7 @@ public final class RememberedProducers {
     long count = 0;
     long ofSpares = 0;
     long weight = 0;
+    long windowBytes = 0;
     int crowded = ProducerSection.MAX_PRODUCERS / 2;
     anyCrowded = false;
     for (Replica replica : replicas) {
@@ -230,6 +237,7 @@ public final class RememberedProducers {
       count += state.producers().count();
       ofSpares += isSpareOn(links.self(), replica) ? state.producers().count() : 0;
       weight += state.producers().weight();
+      windowBytes += state.queues().heapBytes();
       state.shrinkIfIdle(replica.log().serviceMillis());
       anyCrowded |= state.producers().count() > crowded;
     }
@@ -237,6 +245,7 @@ public final class RememberedProducers {
     lastCount = count;
     lastCountOfSpares = ofSpares;
     lastWeight = weight;
+    lastWindowBytes = windowBytes;
     moving.onCounted();
   }
 

@@ -77,6 +77,13 @@ public final class QueueSection implements Section {
     return queues == null ? 0 : queues.changes;
   }
 
+  public long heapBytes() {
+    return queues == null
+        ? 0
+        : queues.windows.values().stream().mapToLong(QueueWindow::heapBytes).sum()
+            + (long) Long.BYTES * (queues.requests.capacity() + queues.olderRequests.capacity());
+  }
+
   /** See {@link dev.keelson.partition.window.QueueLog#copyWindows}. */
   public Map<String, QueueWindow> copyWindows(long nowMillis) {
     var copies = new TreeMap<String, QueueWindow>();

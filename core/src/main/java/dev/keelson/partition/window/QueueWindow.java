@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Below it only the unfinished ones are kept, so one job that hangs holds up no other.
  */
 public final class QueueWindow {
+  /** A run or a receipt, with its key and its place in a map. */
+  private static final int ITEM_BYTES = 128;
+
   /** By their first offsets. None is finished, and no two overlap. */
   private final TreeMap<Long, Run> runs = new TreeMap<>();
 
@@ -123,6 +126,11 @@ public final class QueueWindow {
   }
 
   /** All jobs below it are finished. */
+  /** The window itself counts as two items. */
+  public long heapBytes() {
+    return ITEM_BYTES * (2L + runs.size() + receipts.size());
+  }
+
   public long startOffset() {
     return runs.isEmpty() ? nextOffset : runs.firstKey();
   }

@@ -1,5 +1,6 @@
 package dev.keelson.peer.transport;
 
+import dev.keelson.loop.KeptBuffers;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.ShardLoop;
@@ -45,7 +46,8 @@ final class DataConnection {
   /** Each thread makes and uses its own. */
   private final @Nullable Outgoing[] byThread;
 
-  private final Parcels parcels = new Parcels();
+  private final KeptBuffers.Keeper keeper;
+  private final Parcels parcels;
 
   /** Those that other shards have read for it, and that wait in its mailbox. */
   private final AtomicLong parcelsForReader = new AtomicLong();
@@ -61,6 +63,8 @@ final class DataConnection {
     this.reader = reader;
     this.channel = channel;
     this.owner = owner;
+    keeper = reader.loops().keptBuffers().new Keeper();
+    parcels = new Parcels(keeper);
     byThread = new Outgoing[reader.loops().count()];
   }
 
@@ -68,6 +72,11 @@ final class DataConnection {
   void startReading(Runnable whenBroken) {
     channel.readWith(FrameBuilder::check, this::receive, whenBroken);
     channel.moveTo(reader);
+  }
+
+  void close() {
+    channel.close();
+    keeper.close();
   }
 
   ShardLoop reader() {
@@ -82,7 +91,7 @@ final class DataConnection {
   ByteBuffer add(FrameBuilder.Kind kind, Service service, int call, int length) {
     Outgoing outgoing = outgoing();
     if (outgoing.frame.sizeBytes() >= FULL_FRAME_BYTES) {
-      send(outgoing.frame);
+      outgoing.sendNow();
     }
     outgoing.sendSoon();
     return outgoing.frame.add(kind, service, call, length);
@@ -115,8 +124,13 @@ final class DataConnection {
     public void run() {
       isDue = false;
       if (frame.sizeBytes() > 0 || owesCredit()) {
-        send(frame);
+        sendNow();
       }
+    }
+
+    void sendNow() {
+      send(frame);
+      frame.clear(keeper);
     }
   }
 
@@ -128,7 +142,6 @@ final class DataConnection {
     owner.beforeSend(frame);
     sentBytes.addAndGet(frame.sizeBytes());
     channel.send(frame.seal(owner.durablePosition(), grantCredit()));
-    frame.clear();
   }
 
   /** The credit limit to send to the other end now. */

@@ -1,5 +1,6 @@
 package dev.keelson.peer.transport;
 
+import dev.keelson.loop.KeptBuffers;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +19,7 @@ final class FrameBuilder {
 
   static final int MESSAGE_HEADER_BYTES = 10;
   private static final int FIRST_CAPACITY = 256;
-  private static final int ALWAYS_KEPT_CAPACITY = 16 << 10;
+  private static final int ALWAYS_WORTH_KEEPING_BYTES = 16 << 10;
   private static final int MAX_KEPT_CAPACITY = 1 << 20;
   private static final List<Kind> KINDS = List.of(Kind.values());
   private static final List<Service> SERVICES = List.of(Service.values());
@@ -33,6 +34,7 @@ final class FrameBuilder {
   private ByteBuffer buffer = ByteBuffer.allocate(FIRST_CAPACITY).position(FRAME_HEADER_BYTES);
 
   private int recentBytes;
+  private int keptBytes;
 
   /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
   ByteBuffer add(Kind kind, Service service, int call, int length) {
@@ -48,16 +50,22 @@ final class FrameBuilder {
     return buffer.position() - FRAME_HEADER_BYTES;
   }
 
-  /** The finished frame, which is valid until {@link #clear()}. */
+  /** The finished frame, which is valid until {@link #clear}. */
   ByteBuffer seal(long durablePosition, long creditLimit) {
     buffer.flip().putLong(4, durablePosition).putLong(12, creditLimit);
     return buffer.putInt(0, checksum(buffer.position(4))).position(0);
   }
 
   /** There is a builder for each thread and peer, so only a busy one keeps a large buffer. */
-  void clear() {
+  void clear(KeptBuffers.Keeper keeper) {
     recentBytes = Math.max(buffer.limit(), recentBytes - recentBytes / 256);
-    if (buffer.capacity() > Math.clamp(8L * recentBytes, ALWAYS_KEPT_CAPACITY, MAX_KEPT_CAPACITY)) {
+    int capacity = buffer.capacity();
+    if (capacity <= Math.clamp(8L * recentBytes, ALWAYS_WORTH_KEEPING_BYTES, MAX_KEPT_CAPACITY)
+        && (capacity == FIRST_CAPACITY || keeper.tryReplace(keptBytes, capacity))) {
+      keptBytes = capacity == FIRST_CAPACITY ? 0 : capacity;
+    } else {
+      keeper.tryReplace(keptBytes, 0);
+      keptBytes = 0;
       buffer = ByteBuffer.allocate(FIRST_CAPACITY);
     }
     buffer.clear().position(FRAME_HEADER_BYTES);

@@ -293,7 +293,7 @@ final class Link {
 
   void close() {
     control.close();
-    data.channel().close();
+    data.close();
     noteDurablePosition();
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.peer.transport;
 
+import dev.keelson.loop.KeptBuffers;
 import dev.keelson.loop.Scratch;
 import java.nio.ByteBuffer;
 import java.util.Queue;
@@ -50,9 +51,14 @@ final class Parcels {
   }
 
   private final Queue<Block> spare = new ManyToOneConcurrentArrayQueue<>(MAX_BLOCKS);
+  private final KeptBuffers.Keeper keeper;
   private int blocksMade;
   private @Nullable Block filling;
   private int filledBytes;
+
+  Parcels(KeptBuffers.Keeper keeper) {
+    this.keeper = keeper;
+  }
 
   Parcel copy(ByteBuffer frame, int from, int to) {
     int length = to - from;
@@ -78,7 +84,7 @@ final class Parcels {
     }
     if (filling == null && length >= MIN_BYTES_FOR_BLOCK) {
       filling = spare.poll();
-      if (filling == null && blocksMade < MAX_BLOCKS) {
+      if (filling == null && blocksMade < MAX_BLOCKS && keeper.tryReplace(0, BLOCK_BYTES)) {
         blocksMade++;
         filling = new Block(BLOCK_BYTES, true);
       }

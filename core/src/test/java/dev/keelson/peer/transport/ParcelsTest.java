@@ -3,6 +3,7 @@ package dev.keelson.peer.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.peer.transport.Parcels.Parcel;
+import dev.keelson.loop.KeptBuffers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,7 +17,8 @@ class ParcelsTest {
   private record Sent(Parcel parcel, ByteBuffer bytes) {}
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final Parcels parcels = new Parcels();
+  private final KeptBuffers kept = new KeptBuffers();
+  private final Parcels parcels = new Parcels(kept.new Keeper());
   private final Set<ByteBuffer> blocks = Collections.newSetFromMap(new IdentityHashMap<>());
 
   @Test

@@ -168,6 +168,11 @@ public final class ClientContext {
             };
   }
 
+  /** If so, nothing that is given to {@link #onClose} will run any more. */
+  public boolean hasClosed() {
+    return whileOpen.get() == null;
+  }
+
   void closed() {
     whileOpen.set(null);
     Runnable task = onClose;

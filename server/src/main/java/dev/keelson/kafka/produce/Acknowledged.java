@@ -11,6 +11,7 @@ import org.agrona.collections.Long2LongHashMap;
  */
 final class Acknowledged {
   private static final long NONE = -1;
+  private static final int EMPTY_CAPACITY = new Long2LongHashMap(NONE).capacity();
 
   /** Stands for the sequence number once the leader has said that nothing later is saved. */
   private static final int ALL = -1;
@@ -52,6 +53,11 @@ final class Acknowledged {
   boolean isNew(long partitionId, short epoch, int checksum) {
     long end = ends.get(partitionId);
     return end == endOf(epoch - 1, ALL) || end == endOf(FAILED, checksum);
+  }
+
+  /** Beyond the empty table, which a connection's fixed cost covers. */
+  int heapBytes() {
+    return 2 * Long.BYTES * (ends.capacity() - EMPTY_CAPACITY);
   }
 
   private static long endOf(int epoch, int next) {

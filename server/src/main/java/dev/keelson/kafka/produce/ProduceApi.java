@@ -1,5 +1,7 @@
 package dev.keelson.kafka.produce;
 
+import java.util.function.Function;
+import java.util.concurrent.atomic.LongAdder;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
@@ -87,6 +89,9 @@ public final class ProduceApi implements Api<ProduceRequest> {
   private final ProducerMover mover;
   private final SplitSends splitSends;
   private final Supplier<MessageDigest> sha256;
+  private final LongAdder sessionBytes = new LongAdder();
+  private final Function<ClientContext, ProducerSession> newSession =
+      client -> new ProducerSession(client, sessionBytes);
   private @Nullable Transactions transactions;
   private volatile boolean redirecting;
   private volatile boolean refusing;
@@ -137,6 +142,11 @@ public final class ProduceApi implements Api<ProduceRequest> {
     return response;
   }
 
+  /** The heap for what connections remember of producers with many partitions. Any loop may ask. */
+  public long sessionBytes() {
+    return sessionBytes.sum();
+  }
+
   /** One request. Its parts are published in order, and all before any of the next request. */
   private final class Produce extends Publication implements Runnable {
     private final Call call;
@@ -152,7 +162,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
       super(call.session(), call.rights(), acks != 0);
       this.call = call;
       this.acks = acks;
-      this.producer = ProducerSession.of(call.client());
+      this.producer = call.client().producerState(ProducerSession.class, newSession);
     }
 
     void begin(ProduceRequest request) {

@@ -9,6 +9,7 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.agrona.collections.LongHashSet;
 import org.apache.kafka.common.protocol.Errors;
@@ -44,12 +45,22 @@ public final class ProducerSession {
   /** Null until the present producer's first final answer. */
   private @Nullable Acknowledged acknowledged;
 
-  public ProducerSession(ClientContext client) {
+  private final LongAdder nodeBytes;
+  private int chargedBytes;
+
+  /** {@code nodeBytes} counts the heap that all sessions take beyond their connections' own. */
+  public ProducerSession(ClientContext client, LongAdder nodeBytes) {
     this.client = client;
+    this.nodeBytes = nodeBytes;
+    client.onClose(this::recharge);
   }
 
-  static ProducerSession of(ClientContext client) {
-    return client.producerState(ProducerSession.class, ProducerSession::new);
+  private void recharge() {
+    int bytes = acknowledged == null || client.hasClosed() ? 0 : acknowledged.heapBytes();
+    if (bytes != chargedBytes) {
+      nodeBytes.add(bytes - chargedBytes);
+      chargedBytes = bytes;
+    }
   }
 
   /**
@@ -121,6 +132,7 @@ public final class ProducerSession {
       }
       acknowledged().noteFailure(partitionId, checksum);
     }
+    recharge();
     return outcome;
   }
 

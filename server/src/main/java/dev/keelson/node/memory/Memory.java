@@ -22,10 +22,12 @@ public record Memory(long totalBytes) {
 
   /**
    * The heap that no budget counts: 21 MiB for an idle node, and 27 MiB for large messages in
-   * transit, which are the one that exceeds the account and those being read from disk, unpacked or
-   * copied.
+   * transit, which are the one that exceeds the account, those being read from disk, unpacked or
+   * copied, and the buffers that threads keep for that.
    */
   public static final long UNCOUNTED_HEAP_BYTES = 48L << 20;
+
+  public static final long MIN_KEPT_BUFFER_BYTES = 4L << 20;
 
   /** However much state there is, enough for a request or session that names many partitions. */
   static final long MIN_LENDABLE_BYTES = 8L << 20;
@@ -53,7 +55,10 @@ public record Memory(long totalBytes) {
    */
   public long lendableBytes(long stateBytes) {
     long leftBytes = heapBytes() - heapBytes() / 4 - UNCOUNTED_HEAP_BYTES;
-    return Math.max(MIN_LENDABLE_BYTES, leftBytes - stateBytes);
+    // The smallest heaps, when full of state, do not have all of the minimum.
+    long freeBytes = heapBytes() - UNCOUNTED_HEAP_BYTES - stateBytes;
+    long leastBytes = Math.clamp(freeBytes, MIN_LENDABLE_BYTES / 2, MIN_LENDABLE_BYTES);
+    return Math.max(leastBytes, leftBytes - stateBytes);
   }
 
   /** The direct memory that is left for clients' budgets, floors included, beside the links'. */
@@ -170,9 +175,22 @@ public record Memory(long totalBytes) {
     return totalBytes / 32;
   }
 
+  /** Heap, counted as it is used: the tokens that have been checked. */
+  public long tokenBytes() {
+    return totalBytes / 32;
+  }
+
   /** Heap, and given back when clients need it: the filters that make reads by key quick. */
   public long keyFilterBytes() {
     return totalBytes / 16;
+  }
+
+  /**
+   * Heap: what threads and links keep between two uses. {@link #UNCOUNTED_HEAP_BYTES} has a small
+   * node's, and a larger one counts the rest as state.
+   */
+  public long keptBufferBytes() {
+    return MIN_KEPT_BUFFER_BYTES + (totalBytes - MIN_BYTES) / 24;
   }
 
   /** Heap: the fixed cost of the clients that are being served. */

@@ -8,9 +8,12 @@ import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.packing.Compressor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,29 +23,86 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The shares of a node's memory must add up, when all are full at once. */
 class MemorySharesTest {
   @ParameterizedTest
-  @ValueSource(longs = {256, 300, 512, 640, 1024, 2048, 16_384})
+  @ValueSource(longs = {256, 300, 512, 640, 1024, 2048, 8192, 16_384})
   void stateAndEveryBudgetFitInTheHeap(long mib) {
     var memory = new Memory(mib << 20);
     for (int replicas : new int[] {0, memory.maxReplicas() / 2, memory.maxReplicas()}) {
       for (long groupBytes : new long[] {0, memory.groupBytes()}) {
-        var division = new MemoryDivision(memory);
-        division.update(replicas, 0, groupBytes);
-        long producers = division.maxProducersForRepairs();
-        assertThat(producers).isGreaterThanOrEqualTo(division.maxProducers());
-        division.update(replicas, producers, groupBytes);
-
-        long stateBytes =
-            replicas * Memory.REPLICA_BYTES + groupBytes + producers * Memory.PRODUCER_BYTES;
-        long clientBytes = 0;
-        for (MemoryAccount.Share share : shares(memory, division.heap())) {
-          share.charge(share.limitBytes());
-          assertThat(share.usedBytes()).isPositive();
-          clientBytes += share.usedBytes();
-        }
-        assertThat(Memory.UNCOUNTED_HEAP_BYTES + stateBytes + clientBytes)
+        assertThat(mostHeapBytes(memory, replicas, groupBytes, false))
             .isLessThanOrEqualTo(memory.heapBytes());
       }
     }
+    assertThat(mostHeapBytes(memory, memory.maxArchivedReplicas(), memory.groupBytes(), true))
+        .isLessThanOrEqualTo(memory.heapBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {640, 2048, 8192, 16_384})
+  void everyOtherRoomFitsBesideAThousandReplicas(long mib) {
+    var memory = new Memory(mib << 20);
+
+    assertThat(mostHeapBytes(memory, 1_000, allRoomsBytes(memory), false))
+        .isLessThanOrEqualTo(memory.heapBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {256, 640, 8192})
+  @KnownBug(id = "SG7", failsWith = "with every room full")
+  void allRoomsFitInTheHeapAtOnce(long mib) {
+    var memory = new Memory(mib << 20);
+
+    assertThat(mostHeapBytes(memory, memory.maxReplicas(), allRoomsBytes(memory), false))
+        .as("with every room full")
+        .isLessThanOrEqualTo(memory.heapBytes());
+  }
+
+  /** Each thread that packs has a compressor's two arrays, and a buffer for what it packs. */
+  @Test
+  void whatThreadsKeepLeavesTwoOfTheLargestMessagesTheirRoom() {
+    StoreSettings store = StoreSettings.of(1, new Memory(Memory.MIN_BYTES).storeBytes());
+    long flushBytes = DiskWorkers.FLUSH_THREADS * (store.chunkBytes() / 2 + 2L * store.blockBytes());
+    long logBytes = 3L * Compressor.MAX_BYTES;
+    long idleBytes = 21 << 20;
+
+    assertThat(idleBytes + flushBytes + logBytes + Memory.MIN_KEPT_BUFFER_BYTES)
+        .isLessThanOrEqualTo(Memory.UNCOUNTED_HEAP_BYTES - 2L * Partitions.MAX_BATCH_BYTES);
+  }
+
+  /** All state but replicas and producers, as {@code Listeners} counts it. */
+  private static long allRoomsBytes(Memory memory) {
+    return memory.groupBytes()
+        + memory.transactionBytes()
+        + 2 * memory.queueBytes()
+        + memory.mqttStateBytes() * 7 / 5
+        + memory.tokenBytes()
+        + memory.keptBufferBytes()
+        - Memory.MIN_KEPT_BUFFER_BYTES;
+  }
+
+  /** Producers take what the other state leaves them, and every budget then takes what it may. */
+  private static long mostHeapBytes(
+      Memory memory, int replicas, long roomsBytes, boolean hasArchive) {
+    var division = new MemoryDivision(memory);
+    var shares = new ArrayList<>(shares(memory, division.heap()));
+    long otherBytes = roomsBytes;
+    if (hasArchive) {
+      shares.add(division.heap().share(memory.archiveBytes()));
+      otherBytes += memory.archiveStateBytes(replicas);
+    }
+    division.update(replicas, 0, otherBytes);
+    long producers = division.maxProducersForRepairs();
+    assertThat(producers).isGreaterThanOrEqualTo(division.maxProducers());
+    division.update(replicas, producers, otherBytes);
+
+    long bytes = replicas * Memory.REPLICA_BYTES + otherBytes + producers * Memory.PRODUCER_BYTES;
+    for (MemoryAccount.Share share : shares) {
+      share.charge(share.limitBytes());
+      assertThat(share.usedBytes()).isPositive();
+      bytes += share.usedBytes();
+    }
+    // The archive's floor is in its state, and has now been counted twice.
+    long twiceBytes = hasArchive ? memory.archiveBytes() / MemoryAccount.CEILING_PER_FLOOR : 0;
+    return Memory.UNCOUNTED_HEAP_BYTES + bytes - twiceBytes;
   }
 
   @ParameterizedTest
@@ -118,7 +178,7 @@ class MemorySharesTest {
     var division = new MemoryDivision(memory);
     long kafkaBytes = memory.kafkaListenerBytes();
     var shares =
-        Stream.of(kafkaBytes, kafkaBytes, memory.httpListenerBytes() * 5 / 4)
+        Stream.of(kafkaBytes, kafkaBytes, memory.httpListenerBytes() * 5 / 4, memory.mqttListenerBytes(), memory.mqttListenerBytes())
             .map(division.direct()::share)
             .toList();
     division.updateDirect(linkBytes);
@@ -142,6 +202,9 @@ class MemorySharesTest {
     long kafkaRequestBytes = memory.kafkaListenerBytes() * 9 / 4 + (18 << 20);
     long kafkaAnswerBytes = memory.kafkaListenerBytes() * 3 / 2 + largestBytes;
     long httpAnswerBytes = memory.httpListenerBytes() * 3 / 2 + 2 * largestBytes;
+    // With the others at their ceilings, MQTT has only its floors and a packet in each direction.
+    long mqttBytes = 2 * (memory.mqttListenerBytes() / MemoryAccount.CEILING_PER_FLOOR + (1 << 20));
+    long packedFrameBytes = 3L * largestBytes / 2;
     long linkBytes = 2 * Peers.MAX_QUEUED_BYTES;
     // Each of eight shards has a read buffer, and may keep one read more than the budget allows.
     long shardBytes = 8 * 2 * (256 << 10);
@@ -151,6 +214,8 @@ class MemorySharesTest {
         + kafkaRequestBytes
         + kafkaAnswerBytes
         + httpAnswerBytes
+        + mqttBytes
+        + packedFrameBytes
         + memory.connectionBufferBytes()
         + linkBytes
         + shardBytes;
@@ -166,6 +231,13 @@ class MemorySharesTest {
         account.share(memory.httpListenerBytes()),
         account.share(memory.httpListenerBytes() * 3 / 2),
         account.share(memory.groupBytes() / 2),
+        account.share(memory.mqttListenerBytes()),
+        account.share(memory.mqttListenerBytes()),
+        account.lastingShare(2 * memory.mqttListenerBytes()),
+        account.share(memory.keyFilterBytes()),
+        account.share(memory.keyFilterBytes() / 2),
+        account.share(memory.keyFilterBytes() / 4),
+        account.share(memory.keyFilterBytes() / 4),
         account.share(memory.connectionBufferBytes()),
         account.share(memory.unauthenticatedClientBytes()),
         account.share(memory.unauthenticatedPeerBytes()));
