@@ -241,10 +241,12 @@ final class StoreRecovery {
       return;
     }
     Segment last = log.segments().getLast();
-    if (repaired.contains(last.serial())) {
+    long length = segmentFiles.lengthOf(last.fileName());
+    // A repair may have joined blocks across the segment's end, and damage may have taken its note.
+    if (repaired.contains(last.serial())
+        || (quarantine.isDamaged() && last.isPacked() && length != last.fileBytes())) {
       log.sealForGood();
     }
-    long length = segmentFiles.lengthOf(last.fileName());
     if (length < last.fileBytes() || disk.isLinked(last.fileName())) {
       log.seal();
     } else if ((length > last.fileBytes() || last.isCut()) && quarantine.isDamaged()) {
