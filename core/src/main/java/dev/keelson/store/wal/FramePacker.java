@@ -4,9 +4,8 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.store.packing.Compressor;
 import dev.keelson.store.packing.PackingTries;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.function.LongSupplier;
-import org.agrona.ExpandableDirectByteBuffer;
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +36,7 @@ final class FramePacker {
   private final LongSupplier clock;
   private volatile boolean isAllowed;
   private final PackingTries tries;
-  private final ExpandableDirectByteBuffer packed = new ExpandableDirectByteBuffer();
+  private ByteBuffer packed = ByteBuffer.allocate(0);
   private volatile int offHeapBytes;
   private ByteBuffer piece = ByteBuffer.allocate(0);
 
@@ -68,7 +67,6 @@ final class FramePacker {
       return null;
     }
     ByteBuffer frame = packPieces(view, position, length);
-    offHeapBytes = packed.capacity();
     paidUntilNanos =
         Math.max(paidUntilNanos, beganNanos - BURST_NANOS)
             + TIME_PER_PACKING * (clock.getAsLong() - beganNanos);
@@ -96,19 +94,22 @@ final class FramePacker {
     if (compressor == null) {
       compressor = new Compressor();
     }
-    packed.putInt(0, length, ByteOrder.BIG_ENDIAN);
-    int end = Integer.BYTES;
+    int mostBytes = length / 4 * 3;
+    if (packed.capacity() < mostBytes) {
+      packed = ByteBuffer.allocateDirect(BitUtil.findNextPositivePowerOfTwo(length) / 4 * 3);
+      offHeapBytes = packed.capacity();
+    }
+    packed.clear().limit(mostBytes).putInt(length);
     for (int at = 0; at < length; at += piece.capacity()) {
       int bytes = Math.min(piece.capacity(), length - at);
       view.copy(position + at, bytes, piece.clear());
       ByteBuffer next = compressor.packPiece(piece.array(), 0, bytes, true);
-      if (next == null || end + next.limit() > length / 4 * 3) {
+      if (next == null || next.remaining() > packed.remaining()) {
         return null;
       }
-      packed.putBytes(end, next.array(), 0, next.limit());
-      end += next.limit();
+      packed.put(next);
     }
-    return packed.byteBuffer().slice(0, end);
+    return packed.flip();
   }
 
   /** The buffer grows with the longest frame. Any thread may ask. */

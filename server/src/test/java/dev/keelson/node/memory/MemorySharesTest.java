@@ -72,7 +72,7 @@ class MemorySharesTest {
   private static long allRoomsBytes(Memory memory) {
     return memory.groupBytes()
         + memory.transactionBytes()
-        + 2 * memory.queueBytes()
+        + memory.queueBytes() * 5 / 2
         + memory.mqttStateBytes() * 7 / 5
         + memory.tokenBytes()
         + memory.keptBufferBytes()
