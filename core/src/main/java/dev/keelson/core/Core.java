@@ -66,7 +66,7 @@ public final class Core {
 
   private final Links links;
   private final ReplicaHost replicas;
-  private final Cluster cluster;
+  private final ClusterMember cluster;
   private final @Nullable Archive archive;
   private final SetAsideFiles setAsideFiles;
   private final Restores restores;
@@ -157,6 +157,11 @@ public final class Core {
 
   public int replicaCount() {
     return replicas.replicaCount();
+  }
+
+  /** See {@link ClusterMember#setRoomForReplicas}. */
+  public void setRoomForReplicas(int replicas) {
+    cluster.setRoomForReplicas(replicas);
   }
 
   public Cluster cluster() {

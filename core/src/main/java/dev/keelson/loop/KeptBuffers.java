@@ -38,7 +38,7 @@ public final class KeptBuffers {
     public boolean tryReplace(int oldBytes, int bytes) {
       long moreBytes = heapBytesOf(bytes) - heapBytesOf(oldBytes);
       if (moreBytes == 0) {
-        return true;
+        return bytes == 0 || usedBytes <= limitBytes;
       }
       synchronized (KeptBuffers.this) {
         if (isClosed || (moreBytes > 0 && moreBytes > limitBytes - usedBytes)) {

@@ -38,6 +38,28 @@ class CapacityTest {
   }
 
   @Test
+  void nodesWhoseOtherStateHasTakenTheMemoryKeepTheirReplicasAndGetNoMore() {
+    var cluster = Simulation.setup(3).maxReplicas(_ -> 100).start();
+    assertThat(create(cluster, "scans", 15)).isEqualTo(DONE);
+
+    setRoom(cluster, 5);
+    assertThat(requireNonNull(cluster.metadata().node(1)).maxReplicas()).isEqualTo(16);
+    assertThat(create(cluster, "labels", 1)).isEqualTo(NO_CAPACITY);
+
+    setRoom(cluster, 1_000);
+    assertThat(create(cluster, "labels", 85)).isEqualTo(NO_CAPACITY);
+    assertThat(create(cluster, "labels", 84)).isEqualTo(DONE);
+  }
+
+  private static void setRoom(Simulation cluster, int replicas) {
+    for (int id = 1; id <= 3; id++) {
+      SimNode node = cluster.node(id);
+      node.loop().execute(() -> node.core().setRoomForReplicas(replicas));
+    }
+    cluster.runFor(seconds(5));
+  }
+
+  @Test
   void theTopicsOfOneCommandShareTheRoomAndKeelsonsOwnNeedNone() {
     var cluster = Simulation.setup(3).maxReplicas(_ -> 11).start();
     var own = new NewTopic("__own", 2, 3, new TopicSettings(-1, -1, 1_000, true));

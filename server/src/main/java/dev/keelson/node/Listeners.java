@@ -2,6 +2,7 @@ package dev.keelson.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.loop.KeptBuffers;
 import dev.keelson.access.Accounts;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.archive.ArchiveHealth;
@@ -201,9 +202,10 @@ final class Listeners {
     loop.every(
         RECOUNT_NANOS,
         () -> {
-          division.update(
-              core.replicaCount(),
-              core.replicaManager().producerWeight(),
+          KeptBuffers kept = loop.loops().keptBuffers();
+          long producers = core.replicaManager().producerWeight();
+          boolean hasArchive = core.archive() != null;
+          long stateBytes =
               groups.stateBytes()
                   + transactions.usedBytes()
                   + queueHost.usedBytes()
@@ -211,10 +213,17 @@ final class Listeners {
                   + broker.state().usedBytes()
                   + kafka.producerSessionBytes()
                   + store.heapBytes()
-                  + Math.max(0, loop.loops().keptBuffers().usedBytes() - Memory.MIN_KEPT_BUFFER_BYTES)
+                  + (signIn == null ? 0 : signIn.heapBytes());
+          // The controller itself takes the metadata from the room for replicas.
+          core.setRoomForReplicas(division.roomForReplicas(producers, stateBytes, hasArchive));
+          division.update(
+              core.replicaCount(),
+              producers,
+              stateBytes
+                  + Math.max(0, kept.usedBytes() - Memory.MIN_KEPT_BUFFER_BYTES)
                   + core.cluster().metadata().sizeBytes() * Room.HEAP_PER_BYTE
-                  + (core.archive() == null ? 0 : memory.archiveStateBytes(core.replicaCount()))
-                  + (signIn == null ? 0 : signIn.heapBytes()));
+                  + (hasArchive ? memory.archiveStateBytes(core.replicaCount()) : 0));
+          kept.setLimitBytes(division.keptBufferBytes());
           division.updateDirect(linkBuffers.usedDirectMemory() + store.offHeapBytes());
         });
     GroupApis.register(

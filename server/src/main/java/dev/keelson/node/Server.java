@@ -85,7 +85,7 @@ public final class Server {
     Preload.await(preloaded);
 
     var division = new MemoryDivision(settings.memory());
-    loop.loops().keptBuffers().setLimitBytes(settings.memory().keptBufferBytes());
+    loop.loops().keptBuffers().setLimitBytes(division.keptBufferBytes());
     var callers =
         ConnectionBudget.forUnauthenticated(
             division.heap(), settings.memory().unauthenticatedPeerBytes());

@@ -429,6 +429,14 @@ public final class ClusterMember implements Cluster {
     check();
   }
 
+  /**
+   * Has the controller give this node only so many replicas, since other state has taken the memory
+   * of the rest. It keeps those that it has, and the limit in its settings still holds.
+   */
+  public void setRoomForReplicas(int replicas) {
+    registration.setRoomForReplicas(Math.max(replicas, metadata().partitionsOn(self())));
+  }
+
   /** Keelson's own partitions may take a full node a little over its limit, which does no harm. */
   private void warnIfOverloaded() {
     int held = metadata().partitionsOn(self());

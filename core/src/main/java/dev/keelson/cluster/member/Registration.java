@@ -53,6 +53,8 @@ final class Registration {
    */
   private static final long SPREAD_PER_NODE_NANOS = Nanos.millis(5);
 
+  private static final int ROOM_STEPS = 50;
+
   private final Loop loop;
   private final Peers peers;
   private final ClusterSettings settings;
@@ -69,6 +71,7 @@ final class Registration {
   private long warnAtNanos;
   private boolean registering;
   private int nextAddress;
+  private int maxReplicas;
 
   /** Numbers the attempts. Only the failure of the latest one is retried. */
   private int attempts;
@@ -86,6 +89,7 @@ final class Registration {
     this.cache = cache;
     this.leaders = leaders;
     this.startRecord = startRecord;
+    maxReplicas = settings.maxReplicas();
     pauses = new Backoff(loop, Nanos.millis(20), Nanos.seconds(4));
     cache.onChange(_ -> followController());
     leaders.onChange(
@@ -97,19 +101,31 @@ final class Registration {
   }
 
   /**
-   * Whether clients and peers can find this node by the metadata. They do not need its release, so
-   * a node that has been upgraded can serve while there is no controller.
+   * Whether clients and peers can find this node by the metadata. They do not need its release or
+   * its room, so a node whose own have changed can serve while there is no controller.
    */
   boolean isCurrent() {
     Node known = cache.metadata().node(peers.self());
     return known != null
         && known.state() != State.AWAY
-        && known.equals(self(known.release(), known.state()));
+        && known.equals(self(known.release(), known.maxReplicas(), known.state()));
   }
 
-  private boolean isReleaseRegistered() {
+  private boolean areReleaseAndRoomRegistered() {
     Node known = cache.metadata().node(peers.self());
-    return known != null && known.release().equals(settings.release());
+    return known != null
+        && known.release().equals(settings.release())
+        && known.maxReplicas() == maxReplicas;
+  }
+
+  /** See {@link ClusterMember#setRoomForReplicas}. */
+  void setRoomForReplicas(int replicas) {
+    int most = settings.maxReplicas();
+    int room = Math.min(replicas, most);
+    // Each change is a command to the controller, and a node with all its room must say so.
+    if (Math.abs(room - maxReplicas) > most / ROOM_STEPS || replicas > most + most / ROOM_STEPS) {
+      maxReplicas = room;
+    }
   }
 
   /**
@@ -143,7 +159,7 @@ final class Registration {
 
   private boolean isNeeded() {
     boolean isAlone = loop.nanos() - inTouchAtNanos >= ALONE_NANOS;
-    return !isRemoved() && (isAlone || !wasAnswered() || !isCurrent() || !isReleaseRegistered());
+    return !isRemoved() && (isAlone || !wasAnswered() || !isCurrent() || !areReleaseAndRoomRegistered());
   }
 
   /**
@@ -179,7 +195,7 @@ final class Registration {
     } else if (registering) {
       int attempt = ++attempts;
       var request = new Encoder();
-      Node claim = self(settings.release(), State.ACTIVE);
+      Node claim = self(settings.release(), maxReplicas, State.ACTIVE);
       ChangeFormat.write(request, claim);
       if (wantsRecord) {
         long continuity = peers.restartWait().continuity();
@@ -249,7 +265,7 @@ final class Registration {
     return node == null ? null : id == peers.self() ? settings.peer() : node.peer();
   }
 
-  private Node self(Release release, State state) {
+  private Node self(Release release, int room, State state) {
     return new Node(
         peers.self(),
         settings.rack(),
@@ -257,7 +273,7 @@ final class Registration {
         settings.kafka(),
         settings.http(),
         settings.peer(),
-        settings.maxReplicas(),
+        room,
         release,
         state);
   }

@@ -15,7 +15,12 @@ public record Memory(long totalBytes) {
 
   private static final int REPLICAS_PER_MIB = 80;
   private static final long MIN_PRODUCERS = 20_000;
+
+  /** What the limit on replicas allows for each. */
   public static final long REPLICA_BYTES = 3_250;
+
+  /** What one takes that has had a producer and a checkpoint, apart from its segments. */
+  static final long USED_REPLICA_BYTES = 3_800;
 
   /** An idle producer: its row, the spare rows of its table, and its copy in a snapshot. */
   public static final long PRODUCER_BYTES = 100;

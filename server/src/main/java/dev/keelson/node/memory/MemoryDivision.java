@@ -39,10 +39,26 @@ public final class MemoryDivision implements ProducerLimits {
 
   /** {@code otherBytes} is for consumer groups, and for entries that cannot commit. */
   public void update(int replicas, long producers, long otherBytes) {
-
-    keptBytes = replicas * Memory.REPLICA_BYTES + otherBytes;
+    keptBytes = replicas * Memory.USED_REPLICA_BYTES + otherBytes;
     heap.setLendableBytes(
         memory.lendableBytes(keptBytes + producers * Memory.PRODUCER_BYTES + heap.floorsBytes()));
+  }
+
+  /** How many replicas fit beside the producers and the other state. */
+  public int roomForReplicas(long producers, long otherBytes, boolean hasArchive) {
+    long leftBytes = memory.stateBytes() - otherBytes - producers * Memory.PRODUCER_BYTES;
+    long fitting =
+        hasArchive
+            ? (leftBytes - memory.archiveStateBytes(0))
+                / (Memory.USED_REPLICA_BYTES + Memory.REPLICA_BYTES)
+            : leftBytes / Memory.USED_REPLICA_BYTES;
+    return Math.clamp(fitting, 0, Integer.MAX_VALUE);
+  }
+
+  /** A node with little to lend keeps no more buffers than the smallest does. */
+  public long keptBufferBytes() {
+    long moreBytes = Math.max(0, heap.lendableBytes() - Memory.MIN_LENDABLE_BYTES) / 4;
+    return Math.min(memory.keptBufferBytes(), Memory.MIN_KEPT_BUFFER_BYTES + moreBytes);
   }
 
   /** {@code ownBytes} is for the links, and for the uncommitted entries that a start found. */

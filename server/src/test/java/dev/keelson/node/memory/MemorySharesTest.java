@@ -26,14 +26,34 @@ class MemorySharesTest {
   @ValueSource(longs = {256, 300, 512, 640, 1024, 2048, 8192, 16_384})
   void stateAndEveryBudgetFitInTheHeap(long mib) {
     var memory = new Memory(mib << 20);
-    for (int replicas : new int[] {0, memory.maxReplicas() / 2, memory.maxReplicas()}) {
+    for (int most : new int[] {0, memory.maxReplicas() / 2, memory.maxReplicas()}) {
       for (long groupBytes : new long[] {0, memory.groupBytes()}) {
+        int replicas = Math.min(most, roomForReplicas(memory, groupBytes, false));
         assertThat(mostHeapBytes(memory, replicas, groupBytes, false))
             .isLessThanOrEqualTo(memory.heapBytes());
       }
     }
-    assertThat(mostHeapBytes(memory, memory.maxArchivedReplicas(), memory.groupBytes(), true))
+    int archived = roomForReplicas(memory, memory.groupBytes(), true);
+    assertThat(mostHeapBytes(memory, archived, memory.groupBytes(), true))
         .isLessThanOrEqualTo(memory.heapBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {256, 300, 512, 640, 2048, 8192})
+  void replicasReachTheirLimitUnlessOtherStateCameFirst(long mib) {
+    var memory = new Memory(mib << 20);
+    var division = new MemoryDivision(memory);
+
+    assertThat(roomForReplicas(memory, memory.groupBytes() / 2, false))
+        .isGreaterThanOrEqualTo(memory.maxReplicas());
+    assertThat(roomForReplicas(memory, memory.groupBytes() / 2, true))
+        .isGreaterThanOrEqualTo(memory.maxArchivedReplicas());
+    assertThat(division.roomForReplicas(division.maxProducers(), 2 * memory.groupBytes(), false))
+        .isLessThan(memory.maxReplicas());
+  }
+
+  private static int roomForReplicas(Memory memory, long otherBytes, boolean hasArchive) {
+    return new MemoryDivision(memory).roomForReplicas(20_000, otherBytes, hasArchive);
   }
 
   @ParameterizedTest
@@ -74,9 +94,7 @@ class MemorySharesTest {
         + memory.transactionBytes()
         + memory.queueBytes() * 5 / 2
         + memory.mqttStateBytes() * 7 / 5
-        + memory.tokenBytes()
-        + memory.keptBufferBytes()
-        - Memory.MIN_KEPT_BUFFER_BYTES;
+        + memory.tokenBytes();
   }
 
   /** Producers take what the other state leaves them, and every budget then takes what it may. */
@@ -94,7 +112,7 @@ class MemorySharesTest {
     assertThat(producers).isGreaterThanOrEqualTo(division.maxProducers());
     division.update(replicas, producers, otherBytes);
 
-    long bytes = replicas * Memory.REPLICA_BYTES + otherBytes + producers * Memory.PRODUCER_BYTES;
+    long bytes = replicas * Memory.USED_REPLICA_BYTES + otherBytes + producers * Memory.PRODUCER_BYTES;
     for (MemoryAccount.Share share : shares) {
       share.charge(share.limitBytes());
       assertThat(share.usedBytes()).isPositive();
