@@ -166,10 +166,10 @@ class MemorySharesTest {
   @ValueSource(longs = {256, 640, 2048, 16_384})
   void directBuffersStayBelowTheLimitThatTheLauncherSets(long mib) throws IOException {
     assertThat(Files.readString(Path.of("bin/keelson")))
-        .contains("direct_mib=$((half_mib * 9 / 8 + 256))");
+        .contains("direct_mib=$((half_mib * 9 / 8 + 288))");
     var memory = new Memory(mib << 20);
 
-    assertThat(mostDirectBytes(memory)).isLessThan(memory.heapBytes() * 9 / 8 + (256 << 20));
+    assertThat(mostDirectBytes(memory)).isLessThan(memory.heapBytes() * 9 / 8 + (288 << 20));
   }
 
   /** The JVM itself takes all of the 250 MB that promise 11 allows beyond {@code --memory}. */
