@@ -45,8 +45,8 @@ public final class KeyReads {
 
   /**
    * @param scanners threads that nothing else needs
-   * @param indexBytes the most heap for filters. Messages that have been found get half as much, and
-   *     so do the searches themselves.
+   * @param indexBytes the most heap for filters. Messages that have been found get half as much,
+   *     and so do the searches themselves.
    */
   public KeyReads(
       Loop loop,

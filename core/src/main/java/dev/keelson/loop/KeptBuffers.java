@@ -2,8 +2,8 @@ package dev.keelson.loop;
 
 /**
  * The room for buffers that are kept only so that they need not be made again. Each thread has
- * some, and has more for each link, so no limit on their sizes alone could bound them. A buffer that
- * finds no room is left to the collector after its use. Any thread may call.
+ * some, and has more for each link, so no limit on their sizes alone could bound them. A buffer
+ * that finds no room is left to the collector after its use. Any thread may call.
  */
 public final class KeptBuffers {
   /** The collector gives an array of half a region or more whole regions. */

@@ -2,7 +2,6 @@ package dev.keelson.node;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.loop.KeptBuffers;
 import dev.keelson.access.Accounts;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.archive.ArchiveHealth;
@@ -26,6 +25,7 @@ import dev.keelson.kafka.security.DescribeNoUsersApi;
 import dev.keelson.kafka.security.SaslAuthorizer;
 import dev.keelson.keys.KeyReads;
 import dev.keelson.logging.LogQueue;
+import dev.keelson.loop.KeptBuffers;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.metrics.ArchiveMetrics;

@@ -21,10 +21,10 @@ import dev.keelson.record.CraftedBatches;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.compress.Compression;
@@ -400,7 +400,8 @@ class ProduceTest {
     user.signIn("intruder");
     assertThat(producer.keyOf(7, () -> sha256)).isNotEqualTo(scanners);
     user.signIn("scanner");
-    assertThat(new ProducerSession(user, new LongAdder()).keyOf(7, () -> sha256)).isEqualTo(scanners);
+    assertThat(new ProducerSession(user, new LongAdder()).keyOf(7, () -> sha256))
+        .isEqualTo(scanners);
   }
 
   @Test

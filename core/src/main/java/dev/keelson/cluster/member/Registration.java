@@ -159,7 +159,8 @@ final class Registration {
 
   private boolean isNeeded() {
     boolean isAlone = loop.nanos() - inTouchAtNanos >= ALONE_NANOS;
-    return !isRemoved() && (isAlone || !wasAnswered() || !isCurrent() || !areReleaseAndRoomRegistered());
+    return !isRemoved()
+        && (isAlone || !wasAnswered() || !isCurrent() || !areReleaseAndRoomRegistered());
   }
 
   /**

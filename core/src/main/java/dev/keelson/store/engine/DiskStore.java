@@ -363,7 +363,9 @@ public final class DiskStore implements Store {
         + shards.stream().mapToLong(shard -> shard.contents.changes().historyHeapBytes()).sum();
   }
 
-  /** The direct memory for packing the log, and for the uncommitted entries that the start found. */
+  /**
+   * The direct memory for packing the log, and for the uncommitted entries that the start found.
+   */
   public long offHeapBytes() {
     return flusher.offHeapBytes() + wal.packingBytes();
   }

@@ -51,7 +51,9 @@ public final class Compressor implements AutoCloseable {
    */
   public @Nullable ByteBuffer pack(byte[] bytes, int from, int length) {
     int packedBytes = compress(LEVEL, bytes, from, length);
-    return packedBytes < mostWorthStoring(length) ? checked(packedBytes, bytes, from, length) : null;
+    return packedBytes < mostWorthStoring(length)
+        ? checked(packedBytes, bytes, from, length)
+        : null;
   }
 
   /**
@@ -61,7 +63,8 @@ public final class Compressor implements AutoCloseable {
    * @param isQuick takes less time, and gives a larger size
    */
   public @Nullable ByteBuffer packPiece(byte[] bytes, int from, int length, boolean isQuick) {
-    return checked(compress(isQuick ? QUICK_LEVEL : LEVEL, bytes, from, length), bytes, from, length);
+    return checked(
+        compress(isQuick ? QUICK_LEVEL : LEVEL, bytes, from, length), bytes, from, length);
   }
 
   /** A smaller gain is not worth unpacking at every read. */

@@ -47,7 +47,9 @@ final class SegmentWriter {
     Packing packing = segment.packing();
     if (packing == null) {
       return segment.grownTo(
-          writePlain(segment.end(), bodies, buffer, file -> (run, at, _) -> file.write(run, at)), null, nowMillis);
+          writePlain(segment.end(), bodies, buffer, file -> (run, at, _) -> file.write(run, at)),
+          null,
+          nowMillis);
     }
     try (Disk.File file = disk.openOrCreate(segment.fileName())) {
       var blocks =
@@ -58,13 +60,7 @@ final class SegmentWriter {
               blockBytes,
               buffer,
               packing.unshrunkBytes());
-      Point end =
-          layOut(
-              segment.end(),
-              bodies,
-              unpackedBuffer(),
-              blockBytes,
-              blocks::add);
+      Point end = layOut(segment.end(), bodies, unpackedBuffer(), blockBytes, blocks::add);
       blocks.flush();
       index.write(blocks.places());
       var grown = new Packing(packing.marker(), blocks.fileEnd(), false, blocks.unshrunkBytes());
@@ -186,7 +182,8 @@ final class SegmentWriter {
         int start = buffer.position();
         bodies.copy(i, buffer.putInt(0).putInt(length));
         buffer.putInt(
-            start, segment.checksum(checksum, buffer, start + Integer.BYTES, Integer.BYTES + length));
+            start,
+            segment.checksum(checksum, buffer, start + Integer.BYTES, Integer.BYTES + length));
         after = at.after(buffer, start + Segment.RECORD_HEADER_BYTES, length);
       } else {
         after = layOutInPieces(at, bodies, i, buffer, sink);
@@ -208,7 +205,9 @@ final class SegmentWriter {
       from += copyPiece(bodies, i, from, buffer);
       crc.update(buffer);
     }
-    int from = copyPiece(bodies, i, 0, buffer.putInt(segment.checksum((int) crc.getValue())).putInt(length));
+    int from =
+        copyPiece(
+            bodies, i, 0, buffer.putInt(segment.checksum((int) crc.getValue())).putInt(length));
     Point after = at.after(buffer, Segment.RECORD_HEADER_BYTES, length);
     sink.write(buffer, at.position(), true);
     while (from < length) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses the records of a frame, when that is worth its time. A packed frame holds the length
- * of its records, and then a Zstandard frame for each piece of them. See journal/store-packed-log.md.
+ * of its records, and then a Zstandard frame for each piece of them. See
+ * journal/store-packed-log.md.
  *
  * <p>It is used under the writer's lock.
  */
@@ -63,7 +64,8 @@ final class FramePacker {
       return null;
     }
     long beganNanos = clock.getAsLong();
-    if (beganNanos < paidUntilNanos || !tries.tries(sample(view, position, length), position, length)) {
+    if (beganNanos < paidUntilNanos
+        || !tries.tries(sample(view, position, length), position, length)) {
       return null;
     }
     ByteBuffer frame = packPieces(view, position, length);
@@ -79,7 +81,9 @@ final class FramePacker {
   /** Some bytes from all over the frame, since it mixes partitions. */
   private ByteBuffer sample(WalMemory.View view, long position, int length) {
     if (piece.capacity() == 0) {
-      piece = ByteBuffer.allocate(Math.clamp(chunkBytes, SAMPLED_PLACES * SAMPLED_BYTES, Compressor.MAX_BYTES));
+      piece =
+          ByteBuffer.allocate(
+              Math.clamp(chunkBytes, SAMPLED_PLACES * SAMPLED_BYTES, Compressor.MAX_BYTES));
     }
     int stepBytes = Math.max(1, length / SAMPLED_PLACES);
     piece.clear();

@@ -2,8 +2,8 @@ package dev.keelson.peer.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.peer.transport.Parcels.Parcel;
 import dev.keelson.loop.KeptBuffers;
+import dev.keelson.peer.transport.Parcels.Parcel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;

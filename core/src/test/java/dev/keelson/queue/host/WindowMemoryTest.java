@@ -22,6 +22,7 @@ class WindowMemoryTest {
     rig.cluster.runFor(seconds(2));
 
     assertThat(forOneBytes).isPositive();
-    assertThat(follower.core().replicaManager().windowBytes()).isGreaterThan(forOneBytes + 50 * 200);
+    assertThat(follower.core().replicaManager().windowBytes())
+        .isGreaterThan(forOneBytes + 50 * 200);
   }
 }

@@ -26,7 +26,8 @@ class CheckpointMemoryTest implements StoredLog.Owner {
       rig.runUntil(() -> snapshots.size() > taken);
       System.gc();
       mostAlive =
-          Math.max(mostAlive, (int) snapshots.stream().filter(each -> !each.refersTo(null)).count());
+          Math.max(
+              mostAlive, (int) snapshots.stream().filter(each -> !each.refersTo(null)).count());
       rig.runMillis(10_000);
     }
 

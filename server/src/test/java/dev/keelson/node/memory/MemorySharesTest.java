@@ -80,7 +80,8 @@ class MemorySharesTest {
   @Test
   void whatThreadsKeepLeavesTwoOfTheLargestMessagesTheirRoom() {
     StoreSettings store = StoreSettings.of(1, new Memory(Memory.MIN_BYTES).storeBytes());
-    long flushBytes = DiskWorkers.FLUSH_THREADS * (store.chunkBytes() / 2 + 2L * store.blockBytes());
+    long flushBytes =
+        DiskWorkers.FLUSH_THREADS * (store.chunkBytes() / 2 + 2L * store.blockBytes());
     long logBytes = 3L * Compressor.MAX_BYTES;
     long idleBytes = 21 << 20;
 
@@ -112,7 +113,8 @@ class MemorySharesTest {
     assertThat(producers).isGreaterThanOrEqualTo(division.maxProducers());
     division.update(replicas, producers, otherBytes);
 
-    long bytes = replicas * Memory.USED_REPLICA_BYTES + otherBytes + producers * Memory.PRODUCER_BYTES;
+    long bytes =
+        replicas * Memory.USED_REPLICA_BYTES + otherBytes + producers * Memory.PRODUCER_BYTES;
     for (MemoryAccount.Share share : shares) {
       share.charge(share.limitBytes());
       assertThat(share.usedBytes()).isPositive();
@@ -196,7 +198,12 @@ class MemorySharesTest {
     var division = new MemoryDivision(memory);
     long kafkaBytes = memory.kafkaListenerBytes();
     var shares =
-        Stream.of(kafkaBytes, kafkaBytes, memory.httpListenerBytes() * 5 / 4, memory.mqttListenerBytes(), memory.mqttListenerBytes())
+        Stream.of(
+                kafkaBytes,
+                kafkaBytes,
+                memory.httpListenerBytes() * 5 / 4,
+                memory.mqttListenerBytes(),
+                memory.mqttListenerBytes())
             .map(division.direct()::share)
             .toList();
     division.updateDirect(linkBytes);
