@@ -12,7 +12,7 @@ import java.util.List;
  */
 final class CopyFormat {
   /** While a copy is made: its payloads, its blocks, and two encoders that may be half empty. */
-  static final int HEAP_PER_BYTE = 6;
+  static final long HEAP_PER_BYTE = 6;
 
   private static final int BLOCK_BYTES = 256 << 10;
 

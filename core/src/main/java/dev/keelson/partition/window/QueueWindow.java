@@ -125,12 +125,12 @@ public final class QueueWindow {
     runs.replaceAll((_, run) -> run.appliedAt(nowMillis));
   }
 
-  /** All jobs below it are finished. */
   /** The window itself counts as two items. */
   public long heapBytes() {
     return ITEM_BYTES * (2L + runs.size() + receipts.size());
   }
 
+  /** All jobs below it are finished. */
   public long startOffset() {
     return runs.isEmpty() ? nextOffset : runs.firstKey();
   }

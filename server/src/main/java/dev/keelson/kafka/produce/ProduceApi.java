@@ -90,14 +90,14 @@ public final class ProduceApi implements Api<ProduceRequest> {
   private final SplitSends splitSends;
   private final Supplier<MessageDigest> sha256;
   private final LongAdder sessionBytes = new LongAdder();
-  private final Function<ClientContext, ProducerSession> newSession =
-      client -> new ProducerSession(client, sessionBytes);
+  private final Function<ClientContext, ProducerSession> newSession;
   private @Nullable Transactions transactions;
   private volatile boolean redirecting;
   private volatile boolean refusing;
 
   public ProduceApi(Loop loop, Partitions partitions, Routing routing, SplitSends splitSends) {
     this.splitSends = splitSends;
+    this.newSession = client -> new ProducerSession(client, sessionBytes);
     this.loop = loop;
     this.partitions = partitions;
     this.routing = routing;
