@@ -59,7 +59,10 @@ public record RecoveryPlan(
     CHANGING,
 
     /** None of the nodes that it is assigned to has answered. */
-    NO_REPLICA
+    NO_REPLICA,
+
+    /** It was restored, and its replicas have yet to get its messages from the bucket. */
+    DOWNLOADING
   }
 
   /**

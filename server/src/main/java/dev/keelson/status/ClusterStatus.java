@@ -87,6 +87,7 @@ public record ClusterStatus(
    * @param backlogEntries the committed entries that the node still lacks, as its partitions'
    *     leaders report
    * @param behind this and the next two are a {@link ReplicaTally}
+   * @param returning whether it has set-aside messages to return, which may be the only copies
    */
   public record NodeView(
       int id,
@@ -102,6 +103,7 @@ public record ClusterStatus(
       int behind,
       int replaced,
       int spares,
+      boolean returning,
       NodeStatus.@Nullable Disk disk,
       @Nullable Traffic traffic,
       NodeStatus.@Nullable Certificate certificate,
@@ -141,6 +143,11 @@ public record ClusterStatus(
             .forEach((node, more) -> tallies.merge(node, more, ReplicaTally::plus));
       }
     }
+    List<Integer> returning =
+        reports.stream()
+            .filter(report -> report.notices().stream().anyMatch(Notice::isReturning))
+            .map(report -> report.status().node())
+            .toList();
     List<NodeView> nodes =
         members.stream()
             .map(
@@ -149,7 +156,7 @@ public record ClusterStatus(
                         member,
                         heard.get(member.id()),
                         backlog.getOrDefault(member.id(), 0L),
-                        tallies.getOrDefault(member.id(), ReplicaTally.NONE)))
+                        tallies.getOrDefault(member.id(), ReplicaTally.NONE), returning.contains(member.id())))
             .toList();
     Integer controller =
         heard.values().stream()
@@ -272,7 +279,7 @@ public record ClusterStatus(
   }
 
   private static NodeView view(
-      NodeSummary member, @Nullable NodeStatus status, long backlogEntries, ReplicaTally tally) {
+      NodeSummary member, @Nullable NodeStatus status, long backlogEntries, ReplicaTally tally, boolean isReturning) {
     return new NodeView(
         member.id(),
         member.rack(),
@@ -287,6 +294,7 @@ public record ClusterStatus(
         tally.behind(),
         tally.replaced(),
         tally.spares(),
+        isReturning,
         status == null ? null : status.disk(),
         status == null ? null : status.traffic(),
         status == null ? null : status.certificate(),

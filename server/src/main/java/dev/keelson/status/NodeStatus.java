@@ -77,9 +77,17 @@ public record NodeStatus(
     }
   }
 
-  /** Something that only one node can see, in words for the cluster's status. */
-  public record Notice(boolean degrades, String text) {
+  /**
+   * Something that only one node can see, in words for the cluster's status.
+   *
+   * @param isReturning whether it says that the node has yet to return set-aside messages
+   */
+  public record Notice(boolean degrades, String text, boolean isReturning) {
     private static final int GROUP_ROOM_PERCENT = 60;
+
+    public Notice(boolean degrades, String text) {
+      this(degrades, text, false);
+    }
 
     /** Names the sessions that this node keeps, and that get less than their filters match. */
     public static List<Notice> of(int node, NarrowedSessions.Tally narrowed) {
@@ -271,11 +279,11 @@ public record NodeStatus(
     }
 
     void write(Encoder out) {
-      out.flag(degrades).text(text).end();
+      out.flag(degrades).text(text).ignorable(1, isReturning, false, out::flag).end();
     }
 
     static Notice read(Decoder in) {
-      return in.end(new Notice(in.flag(), in.text()));
+      return in.end(new Notice(in.flag(), in.text(), in.tagged(1, in::flag, false)));
     }
   }
 }

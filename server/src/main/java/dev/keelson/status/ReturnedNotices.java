@@ -38,7 +38,7 @@ public final class ReturnedNotices {
               true,
               text
                   + "has yet to return those that were lost"
-                  + (obstacle.isEmpty() ? "" : " (" + obstacle + ")")));
+                  + (obstacle.isEmpty() ? "" : " (" + obstacle + ")"), true));
     }
     return notices;
   }

@@ -16,6 +16,8 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.store.disk.SimDisk.Kind;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,6 +114,26 @@ class StatusTest {
     assertThat(http.connect(cluster.node(1)).get("/v1/status").json().findValuesAsText("kind"))
         .contains("reassigned")
         .doesNotContain("handed_over");
+  }
+
+  @Test
+  void aDrainedNodeIsNotRemovedUntilItHasReturnedItsSetAsideMessages() {
+    cluster.addNode();
+    cluster.runFor(seconds(5));
+    http.connect(cluster.node(1)).call("PUT /v1/nodes/4/drain", "");
+    cluster.await("the drain", () -> cluster.metadata().partitionsOn(4) == 0);
+    var waiting = new TreeMap<>(Map.of("s0", "A transaction has yet to end."));
+    http.notices.addAll(ReturnedNotices.of(4, cluster.metadata(), waiting));
+    cluster.runFor(seconds(5));
+
+    ReceivedResponse refusal = http.connect(cluster.node(1)).call("DELETE /v1/nodes/4", "");
+    assertThat(refusal.status()).isEqualTo(409);
+    assertThat(refusal.body()).contains("set-aside messages");
+
+    http.notices.clear();
+    cluster.runFor(seconds(5));
+    assertThat(http.connect(cluster.node(1)).call("DELETE /v1/nodes/4", "").status())
+        .isEqualTo(204);
   }
 
   @Test

@@ -257,12 +257,15 @@ final class NodeCommand {
   private static @Nullable String leftToMove(
       ApiOptions api, ApiClient client, int id, DrainProgress progress) throws Exception {
     var status = ApiClient.as(ClusterStatus.class, api.persist(() -> client.get("/v1/status")));
-    int replicas =
+    NodeView drained =
         status.nodes().stream()
             .filter(node -> node.id() == id && node.state() == Node.State.DRAINING)
             .findFirst()
-            .orElseThrow(() -> new CommandFailure("node " + id + " is no longer being drained."))
-            .replicas();
+            .orElseThrow(() -> new CommandFailure("node " + id + " is no longer being drained."));
+    int replicas = drained.replicas();
+    if (replicas == 0 && drained.returning()) {
+      return "it has yet to return set-aside messages: see 'keelson status'.";
+    }
     String left = progress.describe(replicas, disksOf(status), System.nanoTime());
     if (status.health() == ClusterStatus.Health.UNAVAILABLE) {
       left += ". A partition with no leader cannot move: see 'keelson status'.";

@@ -381,6 +381,8 @@ final class RecoverCommand implements Callable<Integer> {
           "A majority of the voters is there. They elect a leader by themselves, once they can reach one another.";
       case CHANGING ->
           "A node has yet to act on the newest metadata. Try again; if this stays, look at its disk.";
+      case DOWNLOADING ->
+          "It was restored, and gets a leader once it has been downloaded from the bucket. Only if the bucket has lost it, give its messages up with 'keelson recover STREAM --partition N'.";
       case NO_REPLICA ->
           "No node with a replica answers. Start one of them, with an empty folder if need be, or erase the stream.";
     };

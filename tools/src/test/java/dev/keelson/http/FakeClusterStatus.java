@@ -61,6 +61,7 @@ final class FakeClusterStatus {
         id == 17 ? 48 : 0,
         0,
         0,
+        false,
         up ? disk : null,
         up ? new Traffic(2_900, 2_900_000, 0, 3.1, 7.4) : null,
         null,

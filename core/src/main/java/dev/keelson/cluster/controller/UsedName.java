@@ -48,8 +48,8 @@ record UsedName(int nextEpoch) {
   /** Where a new partition of this stream begins. */
   static RecoveryPoint beginningOf(Topic topic, MetadataDelta delta) {
     int epoch = topic.settings().internal() ? 0 : firstEpochFor(topic.name(), delta);
-    // Only Keelson writes to the others, and it counts on their beginning at 0.
-    long end = topic.settings().isReadOnly() ? 0 : new NameEnds(delta).endOf(Hash.of(topic.name()));
+    // Keelson counts on its own topics' beginning at 0.
+    long end = topic.settings().internal() ? 0 : new NameEnds(delta).endOf(Hash.of(topic.name()));
     // A reader of the whole of the former stream is thus told from one at the new stream's start.
     long offset = end == 0 ? 0 : end + 1;
     return epoch == 0 ? RecoveryPoint.NONE : RecoveryPoint.beginningAt(epoch, offset);

@@ -107,11 +107,11 @@ final class RecoveryPlanner {
         include(controller, logs, null, 0);
       }
     }
-    consider(CONTROLLER_PARTITION, null, 0);
+    consider(CONTROLLER_PARTITION, null, 0, true);
     for (Topic topic : metadata.allTopics()) {
       for (int partition = 0; partition < topic.partitions(); partition++) {
         if (scope.includes(topic.name(), partition)) {
-          consider(topic.partitionId(partition), topic.label(), partition);
+          consider(topic.partitionId(partition), topic.label(), partition, scope.partition() != null);
         }
       }
     }
@@ -155,13 +155,17 @@ final class RecoveryPlanner {
         joins);
   }
 
-  private void consider(long partitionId, @Nullable String topic, int partition) {
+  /** {@code isNamed} says that the operator has asked for this very partition. */
+  private void consider(long partitionId, @Nullable String topic, int partition, boolean isNamed) {
     if (led.contains(partitionId)) {
       return;
     }
     Placement placement = requireNonNull(metadata.placement(partitionId));
     List<LogSummary> logs = logsInSlots(placement);
     Obstacle obstacle = obstacleTo(placement, logs);
+    if (obstacle == null && !isNamed && isDownloading(placement, logs)) {
+      obstacle = Obstacle.DOWNLOADING;
+    }
     if (obstacle == Obstacle.NO_REPLICA && partitionId == CONTROLLER_PARTITION) {
       // Every node has a copy of the metadata, which is all that the controller needs.
       logs =
@@ -268,6 +272,18 @@ final class RecoveryPlanner {
       }
     }
     return found;
+  }
+
+  /**
+   * Whether no replica of a restored partition has all of its seed yet. Empty logs may also be
+   * those of new disks, long after the restore, but then the partition has had a leader.
+   */
+  private boolean isDownloading(Placement placement, List<LogSummary> logs) {
+    long seedTerm = placement.recovery().seedTerm();
+    return seedTerm > 0
+        && logs.stream().noneMatch(log -> log.complete() && log.lastIndex() > 0)
+        && (logs.stream().anyMatch(log -> log.lastTerm() == seedTerm)
+            || announcedEpoch.applyAsInt(placement.partitionId()) < placement.recovery().epoch());
   }
 
   private @Nullable Obstacle obstacleTo(Placement placement, List<LogSummary> logs) {

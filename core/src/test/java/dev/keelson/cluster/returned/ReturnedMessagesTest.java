@@ -303,6 +303,21 @@ class ReturnedMessagesTest {
   }
 
   @Test
+  void returnedStreamUsesNoOffsetOfItsDeletedNamesake() {
+    create(TopicSettings.DEFAULT);
+    giveUpBesideASpare(List.of("first", "second"), () -> saveAtOnce(List.of("third")));
+    operator.awaitReturns();
+    long used = operator.readByOffset("scans.returned").lastKey();
+    cluster.submit(new Command.DeleteTopics(List.of(returned().id())));
+    cluster.forgetName("scans.returned");
+
+    bringBack();
+
+    assertThat(operator.readByOffset("scans.returned").tailMap(used, false).values())
+        .containsExactly("first", "second");
+  }
+
+  @Test
   void droppedMessagesDoNotComeBackWithALaterReplica() {
     create(TopicSettings.DEFAULT);
     giveUp(() -> saveVia(4, "lost"));

@@ -8,6 +8,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.RecoveryPlan;
+import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.Operator;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.Sealed;
 import dev.keelson.archive.SimBucket;
@@ -305,6 +308,32 @@ class RestoreTest {
                 .anyMatch(key -> key.contains(folder + "copy-")));
 
     assertThat(emptyNodesAfter(stream.cluster).restore()).isInstanceOf(RestoreResult.Done.class);
+  }
+
+  @Test
+  void aRecoveryLeavesAloneAPartitionThatIsStillBeingDownloaded() {
+    var stream = compacted();
+    put(stream, "key", "kept");
+    stream.cluster.runFor(seconds(5));
+    List<String> saved = stream.cluster.readAll(NAME);
+    Simulation cluster = emptyNodesAfter(stream.cluster);
+    var operator = new Operator(cluster);
+    cluster.bucket().latencyNanos = millis(100);
+    cluster.restore();
+    cluster.bucket().objects.keySet().stream()
+        .filter(key -> key.contains("/" + stream.partitionId + "/copy-"))
+        .forEach(cluster.bucket().hidden::add);
+    cluster.runFor(seconds(10));
+
+    assertThat(operator.recover(cluster.node(1)).skipped())
+        .contains(new RecoveryPlan.Skipped(NAME, 0, RecoveryPlan.Obstacle.DOWNLOADING));
+    assertThat(operator.tryToPlan(cluster.node(1), new Recoveries.Scope(NAME, 0)))
+        .as("the plan of an operator who names the partition")
+        .isInstanceOfSatisfying(
+            Recoveries.Done.class, done -> assertThat(done.plan().partitions()).hasSize(1));
+
+    cluster.bucket().hidden.clear();
+    assertThat(cluster.readAll(NAME)).isEqualTo(saved);
   }
 
   static void refusePuts(SimBucket bucket, String partOfKey) {

@@ -36,7 +36,7 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
         Route.of(
             "DELETE /v1/nodes/*",
             Route.onCluster(ALTER),
-            exchange -> asRead(exchange, () -> remove(exchange))));
+            exchange -> asRead(exchange, () -> removeUnlessReturning(exchange))));
   }
 
   /** Commands find nodes by this list, so it is also given while the controller is away. */
@@ -97,6 +97,28 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
   private void change(Exchange exchange, IntFunction<Command> command) {
     int node = nodeIn(exchange.request());
     commands.carryOut(exchange, command.apply(node), noSuchNode(node));
+  }
+
+  /** The controller counts only replicas, and knows nothing of a node's set-aside files. */
+  private void removeUnlessReturning(Exchange exchange) {
+    int node = nodeIn(exchange.request());
+    if (cluster.metadata().node(node) == null || !cluster.isUp(node)) {
+      remove(exchange);
+      return;
+    }
+    collector.status(
+        exchange::isAbandoned,
+        status -> {
+          if (status.get().nodes().stream().anyMatch(each -> each.id() == node && each.returning())) {
+            exchange.fail(
+                new Problem(
+                    Problem.Kind.CONFLICT,
+                    "Node %d has yet to return set-aside messages, which may be the only copies. See 'keelson status'."
+                        .formatted(node)));
+          } else {
+            remove(exchange);
+          }
+        });
   }
 
   /**

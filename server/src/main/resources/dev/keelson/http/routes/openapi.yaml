@@ -1749,7 +1749,7 @@ components:
             properties:
               stream: *streamOrController
               partition: {type: integer}
-              why: {enum: [has_majority, changing, no_replica]}
+              why: {enum: [has_majority, changing, no_replica, downloading]}
 
     Problem:
       type: object
@@ -2141,6 +2141,7 @@ components:
               behind: *behind
               replaced: *replaced
               spares: *spares
+              returning: {type: boolean, description: Whether it has set-aside messages to return. It cannot be removed meanwhile.}
               disk: {oneOf: [{$ref: "#/components/schemas/Disk"}, {type: "null"}]}
               traffic: {oneOf: [{$ref: "#/components/schemas/Traffic"}, {type: "null"}]}
               certificate: *certificate
