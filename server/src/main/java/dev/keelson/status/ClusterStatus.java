@@ -156,7 +156,8 @@ public record ClusterStatus(
                         member,
                         heard.get(member.id()),
                         backlog.getOrDefault(member.id(), 0L),
-                        tallies.getOrDefault(member.id(), ReplicaTally.NONE), returning.contains(member.id())))
+                        tallies.getOrDefault(member.id(), ReplicaTally.NONE),
+                        returning.contains(member.id())))
             .toList();
     Integer controller =
         heard.values().stream()
@@ -279,7 +280,11 @@ public record ClusterStatus(
   }
 
   private static NodeView view(
-      NodeSummary member, @Nullable NodeStatus status, long backlogEntries, ReplicaTally tally, boolean isReturning) {
+      NodeSummary member,
+      @Nullable NodeStatus status,
+      long backlogEntries,
+      ReplicaTally tally,
+      boolean isReturning) {
     return new NodeView(
         member.id(),
         member.rack(),

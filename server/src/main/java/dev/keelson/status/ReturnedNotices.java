@@ -38,7 +38,8 @@ public final class ReturnedNotices {
               true,
               text
                   + "has yet to return those that were lost"
-                  + (obstacle.isEmpty() ? "" : " (" + obstacle + ")"), true));
+                  + (obstacle.isEmpty() ? "" : " (" + obstacle + ")"),
+              true));
     }
     return notices;
   }

@@ -111,7 +111,8 @@ final class RecoveryPlanner {
     for (Topic topic : metadata.allTopics()) {
       for (int partition = 0; partition < topic.partitions(); partition++) {
         if (scope.includes(topic.name(), partition)) {
-          consider(topic.partitionId(partition), topic.label(), partition, scope.partition() != null);
+          consider(
+              topic.partitionId(partition), topic.label(), partition, scope.partition() != null);
         }
       }
     }

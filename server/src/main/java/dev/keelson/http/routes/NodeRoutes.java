@@ -109,7 +109,8 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
     collector.status(
         exchange::isAbandoned,
         status -> {
-          if (status.get().nodes().stream().anyMatch(each -> each.id() == node && each.returning())) {
+          if (status.get().nodes().stream()
+              .anyMatch(each -> each.id() == node && each.returning())) {
             exchange.fail(
                 new Problem(
                     Problem.Kind.CONFLICT,
