@@ -139,6 +139,20 @@ class StallsTest {
   }
 
   @Test
+  @KnownBug(id = "J49", failsWith = SAVED)
+  void nodeThatCrashesBeforeItSavesTheMetadataStillFindsARelay() {
+    cluster = Simulation.ofNodes(32).withStream("scans");
+    SimNode outsider = cluster.node(32);
+    outsider.crash();
+    cluster.nodes().subList(0, 31).stream().filter(it -> it.id() != 10).forEach(outsider::cutFrom);
+    cluster.runFor(seconds(15));
+
+    outsider.start();
+
+    assertSavesWithin(outsider, seconds(2));
+  }
+
+  @Test
   void nodeThatStallsEverySevenSecondsIsFound() {
     assertThat(isAnyFoundSick(List.of(cluster.leaderOf("scans")), millis(80), seconds(7)))
         .as("the node is found sick")

@@ -12,6 +12,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.queue.Acknowledgment.Kind;
+import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.queues.QueueNodes;
@@ -58,6 +59,24 @@ class QueueWaitsTest {
     assertThat(rig.cluster.readAll(JOBS))
         .as("the jobs, which are far below the limit")
         .containsExactly("held", "waiting", "last");
+  }
+
+  @Test
+  @KnownBug(id = "LD5", failsWith = "the queue of a live stream.*NO_ROOM")
+  void anyNumberOfDeletedStreamsLeaveRoomForAQueue() {
+    Simulation lone =
+        Simulation.setup(1).archive(bucket -> bucket.graceNanos = seconds(600)).start();
+    lone.hidesStreams = true;
+    var nodes = new QueueNodes(lone, 30 << 10);
+    for (int day = 0; day < 20; day++) {
+      long id = lone.withStream(JOBS + day).partitionOf(JOBS + day);
+      assertThat(nodes.change(lone.node(1), (queues, reply) -> queues.open("g", id, 0, reply)))
+          .as("the queue of a live stream")
+          .isEqualTo(QueueOutcome.DONE);
+      Topic used = requireNonNull(lone.metadata().topic(JOBS + day));
+      lone.submit(new Command.DeleteTopics(List.of(used.id())));
+      lone.runFor(seconds(2));
+    }
   }
 
   private static QueueRig queueOn(Simulation cluster, SettingEdit... edits) {

@@ -32,6 +32,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -246,6 +247,23 @@ class KeyRoutesTest {
 
     assertThat(answer.text("/others/1/partition")).isEqualTo("0");
     assertThat(answer.body().length()).isLessThan(700_000);
+  }
+
+  @Test
+  @KnownBug(id = "KE2", failsWith = "the answers.*503")
+  void manySearchesAtOnceForLargeMessagesAreAllAnswered() {
+    grow(32);
+    for (int partition = 0; partition < 32; partition++) {
+      save("p7&partition=" + partition, "x".repeat(400_000));
+    }
+    String search = SimHttpClient.request("GET " + LATEST + "p7", "");
+
+    List<SimHttpClient> searchers =
+        Stream.generate(() -> http.connect(follower).send(search)).limit(25).toList();
+
+    assertThat(searchers.stream().map(it -> it.answer().status()))
+        .as("the answers")
+        .containsOnly(200);
   }
 
   @Test

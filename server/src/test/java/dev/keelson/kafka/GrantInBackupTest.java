@@ -1,0 +1,50 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.KnownBug;
+import dev.keelson.archive.ArchiveSettings;
+import dev.keelson.cluster.archive.RestoreResult;
+import dev.keelson.http.SimHttp;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.message.CreateAclsRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.CreateAclsRequest;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
+
+class GrantInBackupTest {
+  @Test
+  @KnownBug(id = "J27", failsWith = "the restored rules")
+  void aRestoreHasARightThatWasJustGranted() {
+    Simulation lost =
+        Simulation.setup(3)
+            .archive(bucket -> bucket.intervalNanos = ArchiveSettings.INTERVAL_NANOS)
+            .start()
+            .withStream("scans");
+    lost.runFor(seconds(70));
+    var rule =
+        new AclBinding(
+            new ResourcePattern(ResourceType.TOPIC, "scans", PatternType.LITERAL),
+            new AccessControlEntry("User:ann", "*", AclOperation.READ, AclPermissionType.ALLOW));
+    var grant =
+        new CreateAclsRequestData().setCreations(List.of(CreateAclsRequest.aclCreation(rule)));
+    assertThat(SimKafka.askAboutAccounts(lost, lost.node(1), Runnable::run, grant).errorCounts())
+        .containsOnlyKeys(Errors.NONE);
+
+    Simulation restored = Simulation.setup(3).startInPlaceOf(lost);
+    assertThat(restored.restore()).isInstanceOf(RestoreResult.Done.class);
+
+    assertThat(new SimHttp(restored).connect(restored.node(1)).get("/v1/rules").body())
+        .as("the restored rules")
+        .contains("scans");
+  }
+}
