@@ -6,7 +6,7 @@
 
 **Cause.** Only removals needed `If-Match`.
 
-**Fix.** Every change of rules or revocations needs it, unless it only forbids something. `keelson fleet add` sends it, as the console already did.
+**Fix.** Every change of rules or revocations needs it, unless it only forbids something. `keelson fleet add` and the console send it. The console's "Add a rule" was at first thought to do so already, and `ConsoleAccessIT` showed that it did not.
 
 **Test.** `DeviceRulesTest.accountIsReplacedWidenedOrRemovedOnlyWithATagFromAfterItsLastChange`.
 

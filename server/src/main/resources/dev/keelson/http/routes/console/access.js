@@ -165,6 +165,8 @@ export function accessPage(wanted) {
     etag &&= pages.page.value?.etag;
     throw new Error(detail);
   };
+  /** A late grant could bring back a right that has been removed since. The other lists' additions need no tag. */
+  const tagToAdd = () => (collection === 'rules' ? pages.page.value.etag : undefined);
   const actions = { title: '', cell: row => h('div', { class: 'actions' }, buttons(row, changeOf(pages.page.value.etag))) };
   return {
     title,
@@ -175,7 +177,7 @@ export function accessPage(wanted) {
         tabLinks(Object.entries(LISTS).map(([name, list]) => [list.title, link(['access', name]), name === collection]))),
       panel('access',
         heading(title, quiet(pages.total), pages.page.value && tools(
-          searchBox('Name starts with', pages.onSearch, pages.search), pages.pager(), h('button', { class: 'primary', onclick: () => add(changeOf()) }, addLabel))),
+          searchBox('Name starts with', pages.onSearch, pages.search), pages.pager(), h('button', { class: 'primary', onclick: () => add(changeOf(tagToAdd())) }, addLabel))),
         loaded(pages.page, ({ [collection]: rows }) =>
           (rows.length ? table('access-rows', [...columns, actions], rows) : empty(pages.search ? 'No name starts with that.' : none)))),
     ],
