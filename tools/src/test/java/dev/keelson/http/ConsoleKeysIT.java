@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.assertj.core.api.Assertions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -86,7 +85,6 @@ class ConsoleKeysIT {
   }
 
   @Test
-  @KnownBug(id = "CN4", failsWith = "the messages under the new stream's figures")
   void aKeysMessagesGoWhenItsStreamIsMadeAgain() throws IOException {
     API.send("PUT", "/v1/streams/again", Map.of("partitions", 1));
     publish("again", "p7", "old", 1);
@@ -96,10 +94,8 @@ class ConsoleKeysIT {
     API.send("DELETE", "/v1/streams/again", Map.of("If-Match", "*"), null);
     API.send("PUT", "/v1/streams/again", Map.of("partitions", 3));
 
-    assertThat(page.locator("body")).containsText(Pattern.compile("Partitions\\s*3"));
-    Assertions.assertThat(values.allTextContents())
-        .as("the messages under the new stream's figures")
-        .isEmpty();
+    assertThat(page.locator("#browser .notice")).containsText("made again");
+    assertThat(values).hasCount(0);
   }
 
   @Test

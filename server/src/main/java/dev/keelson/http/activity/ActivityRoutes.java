@@ -175,7 +175,12 @@ public record ActivityRoutes(
           if (done.disconnected() > 0) {
             exchange.reply(Response.json(done));
           } else if (done.complete()) {
-            exchange.fail(noSuch("No client is connected as", name));
+            exchange.fail(
+                noSuch(
+                    address.isEmpty()
+                        ? "No client is connected as"
+                        : "The client may have reconnected. That address has no connection of",
+                    name));
           } else {
             exchange.fail(
                 new Problem(

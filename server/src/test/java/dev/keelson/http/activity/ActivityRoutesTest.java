@@ -97,14 +97,13 @@ class ActivityRoutesTest {
   }
 
   @Test
-  @KnownBug(id = "CN10", failsWith = "No client is connected as")
   void aClientThatHasAnotherAddressByNowIsNotSaidToBeAbsent() {
     signIn(2, "ann");
 
     ReceivedResponse answer = operator.call("DELETE /v1/clients/ann%2F?address=10.0.0.7:4711", "");
 
     assertThat(answer.status()).isEqualTo(404);
-    assertThat(answer.text("/detail")).doesNotContain("No client is connected as");
+    assertThat(answer.text("/detail")).contains("may have reconnected");
   }
 
   @Test

@@ -41,7 +41,7 @@ export class LaggingGroups {
 
   async load(prefix) {
     const attempt = ++this.#latest;
-    const read = { groups: [], complete: true };
+    const read = { groups: [], complete: true, atMillis: Date.now() };
     let error;
     try {
       for (let [after, left] = ['', MAX_RANKED_PAGES]; after !== null && left-- > 0; ) {

@@ -1,6 +1,6 @@
 // One key's latest message, or its history. The nodes do the searching.
 
-import { call, streamPath } from './api.js';
+import { call, idOf, streamPath } from './api.js';
 import { changing, h, redraw } from './dom.js';
 import { count, timeField, timestamp } from './format.js';
 import { MessageList } from './message-list.js';
@@ -19,6 +19,7 @@ export class KeyFinder {
   #list;
   #search;
   #live = false;
+  #streamId;
 
   constructor(stream, query) {
     this.#stream = stream;
@@ -27,9 +28,16 @@ export class KeyFinder {
     this.#kind = this.#asked.show;
   }
 
+  get isLive() {
+    return this.#live;
+  }
+
   async refresh(stream) {
     if (!this.#search && this.#asked.key) this.#begin(stream);
-    else if (this.#live && !this.#search.busy) await this.#search.step();
+    else if (this.#search && idOf(stream) !== this.#streamId) {
+      this.#begin(stream);
+      this.#search.notices.add(`${this.#stream} has been deleted and made again. This is the new stream.`);
+    } else if (this.#live && !this.#search.busy) await this.#search.step();
   }
 
   close() {
@@ -42,6 +50,7 @@ export class KeyFinder {
     const isLatest = show !== 'history';
     const parameters = Object.entries(isLatest ? { key, partition } : { key, partition, from, to, limit: MESSAGES_PER_STEP });
     const query = new URLSearchParams(parameters.filter(([, value]) => value));
+    this.#streamId = idOf(stream);
     this.close();
     this.#list.closeAll();
     this.#live = false;

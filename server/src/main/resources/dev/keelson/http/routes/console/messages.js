@@ -48,6 +48,10 @@ export class MessageBrowser {
     this.#initialTime = timeField(Date.parse(this.#asked.time) || Date.now() - 600_000);
   }
 
+  get isLive() {
+    return this.#live;
+  }
+
   async refresh(stream) {
     const before = this.#search;
     if (!before || idOf(stream) !== this.#streamId) {

@@ -4,8 +4,8 @@ import { call, streamPath } from './api.js';
 import { h } from './dom.js';
 import { field, link, openDialog } from './widgets.js';
 
-/** Once the message is saved, it is shown. */
-export function publish(stream) {
+/** Once the message is saved, it is shown, unless the page `isLive` and so goes on by itself. */
+export function publish(stream, isLive) {
   openDialog({
     title: `Publish to ${stream}`,
     body: () => [
@@ -15,7 +15,7 @@ export function publish(stream) {
     action: () => 'Publish',
     async submit({ key, value }) {
       const { partition = 0, offset } = await call('POST', `${streamPath(stream)}/batches`, { messages: [{ key: key || null, value }] });
-      location.hash = link(['streams', stream, 'messages'], { partition, offset });
+      if (!isLive) location.hash = link(['streams', stream, 'messages'], { partition, offset });
     },
   });
 }

@@ -84,7 +84,7 @@ export function queuePage(name) {
         tools(h('button', { class: 'danger', disabled: value.members > 0 || value.jobs?.held > 0, onclick: () => remove(value) }, 'Delete group'))),
       value.partitions.length
         ? limit.view(value.partitions, rows => table('job-rows', PARTITION_COLUMNS, rows))
-        : empty('No worker has asked for a job yet.')),
+        : empty('It takes from no stream: none of its workers has asked for a job yet, or its streams have been deleted.')),
     panel('queue-settings', heading('Settings'), table('queue-setting-rows', SETTING_COLUMNS, Object.entries({ ...UNSET, ...value.settings }))),
   ];
 

@@ -42,7 +42,7 @@ export function streamPage(name, wantedTab, query) {
       pageTitle('streams', 'Streams', name, stream.value && [
         streamBadge(stream.value),
         figures([['Partitions', number(stream.value.partitions.length)], ['Offsets', offsetsIn(stream.value)], ['Size', sizeOf(stream.value)]]),
-        !stream.value.internal && h('button', { onclick: () => publish(name) }, 'Publish a message'),
+        !stream.value.internal && h('button', { onclick: () => publish(name, tab.isLive) }, 'Publish a message'),
       ]),
       h('nav', { class: 'tabs', 'aria-label': 'This stream' },
         tabLinks(Object.entries(TABS).map(([each, label]) => [label, link(['streams', name, each]), each === current]))),

@@ -2,7 +2,7 @@
 
 import { Resource } from './api.js';
 import { h } from './dom.js';
-import { number, size } from './format.js';
+import { clock, number, size } from './format.js';
 import { LaggingGroups, lagText } from './groups.js';
 import { empty, heading, link, notice, panel, quiet, table } from './widgets.js';
 
@@ -58,7 +58,7 @@ export class Busiest {
     const lists = [
       ['busy-stream-rows', [STREAM, ...RATES], busy(streams)],
       ['busy-user-rows', [USER, ...RATES], busy(users)],
-      ['lagging-group-rows', [GROUP, { title: 'Lag', kind: 'number', cell: lagText }], lagging],
+      ['lagging-group-rows', [GROUP, { title: `Lag at ${clock(this.#groups.value?.atMillis)}`, kind: 'number', cell: lagText }], lagging],
     ].filter(([, , rows]) => rows.length);
     return this.#traffic.value && panel('busiest', heading('Busiest', quiet('a second')),
       lists.length ? h('div', { class: 'side-by-side' }, lists.map(list => table(...list))) : empty('Nothing is being published or read.'));
