@@ -42,7 +42,7 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Ordinary use** | [fetches](fetch-confirmed-or-nothing.md) · [the status](status-from-waits.md) · [settings, IPv6 and rollouts](settings-read-once.md) · [drained nodes](bugs/g7-drained-nodes-hold-a-restart.md) · [retention after a move](bugs/g8-move-restarts-retention.md) · [proxies](http-behind-a-proxy.md) |
 | **Speed** | [each run behind the page on performance](release-0.6.0-runs.md) · [those of 0.4.0](runs-of-0.4.0.md) · [the bottlenecks, in order](node-bottlenecks.md) · [the first hand-off](node-first-hand-off.md) · [one bad second](node-bad-second.md) · [a rolling restart](node-rolling-restart.md) · [one fsync or several](store-overlapping-syncs.md) · [one loop or several](node-one-loop-or-several.md) · [lanes that run freely](lanes-free-running.md) · [G1 or ZGC](node-collector.md) · [cycles on a real network](fleet-cycle-spacing.md) · [catch-up on a real network](fleet-catch-up.md) · [epoll or io_uring](sockets-epoll-or-io-uring.md) · [the load generator](bench-generator.md) · [lost, or only unread](bench-lost-or-unread.md) · [the publish path against its floor](publish-path.md) · [the fewest threads, and gathering](fewest-threads.md) · [confirmation by link](confirmation-by-link.md) · [HTTP](http-speed.md) · [a crowd of readers](many-readers.md) · [a flatter publish path](flat-path.md) · [what Raft costs a message](raft-at-the-peak.md) · [the other doors](other-doors.md) · [what light load costs](light-load.md) · [collections at the peak](collections-at-the-peak.md) |
 | **Slow disks** | [what each mechanism is worth](stream-what-each-mechanism-is-worth.md) · [syncing segments gently](store-gentle-syncs.md) · [the detector](peer-slow-disk-detector.md) · [sick nodes, and quicker failover](peer-sick-nodes.md) · [one rule for sick nodes](peer-one-rule.md) · [failover within 300 ms](failover.md) · [two round trips, not three](moving-producers.md) · [links that stall](peer-link-progress.md) · [no file on the loop](node-no-file-on-the-loop.md) · [starting sooner](node-quick-start.md) · [no heartbeats, no stored votes](raft-no-heartbeats.md) |
-| **Safety** | [breaking each rule](safety-rules.md) · [what the simulator found](simulator-bugs.md) · [the first long search on shards](search-on-shards.md) · [the audit](audit.md) · [lost memory](stream-lost-memory.md) · [an absent witness](peer-absent-witness.md) · [trusted or new](peer-restart-rule.md) · [recovering a lost majority](recover.md) · [the last copy, after a recovery](recover-last-copy.md) · [nothing goes early](store-nothing-goes-early.md) · [damage or a tear, and copied folders](store-damage-or-tear.md) · [two processes with one id](peer-duplicate-ids.md) · [fuzzing the peer port](peer-fuzzing.md) · [bad input or a bug](peer-bad-input-or-bug.md) · [progress during faults](simulator-liveness.md) · [faults of a sick machine](sick-machine-faults.md) · [witnesses for a reboot](witnesses.md) · [clones](clones.md) · [one term twice](one-term-twice.md) |
+| **Safety** | [breaking each rule](safety-rules.md) · [what the simulator found](simulator-bugs.md) · [the first long search on shards](search-on-shards.md) · [the audit](audit.md) · [lost memory](stream-lost-memory.md) · [an absent witness](peer-absent-witness.md) · [trusted or new](peer-restart-rule.md) · [recovering a lost majority](recover.md) · [the last copy, after a recovery](recover-last-copy.md) · [nothing goes early](store-nothing-goes-early.md) · [damage or a tear, and copied folders](store-damage-or-tear.md) · [two processes with one id](peer-duplicate-ids.md) · [fuzzing the peer port](peer-fuzzing.md) · [bad input or a bug](peer-bad-input-or-bug.md) · [progress during faults](simulator-liveness.md) · [faults of a sick machine](sick-machine-faults.md) · [no rack gains a majority](rack-rule.md) · [witnesses for a reboot](witnesses.md) · [clones](clones.md) · [one term twice](one-term-twice.md) |
 | **Limits** | [overload](stream-overload.md) · [quotas](quotas.md) · [floods](floods.md) · [room for administrators](cluster-room.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [fifty thousand partitions](stream-many-partitions.md) · [what clients can cost](kafka-bounds.md) · [what a request may cost](request-cost.md) · [one bounded decoder](batch-decoder.md) · [Kafka clients and memory](kafka-memory.md) · [what a connection can hold](node-connection-memory.md) · [all budgets at once](node-heap-account.md) · [large metadata](large-metadata.md) · [millions of offsets](groups-at-scale.md) |
 | **Upgrades** | [formats that can change](formats-and-levels.md) · [shedding the old releases](shedding-old-releases.md) |
 | **Kafka's features** | [topic settings](kafka-topic-settings.md) · [their defaults](stream-defaults.md) · [replicas placed by hand, and the other admin calls](kafka-admin-calls.md) · [reads from followers](follower-reads.md) · [transactions](transactions.md) |
@@ -51,7 +51,7 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Cluster** | [the controller](cluster-controller.md) · [its five replicas](controller-five-replicas.md) · [how many moves at once](moves-at-once.md) · [using a name again](cluster-name-reuse.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) · [racks before load](cluster-racks.md) · [two replicas](cluster-two-replicas.md) · [balancing by traffic](cluster-balance.md) · [many failures at once](cluster-storms.md) · [three symptoms](three-symptoms.md) · [returning on trial](return-on-trial.md) · [needed nodes](needed-nodes.md) · [true health, and safe to stop](true-health.md) · [the drill for a zone](zone-drill.md) |
 | **Real machines** | [the fleet of 0.6.0](fleet-of-0.6.0.md) · [where the time goes](where-the-time-goes.md) · [packing on real volumes](capped-machines.md) · [why the first runs missed](fleet-first-runs.md) · [chosen machines, power cuts and a thousand nodes](fleet-chosen-machines.md) · [machines as they come](fleet-as-they-come.md) · [at full load](fleet-at-full-load.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) · [where a publish waits](stages-on-machines.md) · [the floor](floor-on-machines.md) · [8,300 a second for each node](harder-load-on-machines.md) |
 | **Listeners** | [errors](kafka-errors.md) · [a false gap](kafka-false-gap.md) · [fetches](kafka-fetch.md) · [what a fetch costs](speed-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [the consumer protocol](groups-consumer-protocol.md) · [queues](queues.md) · [the doors of queues](queues-doors.md) · [lag and resets](groups-for-operators.md) · [HTTP](http-door.md) · [HTTP on the shards](http-on-shards.md) · [status](http-status.md) · [signing in](security-sign-in.md) · [an operator's trial](operator-trial.md) |
-| **Devices** | [identity](device-identity.md) · [a crowd over TLS](tls-crowd.md) · [keys and numbers](keyed-numbering.md) · [publishing over MQTT](mqtt-publishing.md) · [commands back to devices](mqtt-subscriptions.md) · [retained messages](mqtt-retained.md) · [30,000 over TLS](devices-speed.md) · [links that only forward](forwarding-links.md) · [other brokers' MQTT](mqtt-peers.md) |
+| **Devices** | [identity](device-identity.md) · [a crowd over TLS](tls-crowd.md) · [keys and numbers](keyed-numbering.md) · [publishing over MQTT](mqtt-publishing.md) · [commands back to devices](mqtt-subscriptions.md) · [the history of topic rules](mqtt-rule-history.md) · [retained messages](mqtt-retained.md) · [30,000 over TLS](devices-speed.md) · [links that only forward](forwarding-links.md) · [other brokers' MQTT](mqtt-peers.md) |
 | **Operating** | [reads by key](reads-by-key.md) · [rates and clients](rates-and-clients.md) · [`tail` reads ahead](tail-reads-ahead.md) · [the console](console.md) · [the audit log](ops-audit-log.md) · [reloading certificates](ops-certificates.md) · [the container image](ops-containers.md) · [following the guides](guides-trial.md) |
 | **The code** | [the restructure](restructure.md) · [one front door](one-front-door.md) · [stale metadata](one-rule-for-stale-metadata.md) · [direct memory](one-account-for-direct-memory.md) · [a reader of partitions](partition-reader.md) · [a replica's standing](replica-standing.md) · [what the seams and fixes cost](cost-of-the-seams.md) · [the time of the whole check](time-of-the-check.md) |
 

@@ -631,3 +631,91 @@ Models found all of these.
 - [CM1, LS1: One node comes to lead everything](cm1-one-node-leads-everything.md)
 - [NB1: A leader that takes nothing was not called stalled](nb1-a-leader-that-takes-nothing.md)
 - [Defaults that kept less, nameless Kafka clients, and a billion reads a second](defaults-and-client-ids.md)
+
+## The bugs of 0.6.0, and of their fixes
+
+Models found these, on real processes.
+
+- [CN3, CN4, CN6, CN9 and CN10: The console misled in five small ways](cn3-console-misleads.md)
+- [CS1: The right password is refused after its change](cs1-right-password-is-refused.md)
+- [CS3, CS4, CS5: A credential that lapses is taken for a missing right](cs3-lapsed-credential-is-called-forbidden.md)
+- [DF1, DF2, DF3, OT2, OT7: Streams deleted by a rule that nobody chose](df1-reset-deletes.md)
+- [DF4: `client disconnect` closed its own connection](df4-disconnects-itself.md)
+- [DV1: Requests for the list of clients end a node](dv1-lists-of-clients-end-a-node.md)
+- [DV10: A restarted node's sessions do not exist for the operator](dv10-sessions-vanish-after-restart.md)
+- [DV11: An absent device's backlog is listed as 0](dv11-backlog-listed-as-zero.md)
+- [DV12: Devices on slow links are cut off](dv12-slow-links-are-cut-off.md)
+- [DV13: Messages that were skipped come after a grant](dv13-skipped-come-after-grant.md)
+- [DV14: Just after a growth, a message overtakes its topic's backlog](dv14-growth-overtakes-backlog.md)
+- [DV2: Slow devices stop another device's backlog](dv2-slow-devices-stop-a-backlog.md)
+- [DV3: A new topic rule drops an absent device's backlog](dv3-new-rule-drops-backlog.md)
+- [DV4: During a change of topic rules, old commands come again](dv4-rule-change-replays.md)
+- [DV5: A stream that gets its name back is sent again](dv5-stream-under-two-names-replays.md)
+- [DV6: A repeat across a new topic rule is stored twice](dv6-repeat-across-a-rule.md)
+- [DV7: A late `end-session` drops a newer session](dv7-late-end-session.md)
+- [DV8: A restore lacks a retained message that the interim stream replaced](dv8-restore-lacks-retained.md)
+- [DV9: `end-session` does nothing for a client with no id](dv9-end-session-without-id.md)
+- [K1: A recovery or a restore lost a letter, and kept its job given up](k1-lost-letter.md)
+- [K10: An absent session misses messages after 16 changes of rules](k10-openings-are-forgotten.md)
+- [K11: A group at `latest` read a leaderless partition from its start](k11-start-without-a-leader.md)
+- [K16: A late grant brought back a right that had been removed](k16-late-grant.md)
+- [K2: A letter lacked its job's copy, and did not say so](k2-empty-letters.md)
+- [KC1 and PB6: A client is sent to a gateway that does not serve it](kc1-gateway-refuses-other-versions.md)
+- [KC2: Kafka's tool plans four replicas beside a spare](kc2-plan-has-four-replicas.md)
+- [KC3 and KC5: A consumer gets nothing from a partition that is a little further away](kc3-far-partitions-starve.md)
+- [KC4: A kafkajs send of over 16 MiB always fails](kc4-large-send-is-cut-off.md)
+- [KC6: One kafkajs consumer that pauses and resumes shuts others out](kc6-polls-outlive-cursors.md)
+- [KC7: One slow disk makes an older client's sound commit fail](kc7-moved-coordinator-refuses-a-commit.md)
+- [KC8: kafkajs consumers of large messages are told "not the leader"](kc8-busy-leader-rebalances-kafkajs.md)
+- [KC9: A commit just after a recovery is acknowledged, and is torn](kc9-commit-just-after-a-recovery.md)
+- [L19's rest: After `--overrule` a stream has no leader, and the status does not say to recover](l19-no-leader-after-an-overrule.md)
+- [LD1, SR1: One rack acknowledges messages alone](ld1-one-rack-acknowledges-alone.md)
+- [LD2: kafkajs's `sendBatch` succeeds without one topic](ld2-kafkajs-splits-a-batch.md)
+- [OT1, LD3: A deleted stream was dropped as if the bucket had it](ot1-dropped-with-no-copy.md)
+- [OT3: A node that was away kept an erased stream's files](ot3-erased-stream-stays.md)
+- [OT4, SR8: Returned messages are out of order beside a spare](ot4-returned-out-of-order.md)
+- [OT5: A restored cluster was healthy before it had a backup](ot5-restored-and-healthy.md)
+- [OT6: A disk that comes back with a commit neither ends the doubt nor returns the messages](ot6-returning-commit-ends-no-doubt.md)
+- [OT8: `recover --read` prints given-up messages twice](ot8-read-prints-twice.md)
+- [PB1: After a quick restart, jobs stayed locked for nobody](pb1-locks-after-a-restart.md)
+- [PB2: Java 4.4's workers stayed with a dead leader](pb2-workers-stay-with-dead-node.md)
+- [PB3: Java 4.4's worker kept a guessed leader for good](pb3-worker-keeps-guessed-leader.md)
+- [PB4: A job was sent after its acceptance was answered](pb4-jobs-behind-an-acknowledgment.md)
+- [PB7, SG4: Packing stopped, and said nothing](pb7-photo-stops-packing.md)
+- [QE1: Renewals of jobs that were never given filled the heap](qe1-renewals-fill-the-heap.md)
+- [QE10: After a recovery of the controller, dead jobs got no letter](qe10-recovery-drops-letters.md)
+- [QE11 and PB5: A read quota made workers repeat jobs](qe11-quota-delays-acknowledgments.md)
+- [QE13: Abandoned takes ended a node](qe13-abandoned-takes.md)
+- [QE2 and QU3: An added partition's jobs waited and expired uncounted](qe2-added-partition-uncounted.md)
+- [QE6 and QE4: A stale tag removed a dead-letter stream, or deleted a queue](qe6-stale-tags.md)
+- [QE7, LD5 and K19: Caches, deleted streams and dying jobs took what live jobs need](qe7-room-for-queues.md)
+- [QE8 and RC6: While the bucket was away, one old job stopped its queue](qe8-old-job-stops-its-queue.md)
+- [QE9: After a restore, a queue skipped new jobs](qe9-restore-skips-jobs.md)
+- [RC1, EO1: `endOffset` goes back](rc1-end-offset-goes-back.md)
+- [RC3, QE3: Overlapping long transactions hide a partition's end](rc3-long-transactions-hide-the-end.md)
+- [RC4, RC5, QE5, QE12: Reads by key beside open transactions](rc4-reads-by-key-never-complete.md)
+- [RE2: A drain beside a slow disk puts two replicas in one rack](re2-drain-doubles-a-rack.md)
+- [SG1, SG3, SG5: One unreadable sector stopped its node, or was never mended](sg1-bad-sector-stops-node.md)
+- [SG6: A burst of publishes ended a node whose rooms were full](sg6-burst-ends-full-node.md)
+- [SG8: A stale block stood in for newer entries](sg8-stale-block.md)
+- [SR2: One slow disk makes every stream refuse new producers](sr2-spares-use-up-the-room-for-producers.md)
+- [SR4: A node with an empty disk says `healthy`](sr4-healthy-with-an-empty-disk.md)
+- [SR5: A spare copies a history for which it has no room](sr5-spare-fills-its-disk.md)
+- [SR6, LD4: A recovery drops what a surviving spare has](sr6-recovery-drops-a-spare.md)
+- [SR7, SR3: A slow replica never gets a vote back](sr7-dead-voter-keeps-its-vote.md)
+- [SX1, SX2, SX4: What the fixes for racks and room broke](sx1-rack-rule-stops-an-even-split.md)
+- [TL1: `keelson recover` gives up a restored stream that is only being downloaded](tl1-recovery-during-a-download.md)
+- [TL2: A restore locked the new administrator's password out](tl2-restore-revives-the-old-administrator.md)
+- [TL3: A second returned stream uses the first one's offsets again](tl3-second-returned-stream-reuses-offsets.md)
+- [TL4: A node that "holds nothing" is removed with the only copy of saved messages](tl4-drained-node-holds-the-only-copy.md)
+- [TL5: A restore took a rehearsal's folder without asking](tl5-restore-takes-a-rehearsal.md)
+- [TL6: A drain that cannot fit its rack is accepted](tl6-drain-that-cannot-fit-its-rack.md)
+- [UG1: A true retry gets an error once compaction has removed its original](ug1-retry-after-compaction.md)
+- [UR1: The guide's worker accepted jobs that it never ran](ur1-worker-runs-null.md)
+- [UR11: A waiting take gave a message of a stream that its user may not read](ur11-take-under-another-name.md)
+- [UR2 and RC2: Workers got aborted messages](ur2-aborted-jobs.md)
+- [UR4, UR5: A key changed with the locale, or with how its file was saved](ur4-no-locale-and-marked-files.md)
+- [UR6: After `stream restore`, Prometheus's lag counted messages that were read](ur6-lag-after-a-restore.md)
+- [UR7, UR8: A retention that was given did not count](ur7-settings-silently-ignored.md)
+- [UR9: A queue that starts at `earliest` was shown as `latest`](ur9-start-shown-as-latest.md)
+- [WD1: A will is published after a DISCONNECT](wd1-will-after-disconnect.md)
