@@ -21,6 +21,7 @@ A node now counts 3,800 and the segments, and registers less room for replicas w
 |---|---|---|---|
 | 256m, before | 265,000; 11,000 | 107 of 128 | one node died |
 | 256m, buffers fixed | 265,000; 11,000 | 92 | |
+| 256m, all fixed | 265,000; 10,000 | 87 | |
 | default, buffers fixed | 667,000; 51,000 | 311 of 320 | two nodes died |
 | default, all fixed | 667,000; 45,000 | 261 | |
 | 8g, buffers fixed | 1,372,000; few | 157 of 4,096 | its rooms were far from full |
@@ -43,5 +44,5 @@ The sum in `MemorySharesTest` lacked the floors of MQTT and keys, and did not ho
 **What is left.**
 
 - The rooms of groups, transactions, queues and MQTT do not shrink for replicas and producers that came first, and all of them together do not fit (SG7).
-- Messages of 8 MB still ended a full node of 256m. It held three at once, in a checkpoint, a read for a follower and a frame.
+- Messages of 8 MB still ended a full node of 256m. It held three at once, in a checkpoint, a read for a follower and a frame (SG9).
 - During the burst a full node makes a full collection every few seconds.

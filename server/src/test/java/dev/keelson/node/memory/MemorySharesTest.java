@@ -76,17 +76,29 @@ class MemorySharesTest {
         .isLessThanOrEqualTo(memory.heapBytes());
   }
 
-  /** Each thread that packs has a compressor's two arrays, and a buffer for what it packs. */
   @Test
   void whatThreadsKeepLeavesTwoOfTheLargestMessagesTheirRoom() {
+    assertThat(bytesForMessagesInTransit()).isGreaterThan(2L * Partitions.MAX_BATCH_BYTES);
+  }
+
+  /** A checkpoint, a read for a follower and a frame for that follower can each hold one. */
+  @Test
+  @KnownBug(id = "SG9", failsWith = "for three copies")
+  void whatThreadsKeepLeavesRoomForTheCopiesOfTheLargestMessage() {
+    assertThat(bytesForMessagesInTransit())
+        .as("for three copies")
+        .isGreaterThan(3L * Partitions.MAX_BATCH_BYTES);
+  }
+
+  /** Each thread that packs has a compressor's two arrays, and a buffer for what it packs. */
+  private static long bytesForMessagesInTransit() {
     StoreSettings store = StoreSettings.of(1, new Memory(Memory.MIN_BYTES).storeBytes());
     long flushBytes =
         DiskWorkers.FLUSH_THREADS * (store.chunkBytes() / 2 + 2L * store.blockBytes());
     long logBytes = 3L * Compressor.MAX_BYTES;
     long idleBytes = 21 << 20;
-
-    assertThat(idleBytes + flushBytes + logBytes + Memory.MIN_KEPT_BUFFER_BYTES)
-        .isLessThanOrEqualTo(Memory.UNCOUNTED_HEAP_BYTES - 2L * Partitions.MAX_BATCH_BYTES);
+    return Memory.UNCOUNTED_HEAP_BYTES
+        - (idleBytes + flushBytes + logBytes + Memory.MIN_KEPT_BUFFER_BYTES);
   }
 
   /** All state but replicas and producers, as {@code Listeners} counts it. */
