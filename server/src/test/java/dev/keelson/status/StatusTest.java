@@ -1,5 +1,6 @@
 package dev.keelson.status;
 
+import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -134,6 +135,25 @@ class StatusTest {
     cluster.runFor(seconds(5));
     assertThat(http.connect(cluster.node(1)).call("DELETE /v1/nodes/4", "").status())
         .isEqualTo(204);
+  }
+
+  @Test
+  @KnownBug(id = "TL4", failsWith = "the removal.*204")
+  void aNodeWithMessagesToReturnIsNotRemovedThoughItIsDown() {
+    cluster.addNode();
+    cluster.runFor(seconds(5));
+    http.connect(cluster.node(1)).call("PUT /v1/nodes/4/drain", "");
+    cluster.await("the drain", () -> cluster.metadata().partitionsOn(4) == 0);
+    var waiting = new TreeMap<>(Map.of("s0", "A transaction has yet to end."));
+    http.notices.addAll(ReturnedNotices.of(4, cluster.metadata(), waiting));
+    cluster.runFor(seconds(5));
+    cluster.node(4).crash();
+    http.notices.clear(); // The other nodes would report them too.
+    cluster.runFor(seconds(5));
+
+    assertThat(http.connect(cluster.node(1)).call("DELETE /v1/nodes/4", "").status())
+        .as("the removal")
+        .isEqualTo(409);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.keelson.partition.produce;
 
+import org.junit.jupiter.api.Test;
+import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,6 +41,17 @@ class RemovedOriginalTest {
 
     assertThat(send(1, 3, "arrived")).isEqualTo(new Outcome.Duplicate(1));
     assertThat(send(1, 3, "other")).isEqualTo(new Outcome.Used(2));
+  }
+
+  @Test
+  @KnownBug(id = "UG1", failsWith = "the answer to the retry")
+  void retryOfAnEarlierBatchIsADuplicateToo() {
+    send(0, 1, "left");
+    send(1, 2, "arrived");
+    cluster.trimBefore(cluster.partitionOf("scans"), 2);
+    cluster.runFor(seconds(60));
+
+    assertThat(send(0, 3, "left")).as("the answer to the retry").isEqualTo(new Outcome.Duplicate(0));
   }
 
   private Outcome send(int sequence, long timeMillis, String text) {
