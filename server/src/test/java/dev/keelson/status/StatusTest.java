@@ -1,11 +1,11 @@
 package dev.keelson.status;
 
-import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;

@@ -1,11 +1,10 @@
 package dev.keelson.partition.produce;
 
-import org.junit.jupiter.api.Test;
-import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.sim.SimNode;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,7 +51,9 @@ class RemovedOriginalTest {
     cluster.trimBefore(cluster.partitionOf("scans"), 2);
     cluster.runFor(seconds(60));
 
-    assertThat(send(0, 3, "left")).as("the answer to the retry").isEqualTo(new Outcome.Duplicate(0));
+    assertThat(send(0, 3, "left"))
+        .as("the answer to the retry")
+        .isEqualTo(new Outcome.Duplicate(0));
   }
 
   private Outcome send(int sequence, long timeMillis, String text) {
