@@ -142,14 +142,7 @@ public final class Exchange {
   /** Throws the {@link Problem} that refuses the request, if its user has lost the right to it. */
   public void requireStillAllowed() {
     if (!isStillAllowed()) {
-      requireCurrentCredential();
       throw noLongerAllowed();
-    }
-  }
-
-  private void requireCurrentCredential() {
-    if (rights().hasLapsed() && rights().areKnown()) {
-      throw Problem.unidentified(Rights.LAPSED);
     }
   }
 
@@ -159,8 +152,11 @@ public final class Exchange {
   }
 
   private Problem noLongerAllowed() {
-    return !rights().areKnown()
-        ? Problem.cannotSignIn()
+    if (!rights().areKnown()) {
+      return Problem.cannotSignIn();
+    }
+    return rights().hasLapsed()
+        ? Problem.unidentified(Rights.LAPSED)
         : new Problem(Problem.Kind.FORBIDDEN, Verdict.NO_LONGER_ALLOWED.explanation());
   }
 
@@ -190,11 +186,7 @@ public final class Exchange {
 
   /** For a permission that depends on more than the request's path. */
   public boolean may(Permission permission) {
-    boolean isAllowed = admitted.may().test(permission);
-    if (!isAllowed) {
-      requireCurrentCredential();
-    }
-    return isAllowed;
+    return admitted.may().test(permission);
   }
 
   /** Throws the {@link Problem} that refuses the request, unless its user has the permission. */
@@ -408,7 +400,7 @@ public final class Exchange {
     }
     Problem problem;
     if (failure instanceof Problem expected) {
-      problem = expected;
+      problem = expected.isForbidden() && rights().hasLapsed() ? noLongerAllowed() : expected;
     } else {
       LOG.error("A request for {} failed", String.join("/", route.path()), failure);
       problem =

@@ -154,4 +154,8 @@ public final class Problem extends RuntimeException {
     headers.forEach(response::withHeader);
     return response;
   }
+
+  boolean isForbidden() {
+    return kind == Kind.FORBIDDEN;
+  }
 }

@@ -41,7 +41,7 @@ record QueueReader(QueueDirectory directory, Exchange exchange) {
         group,
         streams.stream().flatMap(stream -> stream.partitionIds().stream()).toList(),
         found ->
-            exchange.attempt(() -> done.accept(view(group, members, streams, found.iterator()))));
+            exchange.resume(() -> done.accept(view(group, members, streams, found.iterator()))));
   }
 
   private boolean isVisible(Topic stream) {
