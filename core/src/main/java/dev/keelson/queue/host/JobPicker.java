@@ -39,6 +39,14 @@ final class JobPicker {
   /** When {@link #again} began the read that is under way. */
   private long readSinceMillis;
 
+  /**
+   * For how long takes await that read. It grows while reads succeed too late for their take, since
+   * what they bring may be dropped before the next one.
+   */
+  private long patienceMillis = SLOW_READ_MILLIS;
+
+  private boolean wasReadPassedOver;
+
   /** {@code onRead} runs when a read has ended for which a take may be waiting. */
   JobPicker(PartitionReader reader, QueueRoom room, Runnable onRead) {
     this.reader = reader;
@@ -82,6 +90,7 @@ final class JobPicker {
         isReading = source.isReading();
         break;
       }
+      patienceMillis = source.equals(again) ? SLOW_READ_MILLIS : patienceMillis;
       long job = batch.firstJobFrom(next.first());
       if (job > next.first()) {
         rules.editor().edit(Run.finished(next.first(), Math.min(job, next.end())));
@@ -103,11 +112,15 @@ final class JobPicker {
 
   private long offsetToDeliverAgainFrom(long nowMillis) {
     if (again.isReading()) {
-      return nowMillis - readSinceMillis >= SLOW_READ_MILLIS ? Long.MAX_VALUE : passedBelow;
+      wasReadPassedOver = nowMillis - readSinceMillis >= patienceMillis;
+      return wasReadPassedOver ? Long.MAX_VALUE : passedBelow;
     }
     readSinceMillis = nowMillis;
+    patienceMillis *= wasReadPassedOver ? 4 : 1;
+    wasReadPassedOver = false;
     long failedOffset = again.takeFailedOffset();
     if (failedOffset >= 0) {
+      patienceMillis = SLOW_READ_MILLIS;
       passedBelow = failedOffset + 1;
       passedAtMillis = nowMillis;
     } else if (nowMillis - passedAtMillis >= REREAD_MILLIS) {

@@ -231,7 +231,7 @@ final class JobPoll implements Runnable, JobLane.Prober {
           locks--;
           if (reply instanceof QueueReply.Offer offer
               && loop.nanos() - askedAtNanos >= Nanos.millis(offer.jobs().lockMillis())) {
-            giveBack(offer.jobs()); // Their locks may have ended while they were being saved.
+            giveBack(offer.jobs()); // Their locks may have ended on the way.
             taken.remove(lane);
           } else if (reply instanceof QueueReply.Offer offer) {
             keepOrGiveBack(lane, offer);

@@ -74,6 +74,7 @@ final class LedQueue {
   private final LetterReceipts receipts;
   private final DeadLetters deadLetters;
   private final Runnable decide = this::decide;
+  private final LockTimes lockTimes = new LockTimes();
   private final List<Asked> inbox = new ArrayList<>();
   private final List<Watcher> watchers = new ArrayList<>();
   private final Set<Holder> endedElsewhere = new HashSet<>();
@@ -86,6 +87,7 @@ final class LedQueue {
   private long takenAtNanos;
   private long chargedBytes;
   private long readAheadBytes;
+  private long receiptBytes;
 
   /** When a worker last got or acknowledged a job. It may have been just before this leadership. */
   private long workedAtNanos;
@@ -217,7 +219,7 @@ final class LedQueue {
       QueueRules rules = rulesFor(window);
       if (areLocksDue) {
         areLocksDue = false;
-        rules.endLocks(
+        rules.endLocks(lockTimes,
             holder -> shared.sessions.hasEnded(holder) || endedElsewhere.contains(holder));
         endedElsewhere.clear();
         receipts.review(window);
@@ -235,17 +237,24 @@ final class LedQueue {
       asked.reply.accept(NOT_NOW);
       return;
     }
-    QueueReply reply =
-        window == null
-            ? QueueReply.refused(Reason.NO_QUEUE)
-            : picker.pick(request, rulesFor(window));
-    workedAtNanos = reply instanceof QueueReply.Offer ? loop.nanos() : workedAtNanos;
-    if (reply instanceof QueueReply.Offer offer && outlet != null) {
-      long bytes = offer.jobs().sizeBytes();
-      outlet.charge(bytes);
-      answers.add(new Answer(reply, asked.reply.andThen(_ -> outlet.charge(-bytes))));
-    } else if (reply instanceof QueueReply.Offer) {
-      answers.add(new Answer(reply, asked.reply));
+    if (window == null) {
+      asked.reply.accept(QueueReply.refused(Reason.NO_QUEUE));
+      return;
+    }
+    QueueRules rules = rulesFor(window);
+    QueueReply reply = picker.pick(request, rules);
+    if (reply instanceof QueueReply.Offer offer) {
+      workedAtNanos = loop.nanos();
+      WindowEdit.Lock lock = rules.newLock(request.holder());
+      lockTimes.onSaving(lock);
+      Consumer<QueueReply> answer =
+          asked.reply.andThen(_ -> lockTimes.onAnswered(lock, leadership.queues().nowMillis()));
+      if (outlet != null) {
+        long bytes = offer.jobs().sizeBytes();
+        outlet.charge(bytes);
+        answer = answer.andThen(_ -> outlet.charge(-bytes));
+      }
+      answers.add(new Answer(reply, answer));
     } else if (reply == null && loop.nanos() - asked.sinceNanos < READ_WAIT_NANOS) {
       inbox.add(asked);
     } else {
@@ -435,11 +444,15 @@ final class LedQueue {
     QueueWindow window = editor.window();
     long bytes = 0;
     long readBytes = 0;
+    long ofReceipts = 0;
     if (window != null && !leadership.isOver()) {
       boolean isHidden = shared.cluster.metadata().isHidden(leadership.partitionId());
       bytes = isHidden ? QueueRoom.bytesForHidden(window) : QueueRoom.bytesFor(window);
       readBytes = picker.sizeBytes();
+      ofReceipts = QueueRoom.bytesForSpareReceipts(window);
     }
+    shared.room.chargeReceipts(ofReceipts - receiptBytes);
+    receiptBytes = ofReceipts;
     shared.room.chargeReadAhead(readBytes - readAheadBytes);
     readAheadBytes = readBytes;
     shared.room.charge(bytes - chargedBytes);

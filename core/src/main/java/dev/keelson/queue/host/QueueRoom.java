@@ -39,26 +39,37 @@ final class QueueRoom {
    */
   private final AtomicLong readAheadBytes = new AtomicLong();
 
+  /** Receipts give way to everything else, so they do not make the room count as fuller. */
+  private final AtomicLong receiptBytes = new AtomicLong();
+
   QueueRoom(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 
   static long bytesFor(QueueWindow window) {
-    return QUEUE_BYTES
-        + Math.max(0, window.unfinished() - SURE_JOBS) * JOB_BYTES
-        + (long) Math.max(0, window.receipts().size() - SURE_RECEIPTS) * RECEIPT_BYTES;
+    return QUEUE_BYTES + Math.max(0, window.unfinished() - SURE_JOBS) * JOB_BYTES;
+  }
+
+  static long bytesForSpareReceipts(QueueWindow window) {
+    return (long) Math.max(0, window.receipts().size() - SURE_RECEIPTS) * RECEIPT_BYTES;
   }
 
   /** A deleted stream's queue gets no more jobs, so it needs only what it has. */
   static long bytesForHidden(QueueWindow window) {
     return IDLE_QUEUE_BYTES
         + window.unfinished() * JOB_BYTES
-        + (long) window.receipts().size() * RECEIPT_BYTES;
+        + (long) Math.min(window.receipts().size(), SURE_RECEIPTS) * RECEIPT_BYTES;
   }
 
   /** How many receipts a queue may keep. They give way before a new queue would be refused. */
   int maxReceipts() {
-    return fullness() < 0.75 ? MAX_RECEIPTS : SURE_RECEIPTS;
+    return usedBytes.get() + receiptBytes.get() < limitBytes / 4 * 3 ? MAX_RECEIPTS : SURE_RECEIPTS;
+  }
+
+  void chargeReceipts(long bytes) {
+    if (bytes != 0) {
+      receiptBytes.addAndGet(bytes);
+    }
   }
 
   void charge(long bytes) {
@@ -68,7 +79,7 @@ final class QueueRoom {
   }
 
   long usedBytes() {
-    return usedBytes.get() + readAheadBytes.get();
+    return usedBytes.get() + readAheadBytes.get() + receiptBytes.get();
   }
 
   void chargeReadAhead(long bytes) {

@@ -93,10 +93,11 @@ record QueueRules(
   /**
    * Ends the locks whose time is up, or whose holders have ended, as by their only node's death.
    */
-  void endLocks(Predicate<Holder> hasEnded) {
+  void endLocks(LockTimes times, Predicate<Holder> hasEnded) {
     if (window.held() > 0) {
-      window.runsThat(run -> isLockOver(run, hasEnded)).forEach(this::abandon);
+      window.runsThat(run -> isLockOver(run, times, hasEnded)).forEach(this::abandon);
     }
+    times.forgetThoseUp(nowMillis);
   }
 
   /** By their nodes. */
@@ -108,10 +109,10 @@ record QueueRules(
         .collect(groupingBy(Holder::node, TreeMap::new, toList()));
   }
 
-  private boolean isLockOver(Run run, Predicate<Holder> hasEnded) {
+  private boolean isLockOver(Run run, LockTimes times, Predicate<Holder> hasEnded) {
     Lock lock = run.lock();
     return lock != null
-        && (nowMillis - lock.sinceMillis() >= lock.millis()
+        && (times.isUp(lock, nowMillis)
             || hasEnded.test(lock.holder())
             || (isTiedElsewhere(lock.holder()) && !cluster.isUp(lock.holder().node())));
   }

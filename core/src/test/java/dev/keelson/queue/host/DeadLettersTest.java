@@ -184,6 +184,20 @@ class DeadLettersTest {
   }
 
   @Test
+  void receiptsDoNotCountAsAFullerRoom() {
+    makeStream();
+    double before = rig.nodes.on(rig.leader()).fullness();
+    rig.publish(numbered(200));
+    for (Job job : rig.take(200)) {
+      rig.say(job.offset() % 2 == 0 ? REJECT : Acknowledgment.Kind.ACCEPT, job);
+    }
+    rig.cluster.runFor(seconds(1));
+
+    assertThat(rig.counts().dead()).isEqualTo(100);
+    assertThat(rig.nodes.on(rig.leader()).fullness()).isEqualTo(before);
+  }
+
+  @Test
   void aLetterThatARecoveryLosesIsWrittenAgain() {
     SimNode survivor = rig.cluster.addNode();
     SimNode lost = rig.cluster.addNode();

@@ -18,11 +18,52 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.queues.QueueNodes;
 import dev.keelson.sim.queues.QueueNodes.Job;
 import java.util.List;
+import dev.keelson.cluster.metadata.QueueSetting;
+import dev.keelson.sim.SimNode;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 /** What keeps a queue's workers from jobs that they could have. */
 class QueueWaitsTest {
   private static final String JOBS = QueueRig.JOBS;
+
+  @Test
+  void locksThatTakeLongerToSaveThanTheyLastUseUpNoDelivery() {
+    var rig = new QueueRig();
+    rig.set(QueueSetting.SHARE_RECORD_LOCK_DURATION_MS, 1_000);
+    rig.publish("job");
+    rig.cluster.nodes().forEach(node -> node.disk().setSyncNanos(millis(1_300)));
+    int given = 0;
+    for (int i = 0; i < 8; i++) {
+      given += rig.take(1).size();
+    }
+    rig.cluster.nodes().forEach(node -> node.disk().setSyncNanos(millis(2)));
+    rig.cluster.runFor(seconds(5));
+
+    assertThat(rig.take(1)).extracting(Job::delivery).containsExactly(given + 1);
+  }
+
+  @Test
+  void aReleasedJobThatIsSlowToReadIsNotPassedOverForEver() {
+    var rig = new QueueRig();
+    rig.set(QueueSetting.SHARE_RECORD_LOCK_DURATION_MS, 600_000);
+    rig.publish("old");
+    Job old = rig.takeOne();
+    rig.cluster.nodes().forEach(SimNode::restart); // They forget what they have read.
+    rig.cluster.awaitReady();
+    rig.cluster.runFor(seconds(3));
+    rig.cluster.nodes().forEach(node -> node.disk().setReadNanos(millis(400)));
+    rig.say(Kind.RELEASE, old);
+
+    var taken = new ArrayList<String>();
+    for (int i = 0; i < 6; i++) {
+      rig.publish("new");
+      taken.add(rig.takeOne().text());
+      rig.cluster.runFor(seconds(5));
+    }
+
+    assertThat(taken).contains("old");
+  }
 
   @Test
   @KnownBug(id = "LD7", failsWith = "the restored jobs")
