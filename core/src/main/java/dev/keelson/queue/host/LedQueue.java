@@ -219,7 +219,8 @@ final class LedQueue {
       QueueRules rules = rulesFor(window);
       if (areLocksDue) {
         areLocksDue = false;
-        rules.endLocks(lockTimes,
+        rules.endLocks(
+            lockTimes,
             holder -> shared.sessions.hasEnded(holder) || endedElsewhere.contains(holder));
         endedElsewhere.clear();
         receipts.review(window);

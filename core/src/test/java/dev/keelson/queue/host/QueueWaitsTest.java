@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -14,13 +15,12 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.queue.Acknowledgment.Kind;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.queues.QueueNodes;
 import dev.keelson.sim.queues.QueueNodes.Job;
-import java.util.List;
-import dev.keelson.cluster.metadata.QueueSetting;
-import dev.keelson.sim.SimNode;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What keeps a queue's workers from jobs that they could have. */
