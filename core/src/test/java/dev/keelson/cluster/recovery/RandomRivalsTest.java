@@ -41,8 +41,9 @@ class RandomRivalsTest {
   private final Operator operator = new Operator(cluster);
   private int names;
 
+  /** In seed 75, a replica copies a stretch that ends in a jump. */
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, 12);
+    return LongStream.concat(LongStream.rangeClosed(1, 12), LongStream.of(75));
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -361,11 +361,11 @@ public final class ResponseChecker {
         long nextOffset = offset;
         for (ByteBuffer batch : batches) {
           boolean isMadeUp =
-              nextOffset < startOffset
+              (nextOffset < startOffset || !partition.compaction.mayBeCompacted())
+                  && nextOffset < endOffset()
                   && partition.holding(nextOffset).isGap
                   && SimBatches.epochOf(batch) < 0;
-          nextOffset =
-              isMadeUp ? checkDeletedJump(nextOffset, batch) : checkBatch(nextOffset, batch);
+          nextOffset = isMadeUp ? checkJump(nextOffset, batch) : checkBatch(nextOffset, batch);
         }
       }
       case ReadResult.OutOfRange(long startOffset, long endOffset, _) -> {
@@ -408,8 +408,11 @@ public final class ResponseChecker {
     }
   }
 
-  /** An empty batch may stand for a recovery's jump that has been deleted, and for nothing else. */
-  private long checkDeletedJump(long offset, ByteBuffer batch) {
+  /**
+   * An empty batch may stand for a recovery's jump, which has been deleted or left out of a copy,
+   * and for nothing else.
+   */
+  private long checkJump(long offset, ByteBuffer batch) {
     long endOffset = Payload.endOffsetOfBatch(batch);
     if (endOffset <= offset) {
       throw NOTHING_VANISHES.broken(
