@@ -288,13 +288,13 @@ final class LedQueue {
           rulesFor(window).releaseAll(holder, wereDelivered);
         }
       }
-      case QueueRequest.Open(long offset, boolean replaces) -> {
+      case QueueRequest.Open(long offset, boolean replaces, boolean countsExpired) -> {
         if (window == null && (shared.room.isFull() || !shared.hasRoomForAnother.getAsBoolean())) {
           return Reason.NO_ROOM;
         } else if (window == null || replaces) {
           // An opening may come long after its start was decided. What has expired since is
           // counted.
-          long lowest = replaces ? leadership.startOffset() : firstOffset();
+          long lowest = countsExpired ? firstOffset() : leadership.startOffset();
           editor.edit(new WindowEdit.Start(Math.clamp(offset, lowest, leadership.endOffset())));
           rulesFor(Objects.requireNonNull(editor.window())).expire();
         }

@@ -141,12 +141,12 @@ public final class QueueHost implements Queues {
 
   @Override
   public void open(String group, long partitionId, long offset, Consumer<QueueOutcome> done) {
-    change(group, partitionId, new QueueRequest.Open(offset, false), done);
+    change(group, partitionId, new QueueRequest.Open(offset, false, true), done);
   }
 
   @Override
   public void moveStart(String group, long partitionId, long offset, Consumer<QueueOutcome> done) {
-    change(group, partitionId, new QueueRequest.Open(offset, true), done);
+    change(group, partitionId, new QueueRequest.Open(offset, true, false), done);
   }
 
   @Override

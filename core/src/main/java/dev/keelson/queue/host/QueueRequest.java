@@ -44,8 +44,10 @@ sealed interface QueueRequest {
    * Gives the queue a start.
    *
    * @param replaces false if a queue that exists is to stay as it is
+   * @param countsExpired whether what is gone from that offset on was the group's. 0.6.0 says 0 for
+   *     "the earliest that is left", and lacks this field.
    */
-  record Open(long offset, boolean replaces) implements Order {}
+  record Open(long offset, boolean replaces, boolean countsExpired) implements Order {}
 
   record Delete() implements Order {}
 
@@ -75,7 +77,7 @@ sealed interface QueueRequest {
                           .constant(each.kind()));
       case ReleaseAll(Holder holder, boolean wereDelivered) ->
           holder.write(out.number(1)).flag(wereDelivered);
-      case Open(long offset, boolean replaces) -> out.number(2).number(offset).flag(replaces);
+      case Open(long offset, boolean replaces, boolean countsExpired) -> out.number(2).number(offset).flag(replaces).ignorable(1, countsExpired, false, out::flag);
       case Delete() -> out.number(3);
     };
   }
@@ -105,7 +107,7 @@ sealed interface QueueRequest {
                       new Acknowledgment(
                           in.number(), in.number(), in.constant(Acknowledgment.Kind.values()))));
       case 1 -> new ReleaseAll(Holder.read(in), in.flag());
-      case 2 -> new Open(in.number(), in.flag());
+      case 2 -> new Open(in.number(), in.flag(), in.tagged(1, in::flag, false));
       case 3 -> new Delete();
       default -> throw new TooNewException("order for a queue " + kind);
     };

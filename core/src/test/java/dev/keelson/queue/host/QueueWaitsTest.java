@@ -21,6 +21,7 @@ import dev.keelson.sim.queues.QueueNodes;
 import dev.keelson.sim.queues.QueueNodes.Job;
 import java.util.ArrayList;
 import java.util.List;
+import dev.keelson.loop.Loop;
 import org.junit.jupiter.api.Test;
 
 /** What keeps a queue's workers from jobs that they could have. */
@@ -63,6 +64,26 @@ class QueueWaitsTest {
     }
 
     assertThat(taken).contains("old");
+  }
+
+  @Test
+  void theLastReleasesOpeningAtTheEarliestCountsNoOlderMessageAsExpired() {
+    var rig = new QueueRig(Simulation.ofNodes(3).withStream(JOBS));
+    rig.publish("before", "the group");
+    rig.cluster.trimBefore(rig.partition(), 2);
+    rig.cluster.runFor(seconds(2));
+    var open =
+        new QueueRequest.Change(QueueRig.GROUP, 1, false, new QueueRequest.Open(0, false, false));
+    Loop shard = rig.via.loop().loops().shardOf(rig.partition());
+    int leader = rig.leader().id();
+    long id = rig.partition();
+    shard.execute(
+        () ->
+            QueueCalls.PROTOCOL.call(
+                rig.via.core().rpcOf(shard), leader, id, open, seconds(2), _ -> {}));
+    rig.cluster.runFor(seconds(2));
+
+    assertThat(rig.counts()).extracting("startOffset", "expired").containsExactly(2L, 0L);
   }
 
   @Test
