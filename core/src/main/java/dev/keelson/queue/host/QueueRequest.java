@@ -77,7 +77,8 @@ sealed interface QueueRequest {
                           .constant(each.kind()));
       case ReleaseAll(Holder holder, boolean wereDelivered) ->
           holder.write(out.number(1)).flag(wereDelivered);
-      case Open(long offset, boolean replaces, boolean countsExpired) -> out.number(2).number(offset).flag(replaces).ignorable(1, countsExpired, false, out::flag);
+      case Open(long offset, boolean replaces, boolean countsExpired) ->
+          out.number(2).number(offset).flag(replaces).ignorable(1, countsExpired, false, out::flag);
       case Delete() -> out.number(3);
     };
   }

@@ -12,6 +12,7 @@ import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.loop.Loop;
 import dev.keelson.queue.Acknowledgment.Kind;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
@@ -21,7 +22,6 @@ import dev.keelson.sim.queues.QueueNodes;
 import dev.keelson.sim.queues.QueueNodes.Job;
 import java.util.ArrayList;
 import java.util.List;
-import dev.keelson.loop.Loop;
 import org.junit.jupiter.api.Test;
 
 /** What keeps a queue's workers from jobs that they could have. */
