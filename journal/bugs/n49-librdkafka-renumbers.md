@@ -67,10 +67,10 @@ The fix needs the leader to run 0.6.0.
 ## Batches before the last eight
 
 If the last eight batches are not the whole epoch, the leader now asks the log for its first batch that is as late as the message. It reads back to there, or to the epoch's first batch.
-A new message with the present time costs one search by time, and little or no reading. After 32 MiB the leader stops: the message is stored if it is later than all that were compared, and otherwise gets the error.
+A new message with the present time costs one search by time, and little or no reading. After 32 MiB the leader reads as much forward from that first batch, and then stores the message ([KX1](kx1-earlier-events-are-all-refused.md)).
 
 A review proposed to keep each epoch's highest timestamp. That takes eight bytes for each producer and a new format, and gives the error to every program with old timestamps. It was not built.
 
-**What is left.** The batch is stored twice if over 32 MiB follow it and all of its producer's later messages have earlier times. With `LogAppendTime` the search can miss it if the producer's clock is ahead.
+**What is left.** The batch is stored twice if over 32 MiB follow it, and over 32 MiB lie between it and the log's first message that is as late. With `LogAppendTime` the search can miss it if the producer's clock is ahead.
 
-**Tests.** `RenumberedBatchTest.batchIsNotStoredAgainThoughManyHaveFollowedIt`. `batchIsNotStoredAgainThoughVeryMuchWithEarlierTimesHasFollowedIt` is expected to fail.
+**Tests.** `RenumberedBatchTest.batchIsNotStoredAgainThoughManyHaveFollowedIt`. `batchIsNotStoredAgainThoughVeryMuchWithLaterTimesIsOnBothSidesOfIt` is expected to fail.

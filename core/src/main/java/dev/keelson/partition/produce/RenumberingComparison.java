@@ -18,13 +18,12 @@ import java.util.List;
  * batch is neither stored nor acknowledged: its answer is {@link Outcome.Used}.
  */
 final class RenumberingComparison extends Comparison {
-  /** The most that is read in search of batches before those that the partition remembers. */
+  /** The most that is read from each end of the batches that the partition does not remember. */
   private static final long MAX_SEARCH_BYTES = 32 << 20;
 
   private final ArrayDeque<Long> offsets = new ArrayDeque<>();
   private final Runnable ifNew;
   private final long sentMillis;
-  private long latestMillis = Long.MIN_VALUE;
 
   // Earlier batches are read in windows that go back to the floor, each twice as long as the last.
   private long floor;
@@ -32,6 +31,7 @@ final class RenumberingComparison extends Comparison {
   private long windowEnd = -1;
   private long windowOffsets = 64;
   private boolean hasSeenFirstBatch;
+  private boolean hasSkippedToFloor;
 
   private RenumberingComparison(
       LogScans scans,
@@ -121,7 +121,7 @@ final class RenumberingComparison extends Comparison {
       hasSeenFirstBatch |= Payload.isOf(key, stored) && Payload.sequence(stored) == 0;
     }
     if (readBytes >= MAX_SEARCH_BYTES) {
-      giveUp();
+      skipToFloor();
     } else if (payloads.isEmpty() || cursor >= windowEnd) {
       readEarlierWindow();
     } else {
@@ -129,12 +129,20 @@ final class RenumberingComparison extends Comparison {
     }
   }
 
-  /** A message that is later than all that were compared follows them, unless times go back. */
-  private void giveUp() {
-    if (sentMillis > latestMillis) {
+  /**
+   * While times rise, the original is near the floor, however much has followed it. A message that
+   * is not found there either counts as new. A refusal would raise the client's epoch again, and so
+   * fail every batch of a program that sends earlier events.
+   */
+  private void skipToFloor() {
+    if (hasSkippedToFloor) {
       ifNew.run();
     } else {
-      answer(new Outcome.Used(trail.next()));
+      hasSkippedToFloor = true;
+      readBytes = 0;
+      windowStart = Math.max(floor, tiered().startOffset());
+      cursor = windowStart;
+      scans.request(this);
     }
   }
 
@@ -150,7 +158,6 @@ final class RenumberingComparison extends Comparison {
       long digest = sent.contentDigest();
       while (records.next()) {
         scans.charge(records.recordBytes());
-        latestMillis = Math.max(latestMillis, records.ownTimeMillis());
         if (records.ownTimeMillis() == sent.ownTimeMillis() && records.contentDigest() == digest) {
           return true;
         }

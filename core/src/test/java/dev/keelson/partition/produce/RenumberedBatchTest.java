@@ -86,32 +86,44 @@ class RenumberedBatchTest {
     assertThat(answer(send(2, 0, 5, "new"))).isEqualTo(new Outcome.Saved(2 + followers));
   }
 
+  /** A program that gives events their own times may send earlier ones at any moment. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void messageWhoseOriginalWouldBeTooFarBackIsStoredOnlyIfItIsTheLatest(boolean isLatest) {
-    bury("a", 9, 5);
+  @ValueSource(longs = {4, 6})
+  void newMessageIsStoredThoughNotAllBeforeItCanBeCompared(long timeMillis) {
+    int next = fill(0, 5);
 
-    Outcome outcome = answer(send(1, 0, isLatest ? 6 : 5, "new"));
+    assertThat(answer(send(1, 0, timeMillis, "new"))).isEqualTo(new Outcome.Saved(next));
+  }
 
-    assertThat(outcome).isInstanceOf(isLatest ? Outcome.Saved.class : Outcome.Used.class);
+  @ParameterizedTest
+  @ValueSource(longs = {5, 12})
+  void batchIsNotStoredAgainThoughVeryMuchHasFollowedIt(long followersMillis) {
+    int sequence = fill(0, 1);
+    answer(send(0, sequence, 9, "a"));
+    fill(sequence + 1, followersMillis);
+
+    assertThat(answer(send(1, 0, 9, "a"))).isInstanceOf(Outcome.Used.class);
   }
 
   @Test
   @KnownBug(id = "N49", failsWith = "a renumbered retry")
-  void batchIsNotStoredAgainThoughVeryMuchWithEarlierTimesHasFollowedIt() {
-    bury("a", 9, 5);
+  void batchIsNotStoredAgainThoughVeryMuchWithLaterTimesIsOnBothSidesOfIt() {
+    int sequence = fill(0, 12);
+    answer(send(0, sequence, 9, "a"));
+    fill(sequence + 1, 12);
 
     assertThat(answer(send(1, 0, 9, "a")))
         .as("a renumbered retry")
         .isInstanceOf(Outcome.Used.class);
   }
 
-  /** More follows the message than a leader will read. */
-  private void bury(String text, long timeMillis, long followersMillis) {
-    answer(send(0, 0, timeMillis, text));
-    for (int sequence = 1; sequence <= 110; sequence++) {
-      answer(send(0, sequence, followersMillis, "x".repeat(700_000)));
+  /** Sends more than a leader will read in one search, and returns the next sequence number. */
+  private int fill(int firstSequence, long timeMillis) {
+    int next = firstSequence + 110;
+    for (int sequence = firstSequence; sequence < next; sequence++) {
+      answer(send(0, sequence, timeMillis, "x".repeat(700_000)));
     }
+    return next;
   }
 
   private List<Outcome> send(int epoch, int sequence, long timeMillis, String... texts) {
