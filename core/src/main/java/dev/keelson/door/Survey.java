@@ -313,6 +313,28 @@ final class Survey {
     return hasForgottenAny;
   }
 
+  /** Asks a key's homes whether the first number is used. Empty if one has not answered. */
+  void askIfUsed(byte @Nullable [] key, Consumer<Optional<Boolean>> done) {
+    List<Home> homes = spreads.stream().map(each -> homeOf(key, each)).toList();
+    BiPredicate<Home, ProducerAnswer> take =
+        (home, answer) ->
+            takePosition(
+                home,
+                !isSpread() && answer instanceof ProducerAnswer.AtLeast(int next)
+                    ? new ProducerAnswer.Value(next)
+                    : answer);
+    BooleanSupplier isUsed = () -> highestNext > numbering.sequence();
+    new Round(
+            homes,
+            ProducerQuestion.NEXT,
+            take,
+            isUsed,
+            failure ->
+                done.accept(
+                    failure == null ? Optional.of(isUsed.getAsBoolean()) : Optional.empty()))
+        .askMore();
+  }
+
   /** Asks how many of the producer's messages each home has, at most or at least. */
   void askCounts(
       ProducerQuestion bound,

@@ -29,7 +29,6 @@ import dev.keelson.mqtt.state.StateReply;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.ReasonCode;
-import dev.keelson.mqtt.topic.RuleHistory;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.quota.QuotaMeter;
 import dev.keelson.schema.Decoder;
@@ -520,9 +519,10 @@ public final class Conversation {
 
   /** A repeat at QoS 2 goes where its original went, whatever rules this node has. */
   private TopicMap rulesFor(int packetId, ApplicationMessage sent) {
-    long digest = unreleased.rulesOf(packetId);
     TopicMap earlier =
-        digest == RuleHistory.NO_LIST ? broker.topics : broker.rules.history().withDigest(digest);
+        unreleased.has(packetId)
+            ? broker.rules.history().withDigest(unreleased.rulesOf(packetId))
+            : broker.topics;
     Destination to = earlier.equals(broker.topics) ? null : earlier.destinationOf(sent.topic());
     return to != null && unreleased.isRepeat(packetId, earlier.withTopic(marked(sent), to), name())
         ? earlier
@@ -579,12 +579,47 @@ public final class Conversation {
     Runnable add =
         inflow.setAside(
             message, () -> inflow.add(packetId, numbered.message(), to, numbered.numbering()));
-    if (numbered.numbering().firstSpread() > (stream == null ? 1 : stream.partitions())) {
+    if (!rules.equals(broker.topics) && !broker.rules.history().inForce().all().contains(rules)) {
+      withCurrentMetadata(() -> repeatOrBeginAgain(packetId, message, to, numbered, add));
+    } else if (numbered.numbering().firstSpread() > (stream == null ? 1 : stream.partitions())) {
       // The original may be in a partition that this node has yet to hear of.
       withCurrentMetadata(() -> onceSaved(add));
     } else {
       onceSaved(add);
     }
+  }
+
+  /**
+   * Subscribers may have stopped reading where rules that no node has any more put a message. So it
+   * goes there only if its original is stored, and is otherwise taken as new.
+   */
+  private void repeatOrBeginAgain(
+      int packetId,
+      ApplicationMessage message,
+      Destination to,
+      Unreleased.Numbered numbered,
+      Runnable repeat) {
+    Runnable beginAgain =
+        () -> {
+          unreleased.release(packetId);
+          inflow.dropAside();
+          isBusy = false;
+          publish(packetId, message.without(ApplicationMessage.TOPIC), 0);
+          peer.resume();
+        };
+    door.askIfUsed(
+        to.stream(),
+        to.keyBytes(),
+        numbered.numbering(),
+        isUsed ->
+            peer.execute(
+                () -> {
+                  if (isUsed.isEmpty()) {
+                    close(ReasonCode.BUSY);
+                  } else if (phase != Phase.CLOSED) {
+                    onceSaved(isUsed.get() ? repeat : beginAgain);
+                  }
+                }));
   }
 
   /** The client may use the packet id again after PUBCOMP, so its release is saved first. */

@@ -17,9 +17,10 @@ import dev.keelson.schema.Feature;
 import java.util.List;
 
 /**
- * Notes this node's topic rules in the {@link RuleHistory}. If they are new to the cluster, it then
- * makes a {@link LastOpening}. It does that once, or nodes with different rules would undo each
- * other for ever.
+ * Notes this node's topic rules in the {@link RuleHistory}. If they are new to the cluster, it
+ * makes a {@link LastOpening} before the note, for sessions that hear of that at once, and one
+ * after it, for those that have subscribed in between. It does that once, or nodes with different
+ * rules would undo each other for ever.
  */
 final class RulesAnnouncement {
   static final long RETRY_NANOS = Nanos.millis(50);
@@ -32,6 +33,7 @@ final class RulesAnnouncement {
   private final KnownRules rules;
   private volatile boolean isKnown;
   private volatile boolean hasNewRules;
+  private boolean hasOpenedBeforeNotes;
   private boolean hasOpened;
 
   RulesAnnouncement(MqttBroker.Parts parts, KnownRules rules) {
@@ -66,12 +68,13 @@ final class RulesAnnouncement {
     Metadata metadata = parts.cluster().metadata();
     List<Command.PutValue> notes =
         rules.history().notesOf(parts.cluster().self(), listens, metadata);
-    if (!notes.isEmpty()) {
+    if (!notes.isEmpty() && !hasOpenedBeforeNotes && lacksOpening(metadata)) {
+      submit(openingFor(RuleHistory.NO_LIST), () -> hasOpenedBeforeNotes = true);
+    } else if (!notes.isEmpty()) {
       hasNewRules = rules.history().since(0).areSeveral();
       submit(notes.getFirst(), () -> {});
     } else if (lacksOpening(metadata)) {
-      var digest = TOPIC_RULES.encode(rules.history().own().digest());
-      submit(new Command.PutValue(TOPIC_RULES.key(ONLY), digest, false), () -> hasOpened = true);
+      submit(openingFor(rules.history().own().digest()), () -> hasOpened = true);
     } else {
       isKnown = true;
       hasOpened |= metadata.isOn(Feature.OPENINGS);
@@ -82,6 +85,10 @@ final class RulesAnnouncement {
           .filter(_ -> isFirstNodeUp(metadata))
           .ifPresentOrElse(note -> submit(note, () -> {}), () -> goOnAfter(RECHECK_NANOS));
     }
+  }
+
+  private static Command.PutValue openingFor(long digest) {
+    return new Command.PutValue(TOPIC_RULES.key(ONLY), TOPIC_RULES.encode(digest), false);
   }
 
   private boolean isFirstNodeUp(Metadata metadata) {

@@ -211,6 +211,11 @@ public final class Inflow {
     return () -> takeAside().run();
   }
 
+  /** Ends the wait without adding the message. */
+  public void dropAside() {
+    takeAside();
+  }
+
   private Runnable takeAside() {
     Aside taken = aside;
     aside = Aside.NOTHING;

@@ -29,6 +29,10 @@ public record StartSearch(Partitions partitions, SettledMetadata metadata) {
             return;
           }
           OptionalLong opening = found.openingAfter(since.version());
+          if (opening.isEmpty() && metadata.isOpenedAfter(partitionId, since.version())) {
+            answer.accept(Optional.empty()); // The leader has yet to hear of it.
+            return;
+          }
           long latest =
               Math.min(
                   opening.orElse(Long.MAX_VALUE),

@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param own this node's
  * @param eras one for each list that has been noted, the oldest first
  * @param digestByNode each node's present list
+ * @param firstDigest of the list that was noted first, which the release before had too
  * @param version is above that of every note
  */
 public record RuleHistory(
-    TopicMap own, List<Era> eras, Map<Integer, Long> digestByNode, long version) {
+    TopicMap own, List<Era> eras, Map<Integer, Long> digestByNode, long firstDigest, long version) {
   /** In place of a digest, for a node that does not listen for MQTT. */
   public static final long NO_LIST = -1;
 
@@ -81,6 +82,11 @@ public record RuleHistory(
             .sorted(Comparator.comparingLong(Era::untilVersion).thenComparingLong(Era::fromVersion))
             .toList(),
         digestByNode,
+        notesByNode.values().stream()
+            .map(NavigableMap::firstEntry)
+            .min(Map.Entry.comparingByKey())
+            .map(Map.Entry::getValue)
+            .orElse(NO_LIST),
         version);
   }
 
@@ -171,11 +177,12 @@ public record RuleHistory(
         : lists.reversed().stream().filter(each -> each.destinationOf(topic) != null).findFirst();
   }
 
-  /** The list with this digest, or else this node's own. */
+  /** The list with this digest, or else this node's own. {@link #NO_LIST} gives the first. */
   public TopicMap withDigest(long digest) {
+    long wanted = digest == NO_LIST ? firstDigest : digest;
     return eras.stream()
         .map(Era::rules)
-        .filter(each -> each.digest() == digest)
+        .filter(each -> each.digest() == wanted)
         .findFirst()
         .orElse(own);
   }

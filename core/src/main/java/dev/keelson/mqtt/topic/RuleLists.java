@@ -43,8 +43,8 @@ public record RuleLists(TopicMap own, List<TopicMap> all) {
   }
 
   /**
-   * Gives a message the first wanted topic of those that the lists make of it. The one that it was
-   * published to comes first, and the bare name of its stream last.
+   * Gives a message the topic that it was published to, if a list leads from that to its place. Any
+   * other gets the first wanted topic that a list makes of it, with its stream's bare name last.
    */
   public StoredMessage withTopic(StoredMessage stored, Predicate<String> isWanted) {
     List<String> topics =
@@ -54,11 +54,12 @@ public record RuleLists(TopicMap own, List<TopicMap> all) {
         message.cameByMqtt() || message.text(ApplicationMessage.TOPIC) != null
             ? stored.asPublished().message().topic()
             : "";
+    if (topics.contains(published)) {
+      return stored.on(published);
+    }
     return topics.stream()
         .filter(isWanted)
-        .min(
-            Comparator.comparing((String topic) -> !topic.equals(published))
-                .thenComparing(topic -> topic.equals(stored.place().stream())))
+        .min(Comparator.comparing(topic -> topic.equals(stored.place().stream())))
         .map(stored::on)
         .orElse(stored);
   }

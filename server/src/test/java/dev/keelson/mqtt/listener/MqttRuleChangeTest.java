@@ -11,6 +11,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.MqttSettings;
+import dev.keelson.mqtt.topic.RuleHistory;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.mqtt.topic.TopicRule;
 import dev.keelson.sim.SimNode;
@@ -274,6 +275,81 @@ class MqttRuleChangeTest {
     mqtt.resume(2, newcomer, 5).subscribe(1, "$share/g/" + DOOR);
 
     assertThat(truck(3).takeAll()).isEqualTo(owed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cmd/7/open", "$share/g/cmd/+/open"})
+  void anOlderListGivesAMessageNoOtherTopicThanItWasPublishedTo(String filter) {
+    restartWith("cmd/{key}/open=commands", 1, 2, 3);
+    truck(1).subscribe(1, filter).leave();
+    restartWith("cmd/{key}/open=commands cmd/{key}/lock=commands", 1, 2, 3);
+    send("cmd/7/lock", "lock ", 1);
+    List<String> owed = send("cmd/7/open", "open ", 1);
+
+    assertThat(visit(2)).isEqualTo(owed);
+  }
+
+  @Test
+  @KnownBug(id = "DX2", failsWith = "the order")
+  void aBacklogKeepsItsOrderThoughARuleIsTakenBack() {
+    truck(1).subscribe(1, DOOR).leave();
+    var owed = new ArrayList<>(send(DOOR, "before ", 3));
+    restartWith("commands/{key}/#=orders", 1, 2, 3);
+    owed.addAll(send(DOOR, "meanwhile ", 3));
+    restartWith("", 1, 2, 3);
+    owed.addAll(send(DOOR, "after ", 3));
+
+    assertThat(visit(2)).containsExactlyInAnyOrderElementsOf(owed).as("the order").isEqualTo(owed);
+  }
+
+  @Test
+  void aRepeatWhoseOriginalWasNotStoredGoesWhereSubscribersNowRead() {
+    truck(1).subscribe(1, DOOR).leave();
+    SimNode lone = cluster.addNode();
+    cluster.runFor(Nanos.seconds(5));
+    cluster.submit(
+        new Command.Reassign(
+            List.of(
+                new Command.Reassignment(cluster.partitionOf("commands"), List.of(lone.id())))));
+    cluster.runFor(Nanos.seconds(10));
+    cluster.cutOff(List.of(lone));
+    mqtt.resume(1, "office", 5).send(Packets.publish(DOOR, "once", 2, 1));
+    cluster.runFor(Nanos.seconds(2));
+    restartWith("commands/{key}/#=orders", 1, 2, 3, lone.id());
+    cluster.network().heal();
+    cluster.runFor(Nanos.seconds(10));
+    assertThat(visit(1)).isEmpty();
+
+    SimMqttClient office = mqtt.resume(2, "office", 5).send(Packets.publish(DOOR, "once", 2, 1));
+
+    assertThat(office.next()).isEqualTo("PUBREC 1");
+    assertThat(visit(3)).containsExactly("PUBLISH " + DOOR + " once");
+    assertThat(mqtt.values("commands")).isEmpty();
+  }
+
+  @Test
+  void aNewRuleBringsAConnectedDeviceNothingFromBeforeIt() {
+    long tomorrowMillis = Long.MAX_VALUE / 2;
+    mqtt.produce("orders", new SimpleRecord(tomorrowMillis, "7".getBytes(UTF_8), new byte[1]));
+    var trucks = new ArrayList<SimMqttClient>();
+    for (int i = 0; i < 20; i++) {
+      trucks.add(mqtt.resume(2 + i % 2, "truck-" + i, 5).subscribe(1, "commands/7"));
+    }
+    restartWith("commands/{key}=orders", 1);
+    List<String> owed = send("commands/7", "", 1);
+
+    trucks.forEach(each -> assertThat(each.takeAll()).isEqualTo(owed));
+  }
+
+  @Test
+  void aTicketThatNamesNoRulesHasTheFirstList() {
+    restartWith("commands/{key}/#=orders", 1, 2, 3);
+    restartWith("", 1, 2, 3);
+    restartWith("commands/{key}/#=commands", 1);
+
+    RuleHistory history = RuleHistory.of(cluster.metadata(), mqtt.settings.topics());
+
+    assertThat(history.withDigest(RuleHistory.NO_LIST)).isEqualTo(TopicMap.DEFAULT);
   }
 
   @Test

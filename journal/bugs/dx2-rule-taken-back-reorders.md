@@ -1,0 +1,11 @@
+# DX2: A backlog loses its order when a rule is taken back
+
+**Found by** a model, testing the fixes that followed 0.6.0. It is open.
+
+**How it showed.** A rule moved a topic to another stream, and was taken back while a device was away. The device got every command once, but those from the rule's time came first.
+
+**Cause.** [The history of rules](../mqtt-rule-history.md) has one era for each list, so the restored list counts as the newer. Its partition has both the oldest and the newest messages, and all of them wait for the other stream.
+
+**What a fix needs.** An era for each time that a list was taken up, and the offset at which each began. Openings do not give that: other nodes store by the old list after one.
+
+**Test.** `MqttRuleChangeTest.aBacklogKeepsItsOrderThoughARuleIsTakenBack` is expected to fail.
