@@ -11,4 +11,4 @@ Never to restore it would revive a replaced password wherever the old secrets ar
 
 **Test.** `RestoreTest.theAdministratorsChangedPasswordIsRestoredOnlyOntoNodesWithTheSameFirstOne`.
 
-**Cost.** One value, from level 8. A password that was changed below that level is not restored, so the folder's counts again, as the guide has always said.
+**Cost.** One value, from level 8. For backups from below that level, see [OX2](ox2-restore-revives-a-replaced-password.md).

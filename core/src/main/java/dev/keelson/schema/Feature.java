@@ -23,8 +23,9 @@ public enum Feature {
   PACKED_HISTORY(7, "segments and the bucket's objects are compressed"),
   STREAM_DEFAULTS(7, "an operator chooses the settings that new streams get"),
   FIRST_PLACES(8, "returned messages can be read in the order that they first had"),
-  FIRST_PASSWORD(
-      8, "a restore with the same security folder keeps the administrator's changed password"),
+  FIRST_PASSWORD(8, "a restore onto nodes with new secrets keeps their administrator's password"),
+  WIDER_IF_MATCH(
+      8, "lower defaults, grants, and ending a pause, a session or dead letters need If-Match"),
   ;
 
   /** The level of the oldest data folders. */

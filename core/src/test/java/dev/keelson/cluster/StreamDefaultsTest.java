@@ -120,6 +120,15 @@ class StreamDefaultsTest {
   }
 
   @Test
+  void aStreamForDeadLettersKeepsAllIfTheirPolicyDoes() {
+    setDefaults(set(CLEANUP_POLICY, ""));
+
+    create("letters", set(TopicSetting.ERRORS_DEADLETTERQUEUE_GROUP_ENABLE, true));
+
+    assertThat(settingsOf("letters").deletes()).isFalse();
+  }
+
+  @Test
   void aStreamForDeadLettersIsNotCompactedByThem() {
     setDefaults(set(CLEANUP_POLICY, "compact"), set(RETENTION_MS, YEAR));
 

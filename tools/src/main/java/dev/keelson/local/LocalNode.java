@@ -59,6 +59,8 @@ public final class LocalNode {
     words.addAll(flags);
     arguments = List.copyOf(words.subList(1, words.size()));
     command = new ProcessBuilder(words).redirectErrorStream(true);
+    // That file is the starting command's, and a node would refuse its names.
+    command.environment().remove("KEELSON_CONFIG");
     command.redirectOutput(Redirect.appendTo(log.toFile())).environment().putAll(environment);
   }
 

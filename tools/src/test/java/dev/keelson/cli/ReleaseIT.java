@@ -71,6 +71,8 @@ class ReleaseIT {
     var command = new ProcessBuilder(launcher, "dev", "--nodes=1");
     command.directory(folder.toFile()).redirectErrorStream(true);
     command.environment().remove("KEELSON_LIB");
+    Path forCommands = Files.writeString(folder.resolve("commands.conf"), "retention=90d\n");
+    command.environment().put("KEELSON_CONFIG", forCommands.toString());
     command.environment().put("KEELSON_JAVA_OPTS", "--limit-modules " + RUNTIME_MODULES);
     Process dev = command.start();
     try {

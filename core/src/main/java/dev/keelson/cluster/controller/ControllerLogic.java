@@ -46,7 +46,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -123,6 +122,13 @@ final class ControllerLogic {
   /** Adds what is due without a request. Call this before anything is decided. */
   void begin(IntPredicate isKnownToBeUp) {
     featureLevels.advance();
+    Metadata before = delta.committed();
+    if (!before.isOn(Feature.FIRST_PASSWORD)
+        && delta.featureLevel().current() >= Feature.FIRST_PASSWORD.level()
+        && before.values(AccountKeys.USERS).keySet().stream()
+            .anyMatch(accounts::isAdministratorsPassword)) {
+      noteFirstPassword();
+    }
     deletions.begin(isKnownToBeUp);
   }
 
@@ -409,14 +415,20 @@ final class ControllerLogic {
     return Verdict.DONE;
   }
 
+  private void noteFirstPassword() {
+    delta.add(ValueFamily.FIRST_PASSWORD.put(ValueFamily.ONLY, accounts.firstPassword()));
+  }
+
   /**
-   * Nodes with a new security folder keep its administrator's password. The values come in the
-   * order of their keys, so {@link ValueFamily#FIRST_PASSWORD} is there before any password.
+   * Nodes that are known to have a new security folder keep its administrator's password. In doubt
+   * it may be the very one that was replaced. The values come in the order of their keys, so {@link
+   * ValueFamily#FIRST_PASSWORD} is there before any password.
    */
   private void restore(String key, ByteBuffer value) {
     Long replaced = ValueFamily.FIRST_PASSWORD.get(delta, ValueFamily.ONLY);
     if (!accounts.isAdministratorsPassword(key)
-        || Objects.equals(replaced, accounts.firstPassword())) {
+        || replaced == null
+        || replaced == accounts.firstPassword()) {
       delta.add(new Change.ValuePut(key, value));
     }
   }
@@ -872,7 +884,7 @@ final class ControllerLogic {
       LastOpening.recordIn(delta);
     }
     if (accounts.isAdministratorsPassword(key) && delta.committed().isOn(Feature.FIRST_PASSWORD)) {
-      delta.add(ValueFamily.FIRST_PASSWORD.put(ValueFamily.ONLY, accounts.firstPassword()));
+      noteFirstPassword();
     }
     return done(change);
   }

@@ -25,7 +25,7 @@ public final class StreamDefaults {
 
   /**
    * The settings of a new stream that asks for {@code own}. Keelson's own get no defaults. A stream
-   * for dead letters gets no policy, since compaction would remove letters.
+   * for dead letters gets no policy that compacts, since that would remove letters.
    */
   public static TopicSettings beneath(TopicSettings own, ValueFamily.Values metadata) {
     if (own.isReadOnly()) {
@@ -36,7 +36,7 @@ public final class StreamDefaults {
     return own.with(
         defaults.overridden().stream()
             .filter(setting -> !own.overridden().contains(setting))
-            .filter(setting -> !(isForLetters && setting == CLEANUP_POLICY))
+            .filter(setting -> !(isForLetters && setting == CLEANUP_POLICY && defaults.compacts()))
             .map(setting -> SettingEdit.set(setting, defaults.text(setting)))
             .toList());
   }
@@ -63,8 +63,7 @@ public final class StreamDefaults {
             defaults.overridden().contains(setting)
                 && defaults.text(setting).equals(before.text(setting));
     return before.with(
-        edits.stream()
-            .filter(edit -> !before.withstands(edit))
+        before.withoutWithstood(edits).stream()
             .filter(edit -> !(edit.isReset() && hasTheDefault.test(edit.setting())))
             .toList());
   }

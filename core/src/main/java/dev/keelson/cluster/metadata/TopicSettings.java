@@ -184,6 +184,11 @@ public final class TopicSettings {
     return edit.isReset() && !setting.keepsAsMuch(setting.defaultValue(), value(setting));
   }
 
+  /** A node asks for only these, since a controller of 0.6.0 would carry out the others too. */
+  public List<SettingEdit> withoutWithstood(List<SettingEdit> edits) {
+    return edits.stream().filter(edit -> !withstands(edit)).toList();
+  }
+
   /**
    * Why a topic cannot have these settings, naming the setting at fault; or null if it can.
    *

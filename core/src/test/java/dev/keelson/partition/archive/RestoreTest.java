@@ -42,6 +42,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters and streams come back from the bucket. */
@@ -410,6 +411,36 @@ class RestoreTest {
     next.restore();
 
     assertThat(next.metadata().value("u/ann/1")).isNotNull();
+    assertThat(next.metadata().value("u/admin/1") != null).isEqualTo(isSame);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void soIsOneThatWasChangedBelowLevelEight(boolean isRaised, boolean isSame) {
+    int[] level = {7};
+    var stream =
+        new TieredStream(
+            Simulation.setup(3)
+                .releases(_ -> Release.ofThisBuild("simulated").limitedTo(level[0])));
+    Simulation old = stream.cluster;
+    secure(old, 1);
+    old.submit(new Command.PutValue("u/admin/1", ByteBuffer.allocate(8), false));
+    if (isRaised) {
+      level[0] = 8;
+      for (SimNode node : old.nodes()) {
+        node.restart();
+        old.runFor(seconds(5));
+      }
+      secure(old, 1);
+      old.submit(new Command.SetFeatureLevel(8));
+    }
+    old.runFor(seconds(10));
+    assertThat(old.metadata().isOn(Feature.FIRST_PASSWORD)).isEqualTo(isRaised);
+    Simulation next = emptyNodesAfter(old);
+    secure(next, isSame ? 1 : 2);
+
+    next.restore();
+
     assertThat(next.metadata().value("u/admin/1") != null).isEqualTo(isSame);
   }
 

@@ -14,6 +14,7 @@ import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.http.routes.CommandSubmitter;
+import dev.keelson.schema.Feature;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.Map;
@@ -108,8 +109,11 @@ record AccountChanges(Cluster cluster, @Nullable Accounts accountsIfSecured) {
 
   /** Carries out additions and removals. All need If-Match, but the additions that forbid. */
   void edit(Exchange exchange, List<Command> commands, String change, String source) {
-    if (!commands.stream().allMatch(AccountChanges::onlyForbids)) {
+    if (commands.stream().anyMatch(Command.DeleteValue.class::isInstance)) {
       requireIfMatch(exchange, change, source);
+    } else if (!commands.stream().allMatch(AccountChanges::onlyForbids)) {
+      EntityTag.requireGiven(
+          exchange.request(), cluster.metadata(), Feature.WIDER_IF_MATCH, change, source);
     }
     carryOut(exchange, commands);
   }

@@ -24,6 +24,7 @@ import dev.keelson.mqtt.state.KeptSessions.Ending;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.schema.Feature;
 import dev.keelson.status.StatusCollector;
 import dev.keelson.status.streams.StreamView;
 import java.nio.ByteBuffer;
@@ -194,7 +195,11 @@ public record ActivityRoutes(
   /** A user's name may have a slash too, so the name is looked up, and not taken apart. */
   private void endSession(Exchange exchange) {
     EntityTag.requireGiven(
-        exchange.request(), cluster.metadata(), "Ending a session", "/v1/clients");
+        exchange.request(),
+        cluster.metadata(),
+        Feature.WIDER_IF_MATCH,
+        "Ending a session",
+        "/v1/clients");
     List<String> tags = EntityTag.requiredBy(exchange.request());
     String name = exchange.request().name();
     find(

@@ -20,6 +20,7 @@ import dev.keelson.http.network.Route;
 import dev.keelson.http.routes.CommandSubmitter;
 import dev.keelson.queue.directory.QueueDirectory;
 import dev.keelson.queue.directory.QueueEdits;
+import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -124,6 +125,7 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
             EntityTag.requireGiven(
                 exchange.request(),
                 directory.cluster().metadata(),
+                Feature.WIDER_IF_MATCH,
                 "Removing a dead-letter stream",
                 "/v1/queues/" + name);
           }

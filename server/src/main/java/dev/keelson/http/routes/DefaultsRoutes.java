@@ -75,7 +75,11 @@ public record DefaultsRoutes(Cluster cluster) {
     StreamRoutes.requireAcceptable(after, Placer.defaultReplicas(metadata), metadata);
     if (!after.keepsAsMuchInEachSettingAs(before)) {
       EntityTag.requireGiven(
-          exchange.request(), metadata, "Making new streams keep less", "/v1/defaults");
+          exchange.request(),
+          metadata,
+          Feature.WIDER_IF_MATCH,
+          "Making new streams keep less",
+          "/v1/defaults");
     } else if (!EntityTag.isGivenIn(exchange.request())) {
       exchange.onlyIfUnchangedSince(metadata.version());
     }

@@ -286,14 +286,21 @@ public final class StreamRoutes {
   /**
    * Settings that keep as much as the present ones need no If-Match, while those stay as they are.
    */
-  private void alterIfHarmless(Exchange exchange, Topic topic, List<SettingEdit> asked) {
-    List<SettingEdit> edits =
-        asked.stream().filter(edit -> !topic.settings().withstands(edit)).toList();
+  private void alterIfHarmless(Exchange exchange, Topic topic, List<SettingEdit> edits) {
     Command command = alteration(exchange, topic, edits);
-    if (PausedCleanup.keepsAsMuchAfter(edits, topic, cluster.metadata())) {
-      exchange.onlyIfUnchangedSince(cluster.metadata().version());
-    } else {
+    Metadata metadata = cluster.metadata();
+    if (!StreamDefaults.edited(topic.settings(), edits, metadata).keepsAsMuchAs(topic.settings())) {
       requireIfMatch(exchange, "Making a stream keep less");
+    } else {
+      if (!PausedCleanup.keepsAsMuchAfter(edits, topic, metadata)) {
+        EntityTag.requireGiven(
+            exchange.request(),
+            metadata,
+            Feature.WIDER_IF_MATCH,
+            "Ending a stream's pause of cleanup",
+            "/v1/streams/" + topic.name());
+      }
+      exchange.onlyIfUnchangedSince(metadata.version());
     }
     commands.carryOut(exchange, command, TopicLookup.noSuchStream(topic.name()));
   }
@@ -314,7 +321,7 @@ public final class StreamRoutes {
         StreamDefaults.edited(topic.settings(), edits, cluster.metadata()),
         topic.fewestReplicas(cluster.metadata()::placement),
         cluster.metadata());
-    return new Command.AlterSettings(topic.id(), edits);
+    return new Command.AlterSettings(topic.id(), topic.settings().withoutWithstood(edits));
   }
 
   /** The controller checks again, but its verdict cannot name the setting. */

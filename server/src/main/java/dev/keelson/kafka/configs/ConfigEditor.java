@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.QueueSetting;
+import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
@@ -121,7 +122,8 @@ public final class ConfigEditor {
             cluster.metadata());
     refuseIf(refusal, target);
     if (refusal == null) {
-      submit(call, order, target, new Command.AlterSettings(topic.id(), changes.edits()), commands);
+      List<SettingEdit> edits = topic.settings().withoutWithstood(changes.edits());
+      submit(call, order, target, new Command.AlterSettings(topic.id(), edits), commands);
     }
   }
 

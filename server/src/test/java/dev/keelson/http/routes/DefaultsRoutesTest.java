@@ -65,6 +65,17 @@ class DefaultsRoutesTest {
   }
 
   @Test
+  void aResetThatWouldKeepLessNeverReachesTheControllerWhichMayBeOlder() {
+    call("PUT /v1/streams/scans", "{'retentionMillis':-1}");
+
+    call("PATCH /v1/streams/scans", "{'settings':{'retention.ms':null,'segment.ms':null}}");
+
+    assertThat(client.get("/v1/audit").body())
+        .contains("RESET segment.ms")
+        .doesNotContain("RESET retention.ms");
+  }
+
+  @Test
   void aValueThatEndsAPauseOfCleanupNeedsATag() {
     call("PUT /v1/streams/scans", "{'retentionMillis':5000}");
     ValueFamily<Long> pause = ValueFamily.PAUSE;
