@@ -294,11 +294,20 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   @Override
-  public void isOver(Transaction transaction, long partitionId, Consumer<Boolean> done) {
+  public void findStage(Transaction transaction, long partitionId, Consumer<Stage> done) {
     inquire(
         new TransactionRequest.Inquire(
             transaction, Participants.ofPartitions(List.of(partitionId))),
-        reply -> done.accept(reply.error() == Errors.INVALID_TXN_STATE));
+        reply -> done.accept(stageIn(reply)));
+  }
+
+  private static Stage stageIn(TransactionReply reply) {
+    if (reply.error() == Errors.INVALID_TXN_STATE) {
+      return Stage.OVER;
+    }
+    return reply.error() == Errors.NONE && !reply.namesTransaction()
+        ? Stage.DECIDED
+        : Stage.UNDECIDED;
   }
 
   /**

@@ -1003,6 +1003,52 @@ class TransactionsTest {
     assertThat(operator.returnedOf("placed")).containsExactly("lost");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDiskWithoutTheMarkerReturnsItsMessagesOnceTheOperatorHasDecided(boolean commits) {
+    Operator operator = decideAndBringBackADiskWithoutTheMarker(commits);
+
+    assertThat(operator.returnedOf("placed"))
+        .isEqualTo(commits ? List.of("lost", "plain") : List.of("plain"));
+  }
+
+  @Test
+  void aDiskWithTheCommitReturnsWhatAnEarlierDiskTookForAborted() {
+    Operator operator = decideAndBringBackADiskWithoutTheMarker(false);
+
+    cluster.node(6).start();
+    cluster.runFor(seconds(15));
+
+    assertThat(operator.returnedOf("placed")).containsExactlyInAnyOrder("kept", "lost", "plain");
+  }
+
+  private Operator decideAndBringBackADiskWithoutTheMarker(boolean commits) {
+    use(Simulation.setup(8).withoutSpares().start());
+    Holder holder = init("a", 5 * TIMEOUT_MILLIS);
+    placeOrdersOn(List.of(6, 7, 8, 5, 4));
+    var operator = new Operator(cluster);
+    write(holder, 0, "kept");
+    cluster.runFor(seconds(1));
+    cluster.node(4).crash();
+    cluster.runFor(seconds(3));
+    write(holder, 1, "lost");
+    operator.save("placed", "plain");
+    cluster.runFor(seconds(1));
+    cluster.node(5).crash();
+    cluster.runFor(seconds(3));
+    after(end(holder, true));
+    cluster.runFor(seconds(10));
+    cluster.nodes().subList(5, 8).forEach(SimNode::crash);
+    cluster.node(4).start();
+    cluster.runFor(seconds(5));
+    operator.recover(cluster.node(1));
+    cluster.runFor(seconds(20));
+    assertThat(resolve(holder, commits)).isEqualTo(Errors.NONE);
+    cluster.node(5).start();
+    cluster.runFor(seconds(15));
+    return operator;
+  }
+
   /** The spare begins after the transaction's batch, and after one that the survivor lacks. */
   @Test
   void aTransactionInDoubtCommitsByItselfIfOnlyASpareHasItsMarker() {

@@ -36,13 +36,16 @@ final class LostCommits {
   /** What the partition has kept through its recoveries lies below this. */
   private final long resumeOffset;
 
+  private final Set<Long> returnedEndOffsets;
   private final Map<Long, NavigableSet<Transaction>> byProducer = new TreeMap<>();
   private long firstMarkerOffset = Long.MAX_VALUE;
 
   /** Those that may still be open in the partition, once that has been looked into. */
   private @Nullable Set<Transaction> suspects;
 
-  LostCommits(long partitionId, long resumeOffset) {
+  /** The partition's files on this node share {@code returnedEndOffsets}. */
+  LostCommits(long partitionId, long resumeOffset, Set<Long> returnedEndOffsets) {
+    this.returnedEndOffsets = returnedEndOffsets;
     this.partitionId = partitionId;
     this.resumeOffset = resumeOffset;
   }
@@ -54,6 +57,14 @@ final class LostCommits {
     if (ofProducer.size() > MAX_PER_PRODUCER) {
       ofProducer.removeLast();
     }
+  }
+
+  /**
+   * A file has this batch, which the partition has kept and aborted, and returns it itself. The
+   * ledger may not remember that, since other messages lie between a transaction's batches.
+   */
+  void noteReturned(Parcel.Item kept) {
+    returnedEndOffsets.add(kept.span().endOffset());
   }
 
   private Stream<Transaction> ofProducer(long producerId) {
@@ -159,6 +170,7 @@ final class LostCommits {
               endOffsets.add(RecordBatches.offsetAfter(batch));
             }
           }
+          endOffsets.removeIf(returnedEndOffsets::contains);
           if (endOffsets.isEmpty()) {
             next.run();
           } else {

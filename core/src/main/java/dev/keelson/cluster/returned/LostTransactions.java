@@ -12,11 +12,13 @@ import dev.keelson.store.SetAsideFiles.Name;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -51,6 +53,9 @@ final class LostTransactions {
 
   /** The part's batches whose markers are still ahead. */
   private final Map<Transaction, List<Parcel.Item>> sought = new TreeMap<>();
+
+  /** Those that are {@link Coordinators.Stage#DECIDED}. */
+  private final Set<Transaction> markersDue = new HashSet<>();
 
   /** A commit marker of the files, and its batches that the partition has kept. */
   private record Commit(Transaction transaction, Parcel.Item marker, List<Parcel.Item> kept) {}
@@ -169,21 +174,28 @@ final class LostTransactions {
           lost.isEmpty() ? 0 : Math.min(lost.firstKey(), comparison.recovery().resumeOffset()));
       return;
     }
-    coordinators.isOver(
-        unasked.next(),
+    Transaction transaction = unasked.next();
+    coordinators.findStage(
+        transaction,
         file.log(),
-        isOver -> {
-          if (isOver) {
-            awaitEnds(unasked);
-          } else {
+        stage -> {
+          if (stage == Coordinators.Stage.UNDECIDED) {
             attempt.fail(UNDECIDED);
+            return;
+          } else if (stage == Coordinators.Stage.DECIDED) {
+            markersDue.add(transaction);
           }
+          awaitEnds(unasked);
         });
   }
 
   private void searchPartition(long offset) {
     if (sought.isEmpty() || offset == Long.MAX_VALUE) {
-      findAborted();
+      if (markersDue.stream().anyMatch(sought::containsKey)) {
+        attempt.fail(UNDECIDED);
+      } else {
+        findAborted();
+      }
       return;
     }
     attempt.read(
@@ -194,9 +206,22 @@ final class LostTransactions {
           page.batches().stream()
               .filter(batch -> RecordBatches.view(batch).isControlBatch())
               .map(TransactionalBatches::payloadOfMarker)
-              .forEach(this::onMarker);
+              .forEach(this::onMarkerInPartition);
           searchPartition(page.isLast() ? Long.MAX_VALUE : page.nextOffset());
         });
+  }
+
+  /**
+   * An operator may have aborted what had committed. Such batches stay out of the ledger, so that a
+   * disk with their commit can still return them.
+   */
+  private void onMarkerInPartition(ByteBuffer marker) {
+    Transaction transaction = TransactionalBatches.transactionOf(marker);
+    if (markersDue.contains(transaction) && !TransactionalBatches.commits(marker)) {
+      sought.remove(transaction);
+    } else {
+      onMarker(marker);
+    }
   }
 
   /** Returns the batches that the marker ends. */
@@ -243,6 +268,7 @@ final class LostTransactions {
           }
           page.batches().forEach(batch -> decided.remove(RecordBatches.offsetAfter(batch)));
           decided.values().forEach(this::addLost);
+          decided.values().forEach(lostCommits::noteReturned);
           decided.clear();
           addUnlessReadable(doubted);
         });

@@ -21,9 +21,11 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.store.SetAsideFiles;
 import dev.keelson.store.SetAsideFiles.Name;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -58,11 +60,14 @@ final class SetAsideSender {
   private final Attempt.Factory attempts;
   private final Map<Name, Progress> progress = new HashMap<>();
 
+  /** By partition, while any file is under way. See {@link LostCommits#noteReturned}. */
+  private final Map<Long, Set<Long>> keptAndReturned = new HashMap<>();
+
   /** Why each partition's last attempt has failed. */
   private final Map<Long, String> obstacles = new HashMap<>();
 
   private List<? extends Name> files = List.of();
-  private Coordinators coordinators = (_, _, isOver) -> isOver.accept(true);
+  private Coordinators coordinators = (_, _, done) -> done.accept(Coordinators.Stage.OVER);
 
   SetAsideSender(
       Loop loop, Cluster cluster, PeerRpc rpc, SetAsideFiles folder, Attempt.Factory attempts) {
@@ -81,6 +86,9 @@ final class SetAsideSender {
     folder.list(
         all -> {
           files = all;
+          if (progress.isEmpty()) {
+            keptAndReturned.clear();
+          }
           done.run();
         });
   }
@@ -168,13 +176,19 @@ final class SetAsideSender {
             file,
             known != null && known.recoveryVersion == version
                 ? known
-                : new Progress(
-                    version, 0, new LostCommits(file.log(), recoveryOf(file).resumeOffset())),
+                : new Progress(version, 0, newCommitsOf(file)),
             () -> sendFiles(left, -1, done));
         return;
       }
     }
     done.run();
+  }
+
+  private LostCommits newCommitsOf(Name file) {
+    return new LostCommits(
+        file.log(),
+        recoveryOf(file).resumeOffset(),
+        keptAndReturned.computeIfAbsent(file.log(), _ -> new HashSet<>()));
   }
 
   private void sendFrom(Attempt attempt, Name file, Progress from, Runnable done) {

@@ -166,6 +166,27 @@ class ReturnedMessagesTest {
     assertThat(operator.returnedOf(stream)).containsExactly("kept", "lost");
   }
 
+  /** The file and the partition both have the batches, in more ranges than a ledger has room for. */
+  @Test
+  void oneDiskReturnsEachMessageOfALongTransactionOnce() {
+    cluster = Simulation.setup(5).withoutSpares().start();
+    operator = new Operator(cluster);
+    create(TopicSettings.DEFAULT);
+    List<String> texts = IntStream.range(0, 130).mapToObj(i -> "committed " + i).toList();
+    for (int i = 0; i < texts.size(); i++) {
+      saveInTransaction(0, SimBatches.transactional(16, (short) 0, i, 0, texts.get(i)));
+      saveAtOnce(List.of("between " + i));
+    }
+    cluster.runFor(seconds(2));
+    giveUp(() -> endTransaction(0, true));
+    endTransaction(0, false);
+
+    cluster.node(5).start();
+    cluster.runFor(seconds(10));
+
+    assertThat(operator.returnedOf(stream)).isEqualTo(texts);
+  }
+
   /** Such a replica has not stored that the marker is committed. The stream's batch is gone. */
   @Test
   void markerAtTheVeryEndOfACrashedLogReturnsItsMessages() {
