@@ -73,6 +73,7 @@ final class LedgerWriter extends StreamClient {
       if (successor != null && oneIn(20)) {
         var _ = successor.join();
       }
+      record.committing.put(name, current.parts());
       current.commit(successor != null && successor.getNow(null) != null);
     }
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Writers' transactions in a ledger, and those that copy the ledger to its mirror. */
@@ -42,6 +43,10 @@ final class TransactionRecord {
   final StreamRecord ledger;
   final StreamRecord mirror;
   final Queue<Transaction> written = new ConcurrentLinkedQueue<>();
+
+  /** Each writer's last request to commit. Readers may see it long before it is answered. */
+  final Map<String, List<Part>> committing = new ConcurrentHashMap<>();
+
   final Queue<Transaction> copied = new ConcurrentLinkedQueue<>();
   final Queue<FencedSend> fencedSends = new ConcurrentLinkedQueue<>();
 

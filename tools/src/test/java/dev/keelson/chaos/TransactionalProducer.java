@@ -77,9 +77,13 @@ final class TransactionalProducer {
     if (commitAskedNanos == TransactionRecord.NEVER) {
       outcome = Outcome.DROPPED;
     }
-    List<Part> parts = sendings.stream().map(TransactionalProducer::partOf).toList();
     return new Transaction(
-        id, parts, beganNanos, commitAskedNanos, history.nanos(), outcome, wasFenced);
+        id, parts(), beganNanos, commitAskedNanos, history.nanos(), outcome, wasFenced);
+  }
+
+  /** Those of the present or the last transaction. */
+  List<Part> parts() {
+    return sendings.stream().map(TransactionalProducer::partOf).toList();
   }
 
   CompletableFuture<Long> send(String topic, int partition, long message) {

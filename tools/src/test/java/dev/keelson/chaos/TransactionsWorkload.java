@@ -44,13 +44,26 @@ final class TransactionsWorkload implements Workload {
   @Override
   public boolean hasSeenCommit(long producerId, Admin admin)
       throws ExecutionException, InterruptedException {
-    return wasCommitted(admin, producerId, record.ledger, record.written)
-        || wasCommitted(admin, producerId, record.mirror, record.copied);
+    // In this order, so that a commit that is answered meanwhile is not missed.
+    var written = new ArrayList<>(record.committing.values());
+    written.removeIf(parts -> !wasRead(parts, record.ledger));
+    written.addAll(knownCommits(record.written, record.ledger));
+    return isOpenAmong(written, admin, producerId, record.ledger)
+        || isOpenAmong(
+            knownCommits(record.copied, record.mirror), admin, producerId, record.mirror);
+  }
+
+  private static List<List<Part>> knownCommits(
+      Collection<Transaction> transactions, StreamRecord stream) {
+    return transactions.stream()
+        .filter(one -> one.outcome() == Outcome.COMMITTED || wasRead(one.parts(), stream))
+        .map(Transaction::parts)
+        .toList();
   }
 
   /** Finds the producer's open transaction by where it begins. */
-  private static boolean wasCommitted(
-      Admin admin, long producerId, StreamRecord stream, Collection<Transaction> transactions)
+  private static boolean isOpenAmong(
+      List<List<Part>> transactions, Admin admin, long producerId, StreamRecord stream)
       throws ExecutionException, InterruptedException {
     for (var partition : admin.describeProducers(stream.partitions).all().get().entrySet()) {
       for (var producer : partition.getValue().activeProducers()) {
@@ -58,8 +71,8 @@ final class TransactionsWorkload implements Workload {
         int number = partition.getKey().partition();
         if (producer.producerId() == producerId
             && transactions.stream()
-                .filter(one -> one.parts().stream().anyMatch(part -> isAt(part, number, offset)))
-                .anyMatch(one -> one.outcome() == Outcome.COMMITTED || wasRead(one, stream))) {
+                .flatMap(List::stream)
+                .anyMatch(part -> part.partition() == number && part.offset() == offset)) {
           return true;
         }
       }
@@ -67,12 +80,8 @@ final class TransactionsWorkload implements Workload {
     return false;
   }
 
-  private static boolean isAt(Part part, int partition, long offset) {
-    return part.partition() == partition && part.offset() == offset;
-  }
-
-  private static boolean wasRead(Transaction transaction, StreamRecord stream) {
-    var messages = transaction.parts().stream().map(Part::message).toList();
+  private static boolean wasRead(List<Part> parts, StreamRecord stream) {
+    var messages = parts.stream().map(Part::message).toList();
     return stream.reads.stream().anyMatch(read -> messages.contains(read.message()));
   }
 
