@@ -166,7 +166,9 @@ class ReturnedMessagesTest {
     assertThat(operator.returnedOf(stream)).containsExactly("kept", "lost");
   }
 
-  /** The file and the partition both have the batches, in more ranges than a ledger has room for. */
+  /**
+   * The file and the partition both have the batches, in more ranges than a ledger has room for.
+   */
   @Test
   void oneDiskReturnsEachMessageOfALongTransactionOnce() {
     cluster = Simulation.setup(5).withoutSpares().start();
