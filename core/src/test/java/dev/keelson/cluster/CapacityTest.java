@@ -51,12 +51,29 @@ class CapacityTest {
     assertThat(create(cluster, "labels", 84)).isEqualTo(DONE);
   }
 
+  @Test
+  void aDeadNodesReplicasAreRebuiltThoughTheRoomKeepsChanging() {
+    var cluster = Simulation.setup(4).maxReplicas(_ -> 100).rebuildAfterNanos(seconds(5)).start();
+    assertThat(create(cluster, "scans", 24)).isEqualTo(DONE);
+
+    cluster.node(4).crash();
+    for (int i = 0; i < 40; i++) {
+      setRoom(cluster, i % 2 == 0 ? 80 : 90, seconds(1));
+    }
+
+    assertThat(cluster.metadata().partitionsOn(4)).isZero();
+  }
+
   private static void setRoom(Simulation cluster, int replicas) {
+    setRoom(cluster, replicas, seconds(5));
+  }
+
+  private static void setRoom(Simulation cluster, int replicas, long forNanos) {
     for (int id = 1; id <= 3; id++) {
       SimNode node = cluster.node(id);
       node.loop().execute(() -> node.core().setRoomForReplicas(replicas));
     }
-    cluster.runFor(seconds(5));
+    cluster.runFor(forNanos);
   }
 
   @Test

@@ -214,8 +214,10 @@ final class Listeners {
                   + kafka.producerSessionBytes()
                   + store.heapBytes()
                   + (signIn == null ? 0 : signIn.heapBytes());
-          // The controller itself takes the metadata from the room for replicas.
-          core.setRoomForReplicas(division.roomForReplicas(producers, stateBytes, hasArchive));
+          // The controller itself takes the metadata from the room for replicas. Producers count as
+          // idle, since what busy ones take beyond that comes and goes, and gives way to replicas.
+          core.setRoomForReplicas(
+              division.roomForReplicas(core.replicaManager().producers(), stateBytes, hasArchive));
           division.update(
               core.replicaCount(),
               producers,

@@ -78,6 +78,10 @@ public final class MetadataDelta implements ValueFamily.Values {
     return committed.sizeBytes() + addedBytes;
   }
 
+  /**
+   * A node's room for replicas does not count. It changes with the node's load, and plans and
+   * layouts do not depend on it: each move is fitted to the room as it starts.
+   */
   public boolean changesNodes() {
     return changesNodes;
   }
@@ -194,8 +198,9 @@ public final class MetadataDelta implements ValueFamily.Values {
     changes.add(change);
     switch (change) {
       case Change.NodePut(Node node) -> {
+        Node known = node(node.id());
         nodes.put(node.id(), node);
-        changesNodes = true;
+        changesNodes |= known == null || !known.withMaxReplicas(node.maxReplicas()).equals(node);
       }
       case Change.TopicPut(Topic topic) -> {
         if (!topic.isHidden()) {

@@ -38,4 +38,8 @@ public record Node(
   public Node withState(State newState) {
     return new Node(id, rack, incarnation, kafka, http, peer, maxReplicas, release, newState);
   }
+
+  Node withMaxReplicas(int replicas) {
+    return new Node(id, rack, incarnation, kafka, http, peer, replicas, release, state);
+  }
 }
