@@ -677,6 +677,11 @@ Models found these, on real processes.
 - [OT5: A restored cluster was healthy before it had a backup](ot5-restored-and-healthy.md)
 - [OT6: A disk that comes back with a commit neither ends the doubt nor returns the messages](ot6-returning-commit-ends-no-doubt.md)
 - [OT8: `recover --read` prints given-up messages twice](ot8-read-prints-twice.md)
+- [OX1: The commands of 0.6.0 failed in the middle of an upgrade](ox1-old-commands-fail-before-the-raise.md)
+- [OX2: A restore revived the administrator's replaced password](ox2-restore-revives-a-replaced-password.md)
+- [OX3: Dead letters expired though the default policy kept all](ox3-dead-letters-ignore-an-empty-policy.md)
+- [OX4: During an upgrade, a reset at an upgraded node still kept less](ox4-reset-reaches-an-older-controller.md)
+- [OX5: A settings file for the commands stopped the demo](ox5-commands-file-stops-local-nodes.md)
 - [PB1: After a quick restart, jobs stayed locked for nobody](pb1-locks-after-a-restart.md)
 - [PB2: Java 4.4's workers stayed with a dead leader](pb2-workers-stay-with-dead-node.md)
 - [PB3: Java 4.4's worker kept a guessed leader for good](pb3-worker-keeps-guessed-leader.md)
