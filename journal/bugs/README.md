@@ -636,6 +636,7 @@ Models found all of these.
 
 Models found these, on real processes.
 
+- [CK1: The simulator took a copied jump for a wrong read](ck1-jump-in-a-copied-history.md)
 - [CN3, CN4, CN6, CN9 and CN10: The console misled in five small ways](cn3-console-misleads.md)
 - [CS1: The right password is refused after its change](cs1-right-password-is-refused.md)
 - [CS3, CS4, CS5: A credential that lapses is taken for a missing right](cs3-lapsed-credential-is-called-forbidden.md)
@@ -655,6 +656,11 @@ Models found these, on real processes.
 - [DV7: A late `end-session` drops a newer session](dv7-late-end-session.md)
 - [DV8: A restore lacks a retained message that the interim stream replaced](dv8-restore-lacks-retained.md)
 - [DV9: `end-session` does nothing for a client with no id](dv9-end-session-without-id.md)
+- [DX1: A command comes on another topic than it was published to](dx1-command-on-another-topic.md)
+- [DX2: A backlog loses its order when a rule is taken back](dx2-rule-taken-back-reorders.md)
+- [DX3: A repeat at QoS 2 is stored where no subscriber reads](dx3-repeat-stored-where-nobody-reads.md)
+- [DX4: A new rule brings a connected device records from before its subscription](dx4-connected-device-gets-old-records.md)
+- [DX5: A repeat at QoS 2 is stored twice after an upgrade and a new rule](dx5-repeat-across-upgrade-and-rule.md)
 - [K1: A recovery or a restore lost a letter, and kept its job given up](k1-lost-letter.md)
 - [K10: An absent session misses messages after 16 changes of rules](k10-openings-are-forgotten.md)
 - [K11: A group at `latest` read a leaderless partition from its start](k11-start-without-a-leader.md)
@@ -668,9 +674,11 @@ Models found these, on real processes.
 - [KC7: One slow disk makes an older client's sound commit fail](kc7-moved-coordinator-refuses-a-commit.md)
 - [KC8: kafkajs consumers of large messages are told "not the leader"](kc8-busy-leader-rebalances-kafkajs.md)
 - [KC9: A commit just after a recovery is acknowledged, and is torn](kc9-commit-just-after-a-recovery.md)
+- [KX1: After one failure, a producer's earlier events are all refused](kx1-earlier-events-are-all-refused.md)
 - [L19's rest: After `--overrule` a stream has no leader, and the status does not say to recover](l19-no-leader-after-an-overrule.md)
 - [LD1, SR1: One rack acknowledges messages alone](ld1-one-rack-acknowledges-alone.md)
 - [LD2: kafkajs's `sendBatch` succeeds without one topic](ld2-kafkajs-splits-a-batch.md)
+- [MX1: Busy producers kept a dead node's replicas from being rebuilt](mx1-changing-room-stops-repairs.md)
 - [OT1, LD3: A deleted stream was dropped as if the bucket had it](ot1-dropped-with-no-copy.md)
 - [OT3: A node that was away kept an erased stream's files](ot3-erased-stream-stays.md)
 - [OT4, SR8: Returned messages are out of order beside a spare](ot4-returned-out-of-order.md)
@@ -696,10 +704,17 @@ Models found these, on real processes.
 - [QE7, LD5 and K19: Caches, deleted streams and dying jobs took what live jobs need](qe7-room-for-queues.md)
 - [QE8 and RC6: While the bucket was away, one old job stopped its queue](qe8-old-job-stops-its-queue.md)
 - [QE9: After a restore, a queue skipped new jobs](qe9-restore-skips-jobs.md)
+- [QX1: On slow disks, a job died that no worker had been given](qx1-job-dies-unseen.md)
+- [QX2: Receipts for dead letters made the status ask for memory](qx2-receipts-fill-the-room.md)
+- [QX3: A released job that was slow to read never came again](qx3-released-job-starves.md)
+- [QX4 and QX5: A changed password stopped a node, or was called a missing right](qx4-new-password-stops-a-node.md)
+- [QX6: During an upgrade, a new group began with expired jobs](qx6-old-door-counts-expired-jobs.md)
 - [RC1, EO1: `endOffset` goes back](rc1-end-offset-goes-back.md)
 - [RC3, QE3: Overlapping long transactions hide a partition's end](rc3-long-transactions-hide-the-end.md)
 - [RC4, RC5, QE5, QE12: Reads by key beside open transactions](rc4-reads-by-key-never-complete.md)
 - [RE2: A drain beside a slow disk puts two replicas in one rack](re2-drain-doubles-a-rack.md)
+- [RX1: One disk returns the messages of a long transaction twice](rx1-one-disk-returns-a-transaction-twice.md)
+- [RX2: After the operator's decision, a disk without the marker never returns its messages](rx2-decided-doubt-holds-a-file-up.md)
 - [SG1, SG3, SG5: One unreadable sector stopped its node, or was never mended](sg1-bad-sector-stops-node.md)
 - [SG6: A burst of publishes ended a node whose rooms were full](sg6-burst-ends-full-node.md)
 - [SG8: A stale block stood in for newer entries](sg8-stale-block.md)

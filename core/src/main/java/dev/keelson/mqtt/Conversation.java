@@ -12,6 +12,7 @@ import dev.keelson.door.ConnectedClient;
 import dev.keelson.door.ConnectedClient.Protocol;
 import dev.keelson.door.Numbering;
 import dev.keelson.door.Subscriptions;
+import dev.keelson.door.UsedNumbers;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.deliver.Coverage;
 import dev.keelson.mqtt.deliver.Interest;
@@ -607,7 +608,8 @@ public final class Conversation {
           publish(packetId, message.without(ApplicationMessage.TOPIC), 0);
           peer.resume();
         };
-    door.askIfUsed(
+    UsedNumbers.ask(
+        door,
         to.stream(),
         to.keyBytes(),
         numbered.numbering(),

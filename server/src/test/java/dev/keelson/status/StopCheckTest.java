@@ -13,7 +13,9 @@ import dev.keelson.http.SimHttp;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
+import java.util.Base64;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** A replica that could not carry a commit counts as missing, in the verdict and the check. */
@@ -61,8 +63,11 @@ class StopCheckTest {
   void aNodeThatHasReturnedIsMissingUntilItHasCaughtUp() {
     SimNode late = cluster.node(2);
     late.crash();
+    var random = new SplittableRandom(1);
+    var noise = new byte[7_500]; // What packs well is caught up with too soon to be seen.
     for (int i = 0; i < 900; i++) {
-      new Operator(cluster).save("s" + i % 6, "x".repeat(10_000));
+      random.nextBytes(noise);
+      new Operator(cluster).save("s" + i % 6, Base64.getEncoder().encodeToString(noise));
     }
     late.disk().setCaps(500_000, 3_000);
     late.start();
