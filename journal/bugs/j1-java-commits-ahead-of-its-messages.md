@@ -40,6 +40,7 @@ I first took EndTxn 2 for the mark of kafka-python. The real client, with a clie
 
 A commit that gets a retriable error from its coordinator is refused once more. Kafka Streams flushes, and pays too.
 
-**What is left.** Nodes of 0.6.0 do not refuse. A nameless client is not refused if it has looked up its coordinator on the same connection since its last commit.
+**What is left.** Nodes of 0.6.0 do not refuse. A nameless client is not refused if its last request to a coordinator on that connection was a look-up.
+At first any look-up since the last commit counted. A model that tested the fix read that an old Java client's first commit would then pass.
 
-**Tests.** The two above, and `TransactionApisTest.aClientWhoseCommitCanOvertakeItsMessagesMustRepeatEach` with the three after it.
+**Tests.** The two above, and `TransactionApisTest.aClientWhoseCommitCanOvertakeItsMessagesMustRepeatEach` with the four after it.

@@ -177,6 +177,16 @@ class TransactionApisTest {
   }
 
   @Test
+  void anOldJavaClientRepeatsItsFirstCommitThoughItLookedUpItsCoordinatorThere() {
+    connectAs("", 2);
+    client.findCoordinator();
+    addPartition(1);
+    produce(7, "one");
+
+    assertThat(client.errorsOf(1, ending(true))).containsExactly(Errors.CONCURRENT_TRANSACTIONS);
+  }
+
+  @Test
   void aRefusalInOneTransactionDoesNotExcuseTheNextOnesCommit() {
     connectAs("apache-kafka-java", 3);
     addPartition(1);

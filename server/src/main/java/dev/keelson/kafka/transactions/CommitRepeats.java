@@ -36,6 +36,7 @@ final class CommitRepeats {
   /** The request may begin the next transaction, which the older protocol gives the same epoch. */
   void onOtherRequest() {
     refused = null;
+    hasLookedUp = false;
   }
 
   void onLookUp() {
@@ -44,8 +45,8 @@ final class CommitRepeats {
 
   /**
    * kafkajs repeats no commit. Old Java clients and kafka-python can have its versions and no name.
-   * Unlike them, it precedes each commit with a look-up on the same connection: see {@link
-   * TransactionRelay#lookUp}.
+   * Unlike them, it looks up its coordinator right before each commit, on that connection: see
+   * {@link TransactionRelay#lookUp}.
    */
   private boolean mayCommitAhead(Call call) {
     ClientContext client = call.client();
