@@ -10,6 +10,8 @@
 
 **Cost.** As in DV4.
 
-**What is left.** Unfinished deliveries at QoS 2 from a dormant stream are given up if they fill the client's Receive Maximum, since they would stop all others.
+**The rest, fixed later.** Unfinished deliveries at QoS 2 were given up if they filled the client's Receive Maximum, or if another filter matched the new name. Under that name they have another topic, so nothing read them again.
+A cursor now keeps the former name until they are finished, and is read as that of a hidden stream is: for repeats only. It passes over nothing new meanwhile, so a filter for the new name loses nothing, and waits for those acknowledgments.
+A session that 0.6.0 has already saved under the new name cannot tell the former one, and is treated as before.
 
-**Test.** `MqttRuleChangeTest.aStreamThatGetsItsNameBackGoesOnWhereEachSubscriptionWas`.
+**Test.** `MqttRuleChangeTest.aStreamThatGetsItsNameBackGoesOnWhereEachSubscriptionWas` and `unfinishedDeliveriesAtQos2AreRepeatedFromARenamedStream`.

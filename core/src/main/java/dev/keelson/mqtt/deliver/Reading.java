@@ -3,6 +3,7 @@ package dev.keelson.mqtt.deliver;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.mqtt.feed.FeedSource;
 import dev.keelson.mqtt.feed.Inbox;
 import dev.keelson.mqtt.feed.Tap;
 import dev.keelson.mqtt.position.Since;
@@ -53,8 +54,16 @@ final class Reading {
     /** The name for which the filters were chosen. The metadata has the present one. */
     String stream;
 
-    /** False while the partition is hidden, or the metadata lacks it. It may yet return. */
+    /**
+     * False while the partition is hidden or read under a former name, or the metadata lacks it. It
+     * may yet return.
+     */
     private boolean isLive;
+
+    /**
+     * Whether it keeps its stream's former name, to repeat messages on the topics that they had.
+     */
+    private boolean hasFormerName;
 
     /** Every message before this has been sent, or passed over. */
     long sentBelow;
@@ -69,7 +78,8 @@ final class Reading {
     boolean wasAssigned;
 
     /**
-     * Whether it has deliveries at QoS 2 under way, which are finished even from a hidden stream.
+     * Whether it has deliveries at QoS 2 under way, which are finished even from a hidden or
+     * renamed stream.
      */
     boolean owesRepeats;
 
@@ -110,9 +120,10 @@ final class Reading {
       return Reading.this;
     }
 
+    /** A former name passes over nothing new, since that may match under the present one. */
     void moveTo(long offset) {
-      readOffset = offset;
-      sentBelow = Math.max(sentBelow, offset);
+      readOffset = hasFormerName ? Math.min(offset, sentBelow) : offset;
+      sentBelow = Math.max(sentBelow, readOffset);
     }
 
     /** Goes back to where the recovered partition may begin to differ, and returns that offset. */
@@ -179,22 +190,20 @@ final class Reading {
       open();
     }
 
-    private boolean repeatsFromHidden() {
+    private boolean repeatsThoughNotLive() {
       return owesRepeats
           && readOffset < sentBelow
-          && sources.cluster().metadata().isHidden(partitionId);
+          && (hasFormerName || sources.cluster().metadata().isHidden(partitionId));
     }
 
     /** Returns whether it has begun to read. */
     boolean open() {
-      boolean mayRead = isLive ? isPlaced() : repeatsFromHidden();
+      boolean mayRead = isLive ? isPlaced() : repeatsThoughNotLive();
       if (tap != null || !isAssigned || !mayRead || filters.isEmpty()) {
         return false;
       }
-      tap =
-          sources
-              .feeds()
-              .open(this, stream, partitionId, readOffset, historyId, filters, lists, inbox);
+      var source = new FeedSource(stream, partitionId, hasFormerName);
+      tap = sources.feeds().open(this, source, readOffset, historyId, filters, lists, inbox);
       return true;
     }
 
@@ -222,6 +231,9 @@ final class Reading {
   final Map<String, Since> since = new HashMap<>();
 
   final Map<Long, Cursor> cursors = new TreeMap<>();
+
+  /** The cursors that keep a former name until their deliveries at QoS 2 are finished. */
+  final List<Cursor> underFormerNames = new ArrayList<>();
 
   /** Those of ended subscriptions, whose unacknowledged messages may have to be read again. */
   final Set<String> endedFilters = new TreeSet<>();
@@ -268,7 +280,7 @@ final class Reading {
     var starts = new ArrayList<String>();
     for (Cursor cursor : cursors.values()) {
       if (!cursor.isOver()) {
-        streams.put(cursor.partitionId, presentName(cursor));
+        streams.put(cursor.partitionId, nameToReadBy(cursor));
       }
       starts.addAll(cursor.starts.keySet());
       if (more != null
@@ -318,9 +330,15 @@ final class Reading {
                     .toList());
   }
 
-  private String presentName(Cursor cursor) {
+  private String nameToReadBy(Cursor cursor) {
     Topic stream = sources.cluster().metadata().topicOf(cursor.partitionId);
-    return stream == null ? cursor.stream : stream.name();
+    return stream == null || keepsItsName(cursor) ? cursor.stream : stream.name();
+  }
+
+  /** Release 0.6.0 may have saved a cursor under a new name, by which nothing can be repeated. */
+  private boolean keepsItsName(Cursor cursor) {
+    return cursor.owesRepeats
+        && allFilters().stream().anyMatch(each -> lists.mayMatch(each).test(cursor.stream));
   }
 
   /** The subscriptions that a stream's messages may match. */
@@ -403,6 +421,7 @@ final class Reading {
     // The start in a partition that is hidden, lost or renamed is found only once it is back.
     for (Cursor cursor : cursors.values()) {
       if (cursor.isDormant()
+          || cursor.hasFormerName
           || (!cursor.isLive && lists.mayMatch(interest.filter()).test(cursor.stream))) {
         cursor.starts.put(interest.text(), UNPLACED);
       }
@@ -449,24 +468,31 @@ final class Reading {
   /** Has each cursor read what the subscriptions now ask of it. */
   void retune() {
     Function<String, List<TopicFilter>> filtersOf = byStream(allFilters());
+    underFormerNames.clear();
     for (Cursor cursor : List.copyOf(cursors.values())) {
-      boolean isLive = sources.cluster().metadata().topicOf(cursor.partitionId) != null;
-      String stream = presentName(cursor);
+      Topic present = sources.cluster().metadata().topicOf(cursor.partitionId);
+      String stream = nameToReadBy(cursor);
+      boolean hasFormerName = present != null && !present.name().equals(stream);
+      boolean isLive = present != null && !hasFormerName;
       List<TopicFilter> filters = cursor.isOver() ? List.of() : filtersOf.apply(stream);
       if (!filters.equals(cursor.filters)
           || !stream.equals(cursor.stream)
           || !lists.equals(cursor.tappedLists)
+          || hasFormerName != cursor.hasFormerName
           || isLive != cursor.isLive) {
         cursor.close();
         cursor.filters = filters;
         cursor.tappedLists = lists;
         cursor.stream = stream;
         cursor.isLive = isLive;
+        cursor.hasFormerName = hasFormerName;
         cursor.starts.keySet().retainAll(interests.keySet());
         cursor.open();
       }
       if (cursor.isOver()) {
         cursors.remove(cursor.partitionId);
+      } else if (hasFormerName) {
+        underFormerNames.add(cursor);
       }
     }
   }

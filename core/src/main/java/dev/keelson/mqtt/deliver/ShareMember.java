@@ -3,15 +3,18 @@ package dev.keelson.mqtt.deliver;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.position.SharePosition;
 import dev.keelson.mqtt.position.ShareProgress;
+import dev.keelson.mqtt.position.Since;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.state.StateReply;
 import dev.keelson.mqtt.topic.ReasonCode;
+import dev.keelson.mqtt.topic.RuleHistory;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A session's part in a shared subscription: it reads the partitions that it is told to. */
 final class ShareMember {
@@ -31,6 +34,7 @@ final class ShareMember {
   private boolean isReporting;
   private boolean isJoining;
   private boolean hasLeft;
+  private boolean lacksRules;
 
   /** A share's name counts within its user, so that nobody takes another user's messages. */
   ShareMember(
@@ -69,6 +73,28 @@ final class ShareMember {
     }
   }
 
+  /** Whether the share's backlog may have been stored by rules that this member does not follow. */
+  boolean lacksRules() {
+    return lacksRules;
+  }
+
+  /** Chooses the lists that count, before a review. */
+  void followRules(RuleHistory rules) {
+    reading.lists = rules.since(reading.oldestVersion());
+    lacksRules = false;
+  }
+
+  /** A member is owed the backlog of a share that is older, wherever the rules of then put it. */
+  private void dateBackTo(@Nullable Since made) {
+    RuleHistory rules = sources.rules().history();
+    if (made != null
+        && made.version() < reading.oldestVersion()
+        && !rules.since(made.version()).equals(rules.since(reading.oldestVersion()))) {
+      reading.since.replaceAll((_, _) -> made);
+      lacksRules = true;
+    }
+  }
+
   /** Says how far it has got, unless it is doing so. {@code then} runs if that is saved. */
   private void report(Runnable then) {
     if (isReporting) {
@@ -93,7 +119,10 @@ final class ShareMember {
                 return;
               } else if (reply instanceof StateReply.Assigned assigned) {
                 isJoining = false;
-                follow(assigned.positions());
+                dateBackTo(assigned.since());
+                if (!lacksRules) {
+                  follow(assigned.positions());
+                }
                 then.run();
               } else {
                 client.close(

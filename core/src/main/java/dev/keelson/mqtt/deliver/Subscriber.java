@@ -433,12 +433,14 @@ public final class Subscriber {
     boolean isDue =
         metadata.contentVersion() != reviewedVersion
             || lacks(rules)
+            || shares.values().stream().anyMatch(ShareMember::lacksRules)
+            || !own.underFormerNames.stream().allMatch(outflow.unacknowledged::hasAnyAtQos2)
             || outflow.ruleChange.isOver(outflow.unacknowledged);
     if (isClosed || metadata.version() < metadataVersion || !isDue || !widenCoverage()) {
       return;
     }
     hasNews |= outflow.ruleChange.follow(rules, outflow.unacknowledged, ruleEnds);
-    shares.values().forEach(each -> each.reading.lists = rules.since(each.reading.oldestVersion()));
+    shares.values().forEach(each -> each.followRules(rules));
     reviewedRules = rules;
     var missing = new LinkedHashMap<Reading, Map<Long, String>>();
     Weight weight = Weight.NONE;

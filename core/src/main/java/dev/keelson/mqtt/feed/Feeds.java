@@ -17,9 +17,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A node's readers of the partitions that its clients subscribe to. Any loop may call. */
 public final class Feeds {
-  /** A topic follows from its stream's name, so a partition that is renamed gets a new feed. */
-  private record Source(String stream, long partitionId) {}
-
   private final Loops loops;
   private final Cluster cluster;
   private final Partitions partitions;
@@ -27,7 +24,7 @@ public final class Feeds {
   private final KnownRules rules;
   private final AtomicLong awaitingSaveBytes = new AtomicLong();
   private final MemoryAccount.Share memory;
-  private final PerLoop<Map<Source, Feed>> feeds;
+  private final PerLoop<Map<FeedSource, Feed>> feeds;
 
   /** {@code memory} is for all the inboxes. */
   public Feeds(
@@ -61,45 +58,43 @@ public final class Feeds {
    */
   public Tap open(
       Object owner,
-      String stream,
-      long partitionId,
+      FeedSource source,
       long offset,
       long historyId,
       List<TopicFilter> filters,
       RuleLists lists,
       Inbox inbox) {
-    var tap = new Tap(owner, stream, partitionId, offset, historyId, filters, lists, inbox);
-    var source = new Source(stream, partitionId);
+    var tap = new Tap(owner, source, offset, historyId, filters, lists, inbox);
     loops
-        .shardOf(partitionId)
+        .shardOf(source.partitionId())
         .execute(() -> feeds.get().computeIfAbsent(source, this::newFeed).add(tap));
     return tap;
   }
 
-  private Feed newFeed(Source source) {
+  private Feed newFeed(FeedSource source) {
     return new Feed(
         loops.current(),
         partitions,
         pages,
         rules,
-        source.stream,
-        source.partitionId,
+        source.stream(),
+        source.partitionId(),
         () -> isRenamed(source),
         () -> feeds.get().remove(source));
   }
 
-  private boolean isRenamed(Source source) {
-    Topic now = cluster.metadata().topicOf(source.partitionId);
-    return now != null && !now.name().equals(source.stream);
+  private boolean isRenamed(FeedSource source) {
+    Topic now = cluster.metadata().topicOf(source.partitionId());
+    return !source.isFormerName() && now != null && !now.name().equals(source.stream());
   }
 
   /** A few more of its messages may still reach the inbox. */
   public void close(Tap tap) {
     loops
-        .shardOf(tap.partitionId)
+        .shardOf(tap.source.partitionId())
         .execute(
             () -> {
-              Feed feed = feeds.get().get(new Source(tap.stream, tap.partitionId));
+              Feed feed = feeds.get().get(tap.source);
               if (feed != null) {
                 feed.remove(tap);
               }

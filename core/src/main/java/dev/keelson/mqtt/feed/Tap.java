@@ -13,8 +13,7 @@ public final class Tap {
   /** What its subscriber knows it by. */
   public final Object owner;
 
-  final String stream;
-  final long partitionId;
+  final FeedSource source;
   final List<TopicFilter> filters;
   final RuleLists lists;
   final Inbox inbox;
@@ -31,16 +30,14 @@ public final class Tap {
 
   Tap(
       Object owner,
-      String stream,
-      long partitionId,
+      FeedSource source,
       long offset,
       long historyId,
       List<TopicFilter> filters,
       RuleLists lists,
       Inbox inbox) {
     this.owner = owner;
-    this.stream = stream;
-    this.partitionId = partitionId;
+    this.source = source;
     this.filters = filters;
     this.lists = lists;
     this.inbox = inbox;

@@ -153,7 +153,7 @@ final class ShareKeeper {
       save(name, share);
     }
     return new StateReply.Assigned(
-        report.isConnected() ? assign(share, member, positions) : List.of());
+        report.isConnected() ? assign(share, member, positions) : List.of(), share.since);
   }
 
   /**

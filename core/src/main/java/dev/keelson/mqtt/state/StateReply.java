@@ -1,6 +1,7 @@
 package dev.keelson.mqtt.state;
 
 import dev.keelson.mqtt.position.SharePosition;
+import dev.keelson.mqtt.position.Since;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.partition.state.Fence;
 import dev.keelson.schema.Decoder;
@@ -8,6 +9,7 @@ import dev.keelson.schema.Encoder;
 import dev.keelson.schema.TooNewException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The answer of a partition's leader to a request. */
 public sealed interface StateReply {
@@ -30,7 +32,7 @@ public sealed interface StateReply {
           case 4 ->
               new RetainedPage(
                   in.list(() -> StoredMessage.read(in)), in.text(), in.tagged(1, in::integer, 0));
-          case 5 -> new Assigned(SharePosition.read(in));
+          case 5 -> new Assigned(SharePosition.read(in), in.tagged(1, () -> Since.read(in)));
           case 8 -> Standing.readFields(in);
           default -> throw new TooNewException("MQTT reply " + kind);
         });
@@ -121,11 +123,16 @@ public sealed interface StateReply {
     }
   }
 
-  /** The partitions that a member of a shared subscription is to read. */
-  record Assigned(List<SharePosition> positions) implements StateReply {
+  /**
+   * The partitions that a member of a shared subscription is to read.
+   *
+   * @param since when the shared subscription was made. Release 0.6.0 does not tell.
+   */
+  record Assigned(List<SharePosition> positions, @Nullable Since since) implements StateReply {
     @Override
     public Encoder write(Encoder out) {
-      return SharePosition.write(positions, out.number(5));
+      return SharePosition.write(positions, out.number(5))
+          .ignorable(1, since, null, each -> each.write(out));
     }
   }
 }

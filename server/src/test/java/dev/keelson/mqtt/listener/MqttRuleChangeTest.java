@@ -371,15 +371,49 @@ class MqttRuleChangeTest {
     assertThat(visit(2)).isEmpty();
   }
 
-  @Test
-  @KnownBug(id = "DV15", failsWith = "the backlog")
-  void aNewWorkerGetsItsSharesBacklogInAFormerStream() {
+  @ParameterizedTest
+  @ValueSource(strings = {"commands/{key}/#=orders", "commands/{key}/#=commands"})
+  void aNewWorkerGetsItsSharesBacklogInAFormerStream(String rule) {
+    send(DOOR, "before the share ", 1);
     truck(1).subscribe(1, "$share/g/" + DOOR).leave();
     List<String> owed = send(DOOR, "", 3);
-    restartWith("commands/{key}/#=orders", 1, 2, 3);
+    restartWith(rule, 1, 2, 3);
 
     SimMqttClient van = mqtt.resume(2, "van", 5).subscribe(1, "$share/g/" + DOOR);
 
-    assertThat(van.takeAll()).as("the backlog").isEqualTo(owed);
+    assertThat(van.takeAll()).isEqualTo(owed);
+    van.leave();
+    assertThat(mqtt.resume(3, "bus", 5).subscribe(1, "$share/g/" + DOOR).takeAll()).isEmpty();
+  }
+
+  @Test
+  void aNewWorkerGetsWhatRulesStoredThatCameAndWentWhileItsShareHadNoWorker() {
+    truck(1).subscribe(1, "$share/g/" + DOOR).leave();
+    restartWith("commands/{key}/#=orders", 1, 2, 3);
+    List<String> owed = send(DOOR, "", 3);
+    restartWith("", 1, 2, 3);
+
+    assertThat(mqtt.resume(2, "van", 5).subscribe(1, "$share/g/" + DOOR).takeAll()).isEqualTo(owed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unfinishedDeliveriesAtQos2AreRepeatedFromARenamedStream(boolean isThereAtTheRenaming) {
+    SimMqttClient truck = mqtt.resume(2, "truck", 2).subscribe(2, "commands/7/#", "old/8");
+    for (int i = 0; i < 2; i++) {
+      mqtt.connect(1).send(Packets.publish(DOOR, "open " + i, 2, 1)).next();
+    }
+    assertThat(truck.soon()).hasSize(2);
+    if (!isThereAtTheRenaming) {
+      truck.leave();
+    }
+    restore("commands", "old");
+    List<String> newer = send("old/8", "", 1);
+
+    List<String> taken = mqtt.resume(3, "truck", 2).takeAll();
+
+    assertThat(taken).hasSize(3).endsWith(newer.getFirst());
+    assertThat(taken.get(0)).contains(DOOR + " open 0");
+    assertThat(taken.get(1)).contains(DOOR + " open 1");
   }
 }
