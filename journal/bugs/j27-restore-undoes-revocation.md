@@ -10,4 +10,7 @@
 
 **Cost.** A snapshot's upload for each such change. While the bucket fails the answer is "pending", after 8 s, though the change holds.
 
+**The rest, fixed later.** Over Kafka's protocol only revocations waited, so a restore could lack a new user or a granted right. Those now wait for the bucket too, as over HTTP, but not for every node.
+While the bucket fails they get `REQUEST_TIMED_OUT` after 8 s, with a message that the change holds. `GrantInBackupTest` shows it.
+
 **Test.** `SoundBackupTest.aRevocationIsDoneOnlyOnceARestoreWouldHaveIt`.

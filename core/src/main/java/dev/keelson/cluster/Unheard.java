@@ -20,7 +20,7 @@ public record Unheard(Loop loop, Cluster cluster) {
   /** Explains a change to the accounts that every node has, and the backup lacks. */
   public static final String NOT_BACKED_UP =
       PENDING
-          + " the change holds on every node, but the archive lacks it, so a restore would undo it. See `keelson status`, and ask again.";
+          + " the change holds, but the archive lacks it, so a restore would undo it. See `keelson status`, and ask again.";
 
   private static final long PATIENCE_NANOS = Nanos.seconds(10);
 

@@ -1,9 +1,11 @@
 package dev.keelson.kafka;
 
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialUpsertion;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.http.SimHttp;
@@ -23,7 +25,6 @@ import org.junit.jupiter.api.Test;
 
 class GrantInBackupTest {
   @Test
-  @KnownBug(id = "J27", failsWith = "the restored rules")
   void aRestoreHasARightThatWasJustGranted() {
     Simulation lost =
         Simulation.setup(3)
@@ -46,5 +47,32 @@ class GrantInBackupTest {
     assertThat(new SimHttp(restored).connect(restored.node(1)).get("/v1/rules").body())
         .as("the restored rules")
         .contains("scans");
+  }
+
+  @Test
+  void aNewUserIsPendingWhileTheBucketFails() {
+    Simulation cluster = Simulation.setup(3).archive(true).start().withStream("scans");
+    cluster.runFor(seconds(70));
+    var user =
+        new ScramCredentialUpsertion()
+            .setName("ann")
+            .setMechanism(ScramMechanism.SCRAM_SHA_256.type())
+            .setIterations(4_096)
+            .setSalt(new byte[16])
+            .setSaltedPassword(new byte[32]);
+    var request = new AlterUserScramCredentialsRequestData().setUpsertions(List.of(user));
+
+    cluster.bucket().failures = 1;
+    assertThat(
+            SimKafka.askAboutAccounts(cluster, cluster.node(1), Runnable::run, request)
+                .errorCounts())
+        .containsOnlyKeys(Errors.REQUEST_TIMED_OUT);
+
+    cluster.bucket().failures = 0;
+    cluster.runFor(seconds(30));
+    assertThat(
+            SimKafka.askAboutAccounts(cluster, cluster.node(1), Runnable::run, request)
+                .errorCounts())
+        .containsOnlyKeys(Errors.NONE);
   }
 }

@@ -34,6 +34,7 @@ final class AccountCommands {
   private final Call call;
   private final Actor actor;
   private final List<Consumer<ApiError>> revocations = new ArrayList<>();
+  private final List<Consumer<ApiError>> grants = new ArrayList<>();
   private final ArrayDeque<Edit> unsent = new ArrayDeque<>();
   private UnaryOperator<Requester> condition = UnaryOperator.identity();
   private int inFlight;
@@ -84,11 +85,16 @@ final class AccountCommands {
     revocations.add(onFailure);
   }
 
-  void run(Runnable done) {
-    submitRest(() -> confirmRevocations(done));
+  /** Marks an answer that allows more. It becomes an error unless a restore would keep that. */
+  void confirmGrant(Consumer<ApiError> onFailure) {
+    grants.add(onFailure);
   }
 
-  private void confirmRevocations(Runnable done) {
+  void run(Runnable done) {
+    submitRest(() -> awaitNodes(() -> awaitBackup(done)));
+  }
+
+  private void awaitNodes(Runnable done) {
     if (revocations.isEmpty()) {
       done.run();
       return;
@@ -98,26 +104,34 @@ final class AccountCommands {
     unheard.await(
         pending -> pending.awaitedForAccounts(version),
         nodes -> {
-          if (nodes.isEmpty()) {
-            cluster
-                .backup()
-                .awaitAccounts(
-                    isStored -> {
-                      if (!isStored) {
-                        failRevocations(Unheard.NOT_BACKED_UP);
-                      }
-                      done.run();
-                    });
-          } else {
-            failRevocations(unheard.explain(nodes));
-            done.run();
+          if (!nodes.isEmpty()) {
+            fail(revocations, unheard.explain(nodes));
           }
+          done.run();
         });
   }
 
-  private void failRevocations(String explanation) {
+  private void awaitBackup(Runnable done) {
+    if (revocations.isEmpty() && grants.isEmpty()) {
+      done.run();
+      return;
+    }
+    cluster
+        .backup()
+        .awaitAccounts(
+            isStored -> {
+              if (!isStored) {
+                fail(revocations, Unheard.NOT_BACKED_UP);
+                fail(grants, Unheard.NOT_BACKED_UP);
+              }
+              done.run();
+            });
+  }
+
+  private static void fail(List<Consumer<ApiError>> answers, String explanation) {
     var error = new ApiError(Errors.REQUEST_TIMED_OUT, explanation);
-    revocations.forEach(revocation -> revocation.accept(error));
+    answers.forEach(answer -> answer.accept(error));
+    answers.clear();
   }
 
   private void submitRest(Runnable whenAllDecided) {

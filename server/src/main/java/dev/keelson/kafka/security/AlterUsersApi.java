@@ -91,6 +91,8 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
       // A password that is not found may be one whose deletion is still pending.
       if (plan.isMissing() || (!plan.isRefused() && !accounts.credentials(plan.user).isEmpty())) {
         commands.confirmRevocation(plan::notConfirmed);
+      } else if (!plan.isRefused()) {
+        commands.confirmGrant(plan::refuse);
       }
     }
     commands.run(() -> call.reply(response));

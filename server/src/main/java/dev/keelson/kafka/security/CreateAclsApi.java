@@ -64,6 +64,8 @@ record CreateAclsApi(Cluster cluster) implements Api<CreateAclsRequestData> {
       commands.add(StoredAccounts.put(rule), refuse);
       if (rule.entry().permissionType() == AclPermissionType.DENY) {
         commands.confirmRevocation(refuse);
+      } else {
+        commands.confirmGrant(refuse);
       }
     } else {
       refuse.accept(new ApiError(Errors.INVALID_REQUEST, fault));
