@@ -48,6 +48,23 @@ class RebindingTest {
     assertThat(status("GET /v1/streams/scans", "evil.example", "")).isEqualTo(403);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "evil.example, gzip, 403",
+    "'localhost, evil.example:80', gzip, 403",
+    "printer, gzip, 403",
+    "keelson:8443, gzip, 200",
+    "'10.0.0.7, localhost', gzip, 200",
+    "proxy.example, '', 200"
+  })
+  void browserIsJudgedByTheNameThatItsProxyPassesOn(String names, String encoding, int expected) {
+    String more =
+        "Via: 1.1 edge\r\nX-Forwarded-Host: %s\r\n".formatted(names)
+            + (encoding.isEmpty() ? "" : "Accept-Encoding: " + encoding + "\r\n");
+
+    assertThat(status("GET /v1/streams/scans", "127.0.0.1:8080", more)).isEqualTo(expected);
+  }
+
   /** The proxy has removed the only sign that a page cannot hide. */
   @Test
   @KnownBug(id = "J34", failsWith = "the page's read")

@@ -19,6 +19,8 @@ public final class Router {
   private static final QueryStringDecoder.Builder ADDRESSES =
       QueryStringDecoder.builder().charset(ISO_8859_1).semicolonIsNormalChar(true);
 
+  private static final String FORWARDED_HOST = "X-Forwarded-Host";
+
   private final List<Route> routes;
   private final HostNames hosts;
 
@@ -115,8 +117,9 @@ public final class Router {
     String host = headers.get(HttpHeaderNames.HOST, "");
     String origin = headers.get(HttpHeaderNames.ORIGIN);
     // No page can keep a browser from sending Accept-Encoding, or have it send Via or HTTP/1.0.
+    boolean mayBeFromPage = origin != null || headers.contains(HttpHeaderNames.ACCEPT_ENCODING);
     boolean mayBeBrowser =
-        (origin != null || headers.contains(HttpHeaderNames.ACCEPT_ENCODING))
+        mayBeFromPage
             && !HeadRules.isVersion10(head)
             && !headers.contains(HttpHeaderNames.VIA);
     if (isChange && origin != null && !isOwnPage(origin, host, headers)) {
@@ -124,6 +127,7 @@ public final class Router {
     }
     // A proxy may replace a rebound name in Host, but not in Origin.
     if (!hosts.admits(host, mayBeBrowser)
+        || (mayBeFromPage && headers.contains(FORWARDED_HOST) && !admitsForwardedHosts(headers))
         || (isChange
             && origin != null
             && !hosts.admits(origin.replaceFirst("^\\w+://", ""), true))) {
@@ -132,6 +136,13 @@ public final class Router {
           "This node does not answer to that name. Use its address or localhost, or start it with"
               + " --advertise-http and that name.");
     }
+  }
+
+  /** A proxy adds the name that it was asked by to any that the page itself has sent. */
+  private boolean admitsForwardedHosts(HttpHeaders headers) {
+    return headers.getAll(FORWARDED_HOST).stream()
+        .flatMap(names -> Arrays.stream(names.split(",", -1)))
+        .allMatch(name -> hosts.admits(name.strip(), true));
   }
 
   /**
@@ -145,7 +156,7 @@ public final class Router {
     return site != null
         ? site.equals("same-origin")
         : origin.endsWith("://" + host)
-            || origin.endsWith("://" + headers.get("X-Forwarded-Host", host))
+            || origin.endsWith("://" + headers.get(FORWARDED_HOST, host))
             || headers.contains(HttpHeaderNames.X_REQUESTED_WITH);
   }
 }
