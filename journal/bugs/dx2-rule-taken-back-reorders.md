@@ -8,4 +8,11 @@
 
 **What a fix needs.** An era for each time that a list was taken up, and the offset at which each began. Openings do not give that: other nodes store by the old list after one.
 
+**Worked through since, and not built.** The opening after the list's first new note does part the two eras, if every node had given the list up. The difficulty is the waiting.
+
+| design | why not |
+|---|---|
+| Date each message by the openings, and have it wait for its topic's earlier eras. | A partition does not wait for one that is itself held back, so the newest messages would still go first. Without that rule, this order and `KeyOrder` can wait for each other. |
+| Read all partitions up to that opening first. | The same circle with `KeyOrder`, and one partition that is down would stop all of a session's newer messages. |
+
 **Test.** `MqttRuleChangeTest.aBacklogKeepsItsOrderThoughARuleIsTakenBack` is expected to fail.

@@ -23,4 +23,7 @@ Such a certificate must be revoked by its serial number.
 **Since 0.6.0** the promise is no longer made. `--issued-before` is refused for a fleet with certificates, and `--starts-before` says what is compared. Both store the same key, so there is no new format, and stored revocations keep their effect.
 In a fleet with both kinds, `--starts-before` covers the tokens too. A revocation for one kind alone would need a new key and a feature level.
 
+**Tokens that are dated over five minutes ahead** are the same case. Sign-in refuses one until five minutes before its date, and from then on it has the bytes of an honest renewal.
+To remember those that were refused as early catches only a thief who does not wait. Such a token must be revoked by its id, or its device by name.
+
 **Test.** `TokenSignInTest.revocationByTimeCoversATokenWhoseIssuersClockIsAhead` and `DeviceRulesTest.timeOfIssueIsRefusedForCertificates…`.

@@ -24,6 +24,7 @@ With that mended, two runs of nine faults lost none of 1,057, and the idempotent
 |---|---|
 | Refuse the sign-in at a node that has stalled. | kafkajs takes a broken SCRAM exchange as final. |
 | The new gateway refuses each send once. | That ends the loss whatever the old one does. But it cannot tell when a part may come, so each send would wait 300 ms for 11 s after every change. An idempotent producer's part could be stored twice. |
+| The same, only for plain producers, and only while the old gateway is down. | A retry has new timestamps and may be one of several sends, so the node cannot tell it from a first attempt. It would use up the client's retries on sound sends, just when a node has failed. |
 | One node ID for every gateway, so that both get the whole send. | kafkajs gives its seed the ID that is listed at its address, which is how it comes to send empty requests. |
 | A new rack in each answer, so that the retry sees a new node. | The seed's object is reused. |
 | Name a gateway again only after it has been well for some time. | Nodes would disagree for that time, and a change of gateway can refuse a sound commit (VT1). |
