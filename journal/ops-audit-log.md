@@ -34,14 +34,14 @@ them too: its 5,000 long keys made a snapshot of 1.6 MB, on simulated nodes with
 ## When each record is saved
 
 **A change and its record are one commit** of the controller, so whichever nodes die, the log has each such change exactly once. Other records are sent
-to the controller by the node that was asked, which keeps them until there is one. After a second it saves the records of changes on its own disk too.
+to the controller by the node that was asked, which keeps them until there is one. After a second it saves them on its own disk too.
 Such a record can be in the log twice.
 
 | what | is recorded | and so is missing if |
 |---|---|---|
 | deleting messages, a group or its offsets, or resetting them over HTTP | before it is done: by the controller, or after 5 s by the node's disk. If neither has it by then, nothing is changed. | there was no controller, and then the node lost its disk |
 | setting or lifting a fault, founding the cluster | before the answer: by the controller or the disk of the node concerned, whichever is first. A fault that neither has after 4 s is not set. | that node lost its disk before the controller had the record |
-| a failed attempt, the `done` that follows a `started`, and a wait for an election, which changes nothing | just after the answer | the node died in that moment, or while there was no controller |
+| a failed attempt, the `done` that follows a `started`, and a wait for an election, which changes nothing | just after the answer | the node died in that moment, or there was no controller and it died within a second or lost its disk |
 
 ## Bounds
 

@@ -10,6 +10,7 @@ import dev.keelson.http.network.Permission;
 import dev.keelson.security.SignIn;
 import dev.keelson.security.SignIn.Admitted;
 import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
 import java.util.Base64;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
@@ -29,6 +30,7 @@ public final class ClientAuthorizer implements HttpAuthorizer {
   private final SignIn signIn;
   private final Confirmations confirmations;
   private final Channel channel;
+  private final String address;
 
   /** The sender of the latest request, if that is a device. */
   private volatile @Nullable Identity device;
@@ -37,6 +39,7 @@ public final class ClientAuthorizer implements HttpAuthorizer {
     this.signIn = signIn;
     this.confirmations = confirmations;
     this.channel = channel;
+    address = channel.remoteAddress() instanceof InetSocketAddress from ? from.getHostString() : "";
   }
 
   @Override
@@ -55,7 +58,7 @@ public final class ClientAuthorizer implements HttpAuthorizer {
       } else if (needed.equals(Permission.TO_FOUND) && signIn.accounts().hasNoCluster()) {
         signIn.asFounder(claim[0], claim[1], decide);
       } else {
-        signIn.bySecret(claim[0], claim[1], decide);
+        signIn.bySecret(claim[0], claim[1], address, decide);
       }
     }
   }

@@ -109,6 +109,7 @@ final class Listeners {
             : new SignIn(
                 accounts,
                 loop,
+                core.cluster(),
                 confirmations,
                 threads("keelson-hash-", Wire.SIGN_IN_THREADS),
                 memory.tokenBytes());

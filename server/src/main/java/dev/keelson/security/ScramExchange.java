@@ -66,6 +66,11 @@ public final class ScramExchange {
     return step instanceof Over over ? over.proven() : null;
   }
 
+  /** The name that the client has given, or an empty one. */
+  public String claimedUser() {
+    return user;
+  }
+
   /** Whether the user's passwords are still those against which the claim was checked. */
   public boolean usedCurrentPasswords() {
     return accounts.credentials(user).equals(passwordsAtClaim);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.access.Accounts;
 import dev.keelson.access.Credential;
 import dev.keelson.access.Identity;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.door.Confirmations;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -50,6 +51,7 @@ public final class SignIn {
   private final Loop control;
   private final Confirmations confirmations;
   private final Passwords passwords;
+  private final WrongPasswords wrongPasswords;
   private final Tokens tokens;
   final PublishedKeys publishedKeys;
   private final Map<Channel, Watch> watches = new ConcurrentHashMap<>();
@@ -62,6 +64,7 @@ public final class SignIn {
   public SignIn(
       Accounts accounts,
       Loop control,
+      Cluster cluster,
       Confirmations confirmations,
       Executor checkers,
       long cacheBytes) {
@@ -69,6 +72,7 @@ public final class SignIn {
     this.control = control;
     this.confirmations = confirmations;
     passwords = new Passwords(accounts, checkers, control);
+    wrongPasswords = new WrongPasswords(accounts, control, cluster);
     publishedKeys = new PublishedKeys(accounts);
     tokens = new Tokens(new TokenCheck(accounts, publishedKeys), checkers, control, cacheBytes);
     deviceTrust = new DeviceTrust(accounts, refusals::increment);
@@ -136,13 +140,21 @@ public final class SignIn {
   }
 
   /** {@code secret} is a password, or a token, which says for itself whose it is. */
-  public void bySecret(String name, String secret, Consumer<Finding> done) {
+  public void bySecret(String name, String secret, String address, Consumer<Finding> done) {
     if (TokenCheck.looksLikeToken(secret)) {
       byToken(secret, done);
     } else {
       List<Credential> known = accounts.credentials(name);
       passwords.check(
-          name, secret, confirming(() -> accounts.credentials(name).equals(known), done));
+          name,
+          secret,
+          finding -> {
+            if (finding instanceof Refused) {
+              refusePassword(name, address, () -> accounts.credentials(name).equals(known), done);
+            } else {
+              done.accept(finding);
+            }
+          });
     }
   }
 
@@ -157,9 +169,19 @@ public final class SignIn {
   }
 
   /**
+   * As {@link #refuse}, and counts the attempt for the audit log. It counts even if the answer is
+   * NotNow, which also tells a guesser that the password was not the right one.
+   */
+  public void refusePassword(
+      String name, String address, BooleanSupplier stands, Consumer<Finding> done) {
+    wrongPasswords.count(name, address);
+    refuse(WRONG_PASSWORD, stands, done);
+  }
+
+  /**
    * Gives the refusal if it {@code stands} once the metadata is confirmed, and otherwise NotNow.
    */
-  public void refuse(Refused refusal, BooleanSupplier stands, Consumer<Finding> done) {
+  private void refuse(Refused refusal, BooleanSupplier stands, Consumer<Finding> done) {
     confirmations.ofRefusal(
         stands, isFinal -> done.accept(isFinal ? requireNonNull(count(refusal)) : new NotNow()));
   }

@@ -49,7 +49,6 @@ class ShieldingTest {
   }
 
   @Test
-  @KnownBug(id = "J29", failsWith = "the audit log")
   void aRunOfWrongPasswordsIsAudited() {
     Simulation cluster = Simulation.ofNodes(3).withStream("scans");
     SimNode node = cluster.node(1);
@@ -57,15 +56,42 @@ class ShieldingTest {
     http.connect(node).call("PUT /v1/users/ann", ANN);
     cluster.runFor(seconds(5));
     int records = auditedOn(http.connect(node));
+    HttpAuthorizer signIn = SimSignIn.overHttpOn(node);
 
     for (int guess = 0; guess < 30; guess++) {
-      SimHttpClient stranger = http.connect(node, SimSignIn.overHttpOn(node));
-      assertThat(stranger.get("/v1/streams", signedAsAnn("guess" + guess)).status())
-          .isNotEqualTo(200);
+      assertThat(http.connect(node, signIn).get("/v1/streams", signedAsAnn("x" + guess)).status())
+          .isEqualTo(401);
     }
+    assertThat(http.connect(node, signIn).get("/v1/streams", signedAs("secret:ann")).status())
+        .isEqualTo(401);
     cluster.runFor(seconds(90));
 
-    assertThat(auditedOn(http.connect(node))).as("the audit log").isGreaterThan(records);
+    assertThat(auditedOn(http.connect(node))).isEqualTo(records + 1);
+    var record = http.connect(node).get("/v1/audit").json().path("records").get(records);
+    assertThat(record.toString())
+        .containsSubsequence(
+            "SignIn", "ann", "wrong passwords: 30", "(unknown users)", "wrong passwords: 1")
+        .doesNotContain("secret");
+  }
+
+  @Test
+  @KnownBug(id = "J29", failsWith = "the guesses that were judged")
+  void aRunOfWrongPasswordsIsSlowed() {
+    Simulation cluster = Simulation.ofNodes(1).withStream("scans");
+    SimNode node = cluster.node(1);
+    HttpAuthorizer signIn = SimSignIn.overHttpOn(node);
+    var http = new SimHttp(cluster);
+    long endNanos = node.loop().nanos() + seconds(10);
+
+    int guesses = 0;
+    while (guesses < 200
+        && node.loop().nanos() < endNanos
+        && http.connect(node, signIn).get("/v1/streams", signedAs("admin:" + guesses)).status()
+            == 401) {
+      guesses++;
+    }
+
+    assertThat(guesses).as("the guesses that were judged").isLessThan(200);
   }
 
   @Test
@@ -96,7 +122,10 @@ class ShieldingTest {
   }
 
   private static String signedAsAnn(String password) {
-    return "Authorization: Basic "
-        + Base64.getEncoder().encodeToString(("ann:" + password).getBytes(UTF_8));
+    return signedAs("ann:" + password);
+  }
+
+  private static String signedAs(String claim) {
+    return "Authorization: Basic " + Base64.getEncoder().encodeToString(claim.getBytes(UTF_8));
   }
 }

@@ -24,7 +24,12 @@ public final class SimSignIn {
 
   public static SignIn on(SimNode node, Executor checkers) {
     return new SignIn(
-        accountsOn(node), node.loop(), node.door().confirmations(), checkers, 1 << 20);
+        accountsOn(node),
+        node.loop(),
+        node.core().cluster(),
+        node.door().confirmations(),
+        checkers,
+        1 << 20);
   }
 
   public static HttpAuthorizer overHttpOn(SimNode node) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries this node's reports to the controller, in order, and keeps them until it has them.
- * Records of changes that have to wait are kept in a note too, and sent again after a restart.
+ * Records that have to wait are kept in a note too, and sent again after a restart.
  *
  * <p>A user needs no permission to be refused, so refusals must not be a way to fill the disks, or
  * to crowd others out of the log. Each user has an allowance for them, and those beyond it are only
@@ -115,9 +115,6 @@ final class ReportQueue {
     }
     usage.refusalBytes += isRefusal ? record.sizeBytes() : 0;
     usage.changeBytes += isChange ? record.sizeBytes() : 0;
-    if (!isRefusal) {
-      writeNoteSoon();
-    }
     return enqueue(record, onSaved);
   }
 
@@ -150,14 +147,14 @@ final class ReportQueue {
     if (isWritingNote) {
       return;
     }
-    List<Report> changes = queue.stream().filter(report -> !isRefusal(report.record)).toList();
-    if (changes.equals(noted)) {
+    List<Report> waiting = List.copyOf(queue);
+    if (waiting.equals(noted)) {
       return;
     }
-    noted = changes;
+    noted = waiting;
     isWritingNote = true;
     var out = new Encoder();
-    out.list(changes, report -> report.record.write(out));
+    out.list(waiting, report -> report.record.write(out));
     store.putNote(
         NOTE,
         out.end().toArray(),
@@ -166,7 +163,7 @@ final class ReportQueue {
           if (isAnotherNoteWanted) {
             writeNote();
           }
-          for (Report report : changes) {
+          for (Report report : waiting) {
             report.isOnDisk = true;
             report.onDisk.run();
           }
@@ -194,6 +191,7 @@ final class ReportQueue {
     queue.add(report);
     charge(record, record.sizeBytes());
     send.ask();
+    writeNoteSoon();
     return report;
   }
 

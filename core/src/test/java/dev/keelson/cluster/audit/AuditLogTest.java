@@ -472,11 +472,24 @@ class AuditLogTest {
   }
 
   @Test
-  @KnownBug(id = "J33", failsWith = "the refused attempt")
   void aRefusedAttemptIsRecordedThoughItsNodeRestartsWhileTheControllerIsDown() {
     loseTheController();
     via.loop().execute(() -> auditOf(via).report(ANN, "Trim", DENIED));
     cluster.runFor(seconds(5));
+
+    via.restart();
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(20));
+
+    assertThat(targets(readAll(via))).contains("payroll");
+  }
+
+  @Test
+  @KnownBug(id = "J33", failsWith = "the refused attempt")
+  void aRefusedAttemptIsRecordedThoughItsNodeDiesJustAfterItsAnswer() {
+    loseTheController();
+    via.loop().execute(() -> auditOf(via).report(ANN, "Trim", DENIED));
+    cluster.runFor(seconds(1) / 2);
 
     via.restart();
     cluster.nodes().forEach(SimNode::start);

@@ -119,9 +119,7 @@ public final class Router {
     // No page can keep a browser from sending Accept-Encoding, or have it send Via or HTTP/1.0.
     boolean mayBeFromPage = origin != null || headers.contains(HttpHeaderNames.ACCEPT_ENCODING);
     boolean mayBeBrowser =
-        mayBeFromPage
-            && !HeadRules.isVersion10(head)
-            && !headers.contains(HttpHeaderNames.VIA);
+        mayBeFromPage && !HeadRules.isVersion10(head) && !headers.contains(HttpHeaderNames.VIA);
     if (isChange && origin != null && !isOwnPage(origin, host, headers)) {
       throw new Problem(Problem.Kind.FORBIDDEN, "A page from another site may change nothing.");
     }

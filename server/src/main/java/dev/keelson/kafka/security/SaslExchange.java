@@ -37,37 +37,39 @@ interface SaslExchange {
   }
 
   /** Null if there is no such mechanism. */
-  static @Nullable SaslExchange by(String mechanism, SignIn signIn) {
+  static @Nullable SaslExchange by(String mechanism, SignIn signIn, String address) {
     ScramMechanism scram = ScramMechanism.forMechanismName(mechanism);
     if (scram != null) {
       var exchange = new ScramExchange(signIn.accounts(), scram);
-      return (message, reply) -> scram(signIn, exchange, message, reply);
+      return (message, reply) -> scram(signIn, address, exchange, message, reply);
     }
     return switch (mechanism) {
-      case PLAIN -> (message, reply) -> plain(signIn, message, reply);
+      case PLAIN -> (message, reply) -> plain(signIn, address, message, reply);
       case OAUTHBEARER -> (message, reply) -> bearer(signIn, message, reply);
       default -> null;
     };
   }
 
-  private static void scram(SignIn signIn, ScramExchange exchange, byte[] message, Reply reply) {
+  private static void scram(
+      SignIn signIn, String address, ScramExchange exchange, byte[] message, Reply reply) {
     byte[] answer = exchange.answer(message);
     Identity proven = exchange.identity();
     if (answer == null) {
-      signIn.refuse(SignIn.WRONG_PASSWORD, exchange::usedCurrentPasswords, reply::end);
+      signIn.refusePassword(
+          exchange.claimedUser(), address, exchange::usedCurrentPasswords, reply::end);
     } else {
       reply.with(answer, proven == null ? null : new SignIn.Admitted(proven));
     }
   }
 
   /** RFC 4616. The password may be a token. */
-  private static void plain(SignIn signIn, byte[] message, Reply reply) {
+  private static void plain(SignIn signIn, String address, byte[] message, Reply reply) {
     String[] parts = new String(message, UTF_8).split("\0", 4);
     if (parts.length != 3) {
       reply.end(new SignIn.Refused("The message is not of the form that PLAIN has."));
     } else {
       signIn.bySecret(
-          parts[1], parts[2], actingAs(parts[0].equals(parts[1]) ? "" : parts[0], reply));
+          parts[1], parts[2], address, actingAs(parts[0].equals(parts[1]) ? "" : parts[0], reply));
     }
   }
 

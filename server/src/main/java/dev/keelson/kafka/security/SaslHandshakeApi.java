@@ -19,7 +19,7 @@ record SaslHandshakeApi(SignIn signIn) implements Api<SaslHandshakeRequestData> 
   public void handle(Call call, SaslHandshakeRequestData request) {
     var response = new SaslHandshakeResponseData().setMechanisms(SaslExchange.mechanisms());
     SaslSession session = SaslSession.of(call.client());
-    SaslExchange exchange = SaslExchange.by(request.mechanism(), signIn);
+    SaslExchange exchange = SaslExchange.by(request.mechanism(), signIn, call.client().host());
     if (session.exchange() != null) {
       call.replyAndClose(
           response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code()),

@@ -259,7 +259,10 @@ public final class MqttListener {
     byte[] secret = connect.payload().passwordInBytes();
     if (secret != null && secret.length > 0) {
       signIn.bySecret(
-          requireNonNullElse(connect.payload().userName(), ""), new String(secret, UTF_8), done);
+          requireNonNullElse(connect.payload().userName(), ""),
+          new String(secret, UTF_8),
+          address,
+          done);
       return;
     }
     SignIn.Finding finding = signIn.byCertificate(channel);

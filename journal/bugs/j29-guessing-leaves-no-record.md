@@ -1,0 +1,17 @@
+# J29: The guessing of passwords leaves no record
+
+**Found by** a model, by reading.
+
+**How it showed.** Thirty wrong passwords for one user left nothing in the audit log.
+
+**Cause.** Only requests of users who had signed in were recorded.
+
+**Fix.** `WrongPasswords` counts them over every protocol, by user and with one address. A node records that once a minute, for the 20 most tried users and the rest together. A name that is no user's is not recorded.
+
+**Cost.** At most one commit of the controller a minute for each node. A right password costs nothing more. A node that dies loses its last minute's count.
+
+**Not built: slowing the guesses.** To delay a wrong password's answer slows nobody, since a guesser need only notice that the answer is late. So the right password would have to wait too.
+By user, that lets any stranger lock the administrator out. By address, one client with an old password would lock out all others behind its proxy or gateway. Either is a policy that an operator must choose, and so a feature.
+The passwords that Keelson makes up are beyond guessing at any pace.
+
+**Test.** `ShieldingTest.aRunOfWrongPasswordsIsAudited`. `aRunOfWrongPasswordsIsSlowed` is expected to fail.
