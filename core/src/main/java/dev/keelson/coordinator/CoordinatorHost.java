@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 
 /**
  * This node's coordinators of one kind: one for each of some partitions, for as long as this node
@@ -140,6 +141,24 @@ public final class CoordinatorHost<C extends HostedCoordinator> {
   /** The heap that their state takes. */
   public long usedBytes() {
     return all().mapToLong(HostedCoordinator::usedBytes).sum();
+  }
+
+  /** Their room on this node. One that is still loading has yet to show how much it holds. */
+  public SharedRoom room(long fullBytes, double peak) {
+    return new SharedRoom(
+        fullBytes,
+        peak,
+        partitionIds,
+        () -> {
+          var parts = new TreeMap<Long, RoomPart>();
+          running.forEach(
+              (partitionId, each) -> {
+                if (each.runtime.isLoaded()) {
+                  parts.put(partitionId, each.runtime.room);
+                }
+              });
+          return parts;
+        });
   }
 
   /** The share of its room that the fullest has in use. */

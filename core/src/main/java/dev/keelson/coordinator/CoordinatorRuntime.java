@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Runs one coordinator, for one leadership of its partition. The coordinator changes its state at
@@ -39,11 +40,15 @@ public final class CoordinatorRuntime {
   public final Partitions partitions;
   public final Cluster cluster;
 
+  /** Narrows the coordinator's room while the heap of one of its replicas' nodes is short. */
+  public final RoomPart room = new RoomPart(this::usedBytes);
+
   /** For each request that has no answer yet, what tells its asker that the leadership is over. */
   private final SequencedSet<Runnable> unanswered = new LinkedHashSet<>();
 
   private volatile boolean isLoaded;
   private volatile Sharers sharers = new Sharers(-1, 1);
+  private volatile LongSupplier usedBytes = () -> 0;
   private boolean isClosed;
 
   CoordinatorRuntime(
@@ -64,6 +69,7 @@ public final class CoordinatorRuntime {
   }
 
   void start(HostedCoordinator coordinator, Runnable onOver) {
+    usedBytes = coordinator::usedBytes;
     leadership.watch(
         () -> {
           if (leadership.isOver() && !isClosed) {
@@ -82,6 +88,10 @@ public final class CoordinatorRuntime {
           isLoaded = true;
           coordinator.onLoaded();
         });
+  }
+
+  private long usedBytes() {
+    return usedBytes.getAsLong();
   }
 
   /** Any loop may ask. */

@@ -10,6 +10,7 @@
  *   <li>{@code CoordinatorRuntime} loads that coordinator's state, and holds its answers until they
  *       are saved.
  *   <li>{@code LeaderCalls} carries a request to the coordinator, wherever that is.
+ *   <li>{@code StateAccount} keeps the sum of all rooms for state within the node's heap.
  * </ul>
  */
 @NullMarked

@@ -48,6 +48,7 @@ final class GroupPartition implements HostedCoordinator {
   private final LateRequests lateRequests;
   private final MergedOffsets mergedOffsets;
   private final BooleanSupplier hasMemory;
+  private GroupRoom fullRoom;
   private long roomVersion = -1;
   private long nextWarningNanos = Long.MIN_VALUE;
 
@@ -64,8 +65,8 @@ final class GroupPartition implements HostedCoordinator {
     this.budget = budget;
     id = runtime.loop.random().nextLong(Envelope.PROBE + 1, Long.MAX_VALUE);
     lateRequests = new LateRequests(runtime.leadership.endOffset() > 0);
-    long limitBytes = GroupRoom.basic(nodeBytes).partitionBytes();
-    state = new GroupStateLog(runtime.loop, runtime.clock, runtime.log, limitBytes);
+    fullRoom = GroupRoom.basic(nodeBytes);
+    state = new GroupStateLog(runtime.loop, runtime.clock, runtime.log, fullRoom.partitionBytes());
     mergedOffsets = new MergedOffsets(runtime, state, this::removeMembers, this::startRequests);
     coordinator = new GroupCoordinator(runtime, state, mergedOffsets, consumers, knowsTopics);
     compaction = new Compaction(state, runtime.leadership);
@@ -128,8 +129,10 @@ final class GroupPartition implements HostedCoordinator {
     Metadata metadata = runtime.cluster.metadata();
     if (roomVersion != metadata.contentVersion()) {
       roomVersion = metadata.contentVersion();
-      state.table().resize(GroupRoom.of(runtime.leadership.partitionId(), metadata, nodeBytes));
+      fullRoom = GroupRoom.of(runtime.leadership.partitionId(), metadata, nodeBytes);
     }
+    long limitBytes = runtime.room.limitBytes(fullRoom.partitionBytes());
+    state.table().resize(new GroupRoom(limitBytes, fullRoom.recordBytes()));
   }
 
   void take(int from, Envelope envelope, int sizeBytes, Consumer<ByteBuffer> reply) {

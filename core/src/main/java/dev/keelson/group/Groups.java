@@ -54,6 +54,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import dev.keelson.coordinator.SharedRoom;
 
 /**
  * The entry point to consumer groups on a node. It accepts requests for any group and forwards them
@@ -165,6 +166,11 @@ public final class Groups {
   /** The heap that the members and offsets of the groups coordinated here take. */
   public long stateBytes() {
     return coordinators.usedBytes();
+  }
+
+  /** Transactions have a reserve of an eighth. */
+  public SharedRoom room() {
+    return coordinators.room(nodeBytes, 9.0 / 8);
   }
 
   /** The share of its room that is in use in the fullest partition that is coordinated here. */

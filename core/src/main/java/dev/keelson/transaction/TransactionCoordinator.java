@@ -79,7 +79,7 @@ final class TransactionCoordinator implements HostedCoordinator {
     leadership = runtime.leadership;
     clock = runtime.clock;
     gate = new MarkerGate(loop);
-    ids = new TransactionalIds(runtime.log, clock, idBytes);
+    ids = new TransactionalIds(runtime.log, clock, () -> runtime.room.limitBytes(idBytes));
     rules =
         new TransactionRules(
             runtime,

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /** One coordinator's table of IDs, the log that makes it durable, and its room. */
 final class TransactionalIds {
@@ -55,11 +56,11 @@ final class TransactionalIds {
 
   private final Set<TransactionalId> active = new LinkedHashSet<>();
 
-  TransactionalIds(ChangeLog log, StateClock clock, long idBytes) {
+  TransactionalIds(ChangeLog log, StateClock clock, LongSupplier idBytes) {
     this.log = log;
     this.clock = clock;
-    idRoom = new StateRoom(() -> idBytes);
-    room = new StateRoom(() -> idBytes * 3 / 2);
+    idRoom = new StateRoom(idBytes);
+    room = new StateRoom(() -> idBytes.getAsLong() * 3 / 2);
   }
 
   boolean hasRoomForId(String user, String name) {

@@ -42,6 +42,7 @@ import java.util.function.LongConsumer;
 import org.agrona.collections.MutableInteger;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import dev.keelson.coordinator.SharedRoom;
 
 /**
  * A node's way to the coordinators, and its part in running them. Any loop may call, and is called
@@ -390,6 +391,11 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   /** The heap that the IDs which are coordinated here take. */
   public long usedBytes() {
     return coordinators.usedBytes();
+  }
+
+  /** Open transactions may take half as much again as the IDs. */
+  public SharedRoom room() {
+    return coordinators.room(nodeBytes, 1.5);
   }
 
   /** The share of its room that the fullest coordinator here has in use. */

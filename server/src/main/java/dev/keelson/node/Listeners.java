@@ -66,6 +66,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
+import dev.keelson.coordinator.StateAccount;
+import java.util.ArrayList;
 
 /** The Kafka, HTTP and MQTT listeners, wired to a node's core. */
 final class Listeners {
@@ -198,6 +200,12 @@ final class Listeners {
     // New producers may be refused from two thirds on.
     limits.add(
         "producers", () -> 1.5 * core.replicaManager().producers() / division.maxProducers());
+    var rooms = new ArrayList<>(List.of(groups.room(), transactions.room(), broker.state().room()));
+    rooms.addAll(queueHost.rooms());
+    if (signIn != null) {
+      rooms.add(signIn.room());
+    }
+    var account = new StateAccount(core.peers(), core.cluster(), rooms);
     // Links and the shards' read buffers use this pool, and clients do not.
     var linkBuffers = ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
     loop.every(
@@ -206,26 +214,29 @@ final class Listeners {
           KeptBuffers kept = loop.loops().keptBuffers();
           long producers = core.replicaManager().producerWeight();
           boolean hasArchive = core.archive() != null;
-          long stateBytes =
+          long inRoomsBytes =
               groups.stateBytes()
                   + transactions.usedBytes()
                   + queueHost.usedBytes()
-                  + core.replicaManager().windowBytes()
                   + broker.state().usedBytes()
-                  + kafka.producerSessionBytes()
-                  + store.heapBytes()
                   + (signIn == null ? 0 : signIn.heapBytes());
+          long forRoomsBytes = Math.max(inRoomsBytes, account.keptBytes());
+          long ownBytes =
+              core.replicaManager().windowBytes()
+                  + kafka.producerSessionBytes()
+                  + store.heapBytes();
           // The controller itself takes the metadata from the room for replicas. Producers count as
           // idle, since what busy ones take beyond that comes and goes, and gives way to replicas.
+          long idleProducers = core.replicaManager().producers();
           core.setRoomForReplicas(
-              division.roomForReplicas(core.replicaManager().producers(), stateBytes, hasArchive));
-          division.update(
-              core.replicaCount(),
-              producers,
-              stateBytes
-                  + Math.max(0, kept.usedBytes() - Memory.MIN_KEPT_BUFFER_BYTES)
+              division.roomForReplicas(idleProducers, ownBytes + forRoomsBytes, hasArchive));
+          ownBytes +=
+              Math.max(0, kept.usedBytes() - Memory.MIN_KEPT_BUFFER_BYTES)
                   + core.cluster().metadata().sizeBytes() * Room.HEAP_PER_BYTE
-                  + (hasArchive ? memory.archiveStateBytes(core.replicaCount()) : 0));
+                  + (hasArchive ? memory.archiveStateBytes(core.replicaCount()) : 0);
+          account.divide(division.roomsBytes(core.replicaCount(), idleProducers, ownBytes));
+          division.update(
+              core.replicaCount(), producers, ownBytes + inRoomsBytes, forRoomsBytes - inRoomsBytes);
           kept.setLimitBytes(division.keptBufferBytes());
           division.updateDirect(linkBuffers.usedDirectMemory() + store.offHeapBytes());
         });

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import dev.keelson.coordinator.SharedRoom;
 
 /**
  * How every listener signs a client in: by a password, a token or a certificate. No signature or
@@ -202,6 +203,10 @@ public final class SignIn {
 
   public long heapBytes() {
     return tokens.heapBytes();
+  }
+
+  public SharedRoom room() {
+    return tokens.room();
   }
 
   private Consumer<Finding> confirming(BooleanSupplier stands, Consumer<Finding> done) {

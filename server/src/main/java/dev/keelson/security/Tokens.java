@@ -13,6 +13,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import dev.keelson.coordinator.SharedRoom;
+import dev.keelson.coordinator.RoomPart;
 
 /**
  * Checks each token once, off the loops, and remembers a digest of it. HTTP sends the token with
@@ -30,7 +32,8 @@ final class Tokens {
   private final TokenCheck check;
   private final Executor checkers;
   private final Loop control;
-  private final long generationSize;
+  private final long cacheBytes;
+  private final RoomPart part = new RoomPart(this::heapBytes);
   private final AtomicInteger waiting = new AtomicInteger();
 
   /** Threads that race to change it can only make the node forget some tokens early. */
@@ -40,7 +43,7 @@ final class Tokens {
     this.check = check;
     this.checkers = checkers;
     this.control = control;
-    generationSize = cacheBytes / 2 / ENTRY_BYTES;
+    this.cacheBytes = cacheBytes;
     control.every(GENERATION_NANOS, this::age);
   }
 
@@ -59,6 +62,10 @@ final class Tokens {
     } else {
       checkLater(token, digest, control.loops().replyHere(done));
     }
+  }
+
+  SharedRoom room() {
+    return SharedRoom.ofNode(cacheBytes, 1, part);
   }
 
   long heapBytes() {
@@ -89,7 +96,7 @@ final class Tokens {
   }
 
   private void remember(ByteBuffer digest, Identity identity) {
-    if (known.young().size() >= generationSize) {
+    if (known.young().size() >= part.limitBytes(cacheBytes) / 2 / ENTRY_BYTES) {
       age();
     }
     known.young().put(digest, identity);

@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import dev.keelson.coordinator.SharedRoom;
 
 /**
  * A node's way to the state, and its part in keeping it. Every node has one, whether or not it
@@ -267,6 +268,11 @@ public final class MqttState {
     return leaders.usedBytes();
   }
 
+  /** It has {@linkplain StateRoom#hasReserve a reserve}. */
+  public SharedRoom room() {
+    return leaders.room(nodeBytes, 1.5);
+  }
+
   /** The share of its room that is in use in the fullest partition that is led here. */
   public double fullness() {
     return leaders.fullness();
@@ -283,7 +289,7 @@ public final class MqttState {
   private StateLeader newLeader(CoordinatorRuntime runtime) {
     return new StateLeader(
         runtime,
-        new StateRoom(() -> nodeBytes / runtime.sharers(), hasNoStream),
+        new StateRoom(() -> runtime.room.limitBytes(nodeBytes / runtime.sharers()), hasNoStream),
         requireNonNull(wills),
         new ShareLeaver(runtime.loop, this, sharesIn),
         isRevoked,

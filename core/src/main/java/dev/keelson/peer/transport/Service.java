@@ -63,7 +63,9 @@ public enum Service {
   /** Takes and acknowledgments, for a partition's leader. Only feature level 7 sends it. */
   QUEUES(0),
   /** Asks a spare for the entries that only it has, before a recovery. It takes wire version 8. */
-  LOG_TO_JOIN(0);
+  LOG_TO_JOIN(0),
+  /** What a node's coordinators hold, and how much heap it has free. It takes wire version 8. */
+  STATE_ACCOUNT;
 
   private final int partitionIdAt;
 

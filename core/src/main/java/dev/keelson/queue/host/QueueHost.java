@@ -22,6 +22,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import dev.keelson.coordinator.SharedRoom;
 
 /** A node's {@link Queues}. It also serves the other nodes, for the partitions that it leads. */
 public final class QueueHost implements Queues {
@@ -197,6 +198,11 @@ public final class QueueHost implements Queues {
   @Override
   public long lettersWithoutCopies() {
     return lettersWithoutCopies.sum();
+  }
+
+  /** The rooms of queues, and of takes. */
+  public List<SharedRoom> rooms() {
+    return List.of(room.shared(1.5), roomForTakes.shared(1));
   }
 
   /** The heap that queues and takes have now. Any loop may ask. */

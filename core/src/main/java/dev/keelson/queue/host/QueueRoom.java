@@ -2,6 +2,8 @@ package dev.keelson.queue.host;
 
 import dev.keelson.partition.window.QueueWindow;
 import java.util.concurrent.atomic.AtomicLong;
+import dev.keelson.coordinator.SharedRoom;
+import dev.keelson.coordinator.RoomPart;
 
 /**
  * The heap for the queues that a node leads. A node follows about twice as many as it leads, so
@@ -30,7 +32,7 @@ final class QueueRoom {
   private static final int MAX_RECEIPTS = 4_000;
   private static final int RECEIPT_BYTES = 256;
 
-  private final long limitBytes;
+  private final long fullBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
   /**
@@ -42,8 +44,19 @@ final class QueueRoom {
   /** Receipts give way to everything else, so they do not make the room count as fuller. */
   private final AtomicLong receiptBytes = new AtomicLong();
 
-  QueueRoom(long limitBytes) {
-    this.limitBytes = limitBytes;
+  private final RoomPart part = new RoomPart(() -> usedBytes.get() + receiptBytes.get());
+
+  QueueRoom(long fullBytes) {
+    this.fullBytes = fullBytes;
+  }
+
+  /** {@code peak} is more than 1 if jobs are read ahead. */
+  SharedRoom shared(double peak) {
+    return SharedRoom.ofNode(fullBytes, peak, part);
+  }
+
+  private long limitBytes() {
+    return part.limitBytes(fullBytes);
   }
 
   static long bytesFor(QueueWindow window) {
@@ -63,7 +76,7 @@ final class QueueRoom {
 
   /** How many receipts a queue may keep. They give way before a new queue would be refused. */
   int maxReceipts() {
-    return usedBytes.get() + receiptBytes.get() < limitBytes / 4 * 3 ? MAX_RECEIPTS : SURE_RECEIPTS;
+    return usedBytes.get() + receiptBytes.get() < limitBytes() / 4 * 3 ? MAX_RECEIPTS : SURE_RECEIPTS;
   }
 
   void chargeReceipts(long bytes) {
@@ -89,7 +102,7 @@ final class QueueRoom {
   }
 
   boolean mayReadAhead() {
-    return readAheadBytes.get() < limitBytes / 2;
+    return readAheadBytes.get() < limitBytes() / 2;
   }
 
   /** So many of a queue's jobs may wait for their letters and use up none of its locks. */
@@ -98,10 +111,10 @@ final class QueueRoom {
   }
 
   boolean isFull() {
-    return usedBytes.get() >= limitBytes;
+    return usedBytes.get() >= limitBytes();
   }
 
   double fullness() {
-    return (double) usedBytes.get() / (double) limitBytes;
+    return (double) usedBytes.get() / (double) limitBytes();
   }
 }

@@ -14,7 +14,7 @@ public record Memory(long totalBytes) {
   public static final long MIN_BYTES = 256L << 20;
 
   private static final int REPLICAS_PER_MIB = 80;
-  private static final long MIN_PRODUCERS = 20_000;
+  static final long MIN_PRODUCERS = 20_000;
 
   /** What the limit on replicas allows for each. */
   public static final long REPLICA_BYTES = 3_250;
@@ -48,7 +48,7 @@ public record Memory(long totalBytes) {
     return totalBytes / 2;
   }
 
-  /** The heap that replicas, consumer groups and producers may take together. */
+  /** The heap that replicas, producers and all rooms for state may take together. */
   long stateBytes() {
     long forBudgetsFloorsBytes = totalBytes / 27;
     return heapBytes() - heapBytes() / 16 - UNCOUNTED_HEAP_BYTES - forBudgetsFloorsBytes;

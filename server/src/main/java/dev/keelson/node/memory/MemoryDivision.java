@@ -37,11 +37,26 @@ public final class MemoryDivision implements ProducerLimits {
     return memory.maxProducersForRepairs(keptBytes);
   }
 
-  /** {@code otherBytes} is for consumer groups, and for entries that cannot commit. */
-  public void update(int replicas, long producers, long otherBytes) {
-    keptBytes = replicas * Memory.USED_REPLICA_BYTES + otherBytes;
+  /**
+   * Takes the latest counts.
+   *
+   * @param otherBytes for consumer groups and the like, and for entries that cannot commit
+   * @param promisedBytes what rooms may come to take beyond that. Clients can borrow it meanwhile,
+   *     but producers cannot have it.
+   */
+  public void update(int replicas, long producers, long otherBytes, long promisedBytes) {
+    long usedBytes = replicas * Memory.USED_REPLICA_BYTES + otherBytes;
+    keptBytes = usedBytes + promisedBytes;
     heap.setLendableBytes(
-        memory.lendableBytes(keptBytes + producers * Memory.PRODUCER_BYTES + heap.floorsBytes()));
+        memory.lendableBytes(usedBytes + producers * Memory.PRODUCER_BYTES + heap.floorsBytes()));
+  }
+
+  /** What is left for the rooms of groups, transactions, queues, MQTT's state and tokens. */
+  public long roomsBytes(int replicas, long producers, long otherBytes) {
+    return memory.stateBytes()
+        - replicas * Memory.USED_REPLICA_BYTES
+        - Math.max(Memory.MIN_PRODUCERS, producers) * Memory.PRODUCER_BYTES
+        - otherBytes;
   }
 
   /** How many replicas fit beside the producers and the other state. */

@@ -19,6 +19,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import dev.keelson.coordinator.RoomPart;
+import dev.keelson.coordinator.SharedRoom;
+import dev.keelson.coordinator.StateAccount;
+import dev.keelson.core.Core;
+import dev.keelson.sim.Simulation;
 
 /** The shares of a node's memory must add up, when all are full at once. */
 class MemorySharesTest {
@@ -65,15 +70,75 @@ class MemorySharesTest {
         .isLessThanOrEqualTo(memory.heapBytes());
   }
 
+  /** Some replicas and producers come first, then every room is filled, and then more come. */
   @ParameterizedTest
   @ValueSource(longs = {256, 640, 8192})
-  @KnownBug(id = "SG7", failsWith = "with every room full")
   void allRoomsFitInTheHeapAtOnce(long mib) {
     var memory = new Memory(mib << 20);
+    var division = new MemoryDivision(memory);
+    Core core = Simulation.ofNodes(1).node(1).core();
+    for (int first : new int[] {0, memory.maxReplicas() / 2, memory.maxReplicas()}) {
+      for (boolean hasProducers : new boolean[] {false, true}) {
+        List<Filler> fillers = fillers(memory);
+        var account =
+            new StateAccount(
+                core.peers(), core.cluster(), fillers.stream().map(Filler::room).toList());
+        division.update(first, 0, 0, account.keptBytes());
+        long producers = hasProducers ? division.maxProducers() : 0;
+        for (int round = 0; round < 200; round++) {
+          account.divide(division.roomsBytes(first, producers, 0));
+          fillers.forEach(Filler::grow);
+        }
+        long roomsBytes = fillers.stream().mapToLong(Filler::peakBytes).sum();
+        int more = division.roomForReplicas(Math.max(20_000, producers), roomsBytes, false);
+        int replicas = Math.clamp(more, first, memory.maxReplicas());
 
-    assertThat(mostHeapBytes(memory, memory.maxReplicas(), allRoomsBytes(memory), false))
-        .as("with every room full")
-        .isLessThanOrEqualTo(memory.heapBytes());
+        assertThat(fillers).allMatch(filler -> filler.usedBytes >= filler.fullBytes / 32);
+        assertThat(mostHeapBytes(memory, replicas, roomsBytes, false, producers))
+            .as("with every room full")
+            .isLessThanOrEqualTo(memory.heapBytes());
+      }
+    }
+  }
+
+  /** Takes what its room allows, and at most a hundredth of it between two counts. */
+  private static final class Filler {
+    final long fullBytes;
+    final double peak;
+    final RoomPart part = new RoomPart(this::usedBytes);
+    long usedBytes;
+
+    Filler(long fullBytes, double peak) {
+      this.fullBytes = fullBytes;
+      this.peak = peak;
+    }
+
+    long usedBytes() {
+      return usedBytes;
+    }
+
+    SharedRoom room() {
+      return SharedRoom.ofNode(fullBytes, peak, part);
+    }
+
+    void grow() {
+      usedBytes = Math.clamp(part.limitBytes(fullBytes), usedBytes, usedBytes + fullBytes / 100);
+    }
+
+    long peakBytes() {
+      return (long) (peak * (double) usedBytes);
+    }
+  }
+
+  /** As the node's parts open them. */
+  private static List<Filler> fillers(Memory memory) {
+    return List.of(
+        new Filler(memory.groupBytes(), 9.0 / 8),
+        new Filler(memory.transactionBytes(), 1.5),
+        new Filler(memory.mqttStateBytes(), 1.5),
+        new Filler(memory.queueBytes(), 1.5),
+        new Filler(memory.queueBytes(), 1),
+        new Filler(memory.tokenBytes(), 1));
   }
 
   @Test
@@ -113,6 +178,11 @@ class MemorySharesTest {
   /** Producers take what the other state leaves them, and every budget then takes what it may. */
   private static long mostHeapBytes(
       Memory memory, int replicas, long roomsBytes, boolean hasArchive) {
+    return mostHeapBytes(memory, replicas, roomsBytes, hasArchive, 0);
+  }
+
+  private static long mostHeapBytes(
+      Memory memory, int replicas, long roomsBytes, boolean hasArchive, long earlierProducers) {
     var division = new MemoryDivision(memory);
     var shares = new ArrayList<>(shares(memory, division.heap()));
     long otherBytes = roomsBytes;
@@ -120,10 +190,10 @@ class MemorySharesTest {
       shares.add(division.heap().share(memory.archiveBytes()));
       otherBytes += memory.archiveStateBytes(replicas);
     }
-    division.update(replicas, 0, otherBytes);
-    long producers = division.maxProducersForRepairs();
+    division.update(replicas, 0, otherBytes, 0);
+    long producers = Math.max(earlierProducers, division.maxProducersForRepairs());
     assertThat(producers).isGreaterThanOrEqualTo(division.maxProducers());
-    division.update(replicas, producers, otherBytes);
+    division.update(replicas, producers, otherBytes, 0);
 
     long bytes =
         replicas * Memory.USED_REPLICA_BYTES + otherBytes + producers * Memory.PRODUCER_BYTES;
@@ -142,7 +212,7 @@ class MemorySharesTest {
   void onANodeWithLittleStateAnyOneBudgetReachesItsCeiling(long mib) {
     var memory = new Memory(mib << 20);
     var division = new MemoryDivision(memory);
-    division.update(1_000, 30_000, 1 << 20);
+    division.update(1_000, 30_000, 1 << 20, 0);
 
     assertThat(shares(memory, division.heap()))
         .allMatch(share -> share.limitBytes() == share.ceilingBytes());
@@ -171,7 +241,7 @@ class MemorySharesTest {
     division.heap().lastingShare(memory.connectionBytes()).charge(memory.connectionBytes());
     assertThat(division.heap().isOvercommitted()).isFalse();
 
-    division.update(memory.maxReplicas(), 0, 0);
+    division.update(memory.maxReplicas(), 0, 0, 0);
 
     assertThat(division.heap().isOvercommitted()).isTrue();
   }
