@@ -26,4 +26,18 @@ The scrub then reported damage that no repair could find. Its search had stepped
 
 **Cost.** None on a sound disk. A search past a bad page makes about two more reads fail.
 
-**What is left.** A start that cannot read the write-ahead log, or entries that it must replay, still stops and names the file.
+## The rest: a bad sector that a start must read
+
+**How it showed.** With the sector in the write-ahead log, or in entries that must be replayed, the node did not start. That was so even if the log ended long before the sector.
+
+**Cause.** Every error of reading stopped a start, since a volume that falters must not be taken for damage.
+
+**Fix.** `UnreadablePages.readAround` tells the two apart. A page is bad if it fails before and after another page of its file has been read, and at most 64 fail in one read.
+In the log such a page reads as ones, which make a damaged sector. Zeros would pass for a write that never finished, and the node would vote as if it had lost nothing.
+From there it is [a flipped bit](../store-damage-or-tear.md): the node keeps what comes before, sets the file aside, and counts as new. A bad page beyond the log's end costs nothing.
+
+**Tests.** Three in `BadSectorTest` that begin with `aStart` or `aWriteAheadLog`, and `LastWriteDamagedTest.messageOutlivesAPowerCutAndABadSectorOnOneOfItsTwoDisks`. All use the simulated disk.
+
+**Cost.** A start reads a bad page about three times in each of its passes, and a read that fails can take seconds.
+
+**What is left.** A start still stops if no checkpoint can be read, or if one cannot while the log is damaged too. A bad page just where the log ends counts as damage, since it may have held a last write.

@@ -10,7 +10,7 @@ public final class UnusableFolderException extends IOException {
 
   /**
    * An error in reading says nothing about what a file holds: the cause may be its permissions, or
-   * a volume that falters for a moment. So it stops a start, and is never taken for damage.
+   * a volume that falters for a moment. So it stops a start, unless it is shown to be a bad sector.
    */
   public static UnusableFolderException unreadable(Object folder, String name, IOException error) {
     var failure =

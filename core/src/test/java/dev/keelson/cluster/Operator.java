@@ -29,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.function.ObjIntConsumer;
 
 /** Someone who recovers a simulated cluster, and sees whether that has worked. */
 public record Operator(Simulation cluster) {
@@ -210,8 +211,17 @@ public record Operator(Simulation cluster) {
         .toList();
   }
 
-  /** Flips a bit of the text, which must be in a file of that kind. */
+  /** Spoils a byte of the text, which must be in a file of that kind. */
   public static void damage(SimDisk disk, SimDisk.Kind kind, String text) {
+    atText(disk, kind, text, disk::spoilByte);
+  }
+
+  public static void flipABit(SimDisk disk, SimDisk.Kind kind, String text) {
+    atText(disk, kind, text, disk::flipBit);
+  }
+
+  private static void atText(
+      SimDisk disk, SimDisk.Kind kind, String text, ObjIntConsumer<String> change) {
     for (String file : disk.files(kind)) {
       ByteBuffer contents = Objects.requireNonNull(disk.contents().get(file));
       int at =
@@ -219,7 +229,7 @@ public record Operator(Simulation cluster) {
               ? PackedBytes.placeOf(text, file, contents)
               : ISO_8859_1.decode(contents.duplicate()).toString().indexOf(text);
       if (at >= 0) {
-        disk.flipBit(file, at);
+        change.accept(file, at);
         return;
       }
     }

@@ -24,7 +24,7 @@ class BadDiskTest {
 
   @Test
   void flippedBitsInTheLeadersSegmentsAreRepairedFromItsPeers() {
-    SimNode leader = readsBackAfter(Kind.SEGMENT, (disk, file) -> disk.flipBit(file, 100));
+    SimNode leader = readsBackAfter(Kind.SEGMENT, (disk, file) -> disk.spoilByte(file, 100));
 
     assertThat(leader.events()).anyMatch(event -> event.kind() == NodeEvent.Kind.REPAIRED);
   }
@@ -48,7 +48,7 @@ class BadDiskTest {
     store();
     SimNode follower = cluster.followersOf("scans").getFirst();
 
-    follower.rot(disk -> disk.files(Kind.SEGMENT).forEach(file -> disk.flipBit(file, 100)));
+    follower.rot(disk -> disk.files(Kind.SEGMENT).forEach(file -> disk.spoilByte(file, 100)));
     cluster.runFor(seconds(30));
     long found = count(follower, NodeEvent.Kind.DAMAGE_FOUND);
     cluster.runFor(seconds(30));

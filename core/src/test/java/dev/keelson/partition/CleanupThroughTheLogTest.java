@@ -486,7 +486,7 @@ class CleanupThroughTheLogTest {
     for (String name : disk.files(SimDisk.Kind.SEGMENT)) {
       int at = PackedBytes.placeOf(text, name, requireNonNull(disk.contents().get(name)));
       if (at >= 0) {
-        disk.flipBit(name, at);
+        disk.spoilByte(name, at);
         found++;
       }
     }

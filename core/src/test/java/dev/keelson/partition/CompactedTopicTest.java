@@ -163,7 +163,7 @@ class CompactedTopicTest {
               .filter(name -> name.startsWith("stream" + cluster.partitionOf("parcels") + "-"))
               .filter(name -> requireNonNull(node.disk().contents().get(name)).remaining() > 200)
               .toList();
-      node.rot(disk -> disk.flipBit(files.get(2 * replicas.indexOf(node)), 200));
+      node.rot(disk -> disk.spoilByte(files.get(2 * replicas.indexOf(node)), 200));
     }
 
     assertThat(cluster.readAll("parcels")).isEqualTo(all("loaded"));

@@ -16,6 +16,9 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * After a power cut no peer may have heard of a log's last write. If a bit of it flips, two of the
@@ -31,6 +34,16 @@ class LastWriteDamagedTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void messageOutlivesAPowerCutAndAFlippedBitOnOneOfItsTwoDisks(long seed) {
+    messageOutlives(seed, disk -> damageTheText(disk, disk::flipBit));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+  void messageOutlivesAPowerCutAndABadSectorOnOneOfItsTwoDisks(long seed) {
+    messageOutlives(seed, disk -> damageTheText(disk, disk::spoilSector));
+  }
+
+  private static void messageOutlives(long seed, Consumer<SimDisk> damage) {
     var cluster = Simulation.setup(3).seed(seed).start().withStream("scans");
     cluster.runFor(seconds(2));
     List<SimNode> followers = cluster.followersOf("scans");
@@ -42,7 +55,7 @@ class LastWriteDamagedTest {
     cluster.await("the publish", publish::isSaved);
 
     cluster.nodes().forEach(SimNode::cutPower);
-    damaged.rot(LastWriteDamagedTest::flipABitOfTheText);
+    damaged.rot(damage);
     laggard.disk().thaw();
     damaged.start();
     laggard.start();
@@ -52,14 +65,14 @@ class LastWriteDamagedTest {
     assertThat(cluster.readAll("scans")).containsExactly(TEXT);
   }
 
-  private static void flipABitOfTheText(SimDisk disk) {
+  private static void damageTheText(SimDisk disk, ObjIntConsumer<String> damage) {
     for (String name : disk.files(SimDisk.Kind.WAL)) {
       try (Disk.File file = disk.open(name)) {
         var bytes = ByteBuffer.allocate((int) file.size());
         file.read(bytes, 0);
         int position = new String(bytes.array(), ISO_8859_1).indexOf(TEXT);
         if (position >= 0) {
-          disk.flipBit(name, position);
+          damage.accept(name, position);
           return;
         }
       } catch (IOException e) {

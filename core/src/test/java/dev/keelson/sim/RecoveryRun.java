@@ -251,7 +251,7 @@ public final class RecoveryRun {
               disk.files(Kind.SEGMENT).stream()
                   .filter(file -> file.startsWith(prefix))
                   .limit(1)
-                  .forEach(file -> disk.flipBit(file, 20)));
+                  .forEach(file -> disk.spoilByte(file, 20)));
     }
     cluster.runFor(seconds(2));
     recover(0);

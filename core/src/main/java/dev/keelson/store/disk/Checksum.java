@@ -6,6 +6,8 @@ import java.util.zip.CRC32C;
 
 /** CRC32C, which the processor computes at memory speed. */
 public final class Checksum {
+  private static final int POLYNOMIAL = 0x82F63B78;
+
   private final CRC32C crc = new CRC32C();
 
   /** For one thread at a time. */
@@ -21,6 +23,22 @@ public final class Checksum {
 
   public static int of(ByteBuffer bytes, int from, int length) {
     return new Checksum().ofOwn(bytes.duplicate(), from, length);
+  }
+
+  /**
+   * Which single bit, counted from the first byte's lowest, changes the checksum of so many bytes
+   * by {@code difference} (an exclusive or); -1 if none does. No two bits change it alike, and no
+   * pair of bits changes it as one does.
+   */
+  public static int bitThatChangesIt(int difference, int length) {
+    int change = 1;
+    for (int bit = Byte.SIZE * length - 1; bit >= 0; bit--) {
+      change = (change >>> 1) ^ (-(change & 1) & POLYNOMIAL);
+      if (change == difference) {
+        return bit;
+      }
+    }
+    return -1;
   }
 
   /** Makes no garbage, but moves the buffer's position meanwhile, so no other thread may use it. */

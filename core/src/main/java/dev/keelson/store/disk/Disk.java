@@ -64,7 +64,7 @@ public interface Disk {
 
   /**
    * Gives a file's present contents a second name, which must be free. This default makes a copy,
-   * for a disk that has no hard links. Throws {@link java.nio.file.NoSuchFileException} if there is
+   * for a disk that has no hard links, with zeros for a bad sector. Throws {@link java.nio.file.NoSuchFileException} if there is
    * no such file.
    */
   default void link(String name, String secondName) throws IOException {
@@ -72,7 +72,7 @@ public interface Disk {
         File to = openOrCreate(secondName)) {
       ByteBuffer buffer = ByteBuffer.allocate(256 << 10);
       for (long at = 0; at < from.size(); at += buffer.capacity()) {
-        from.read(buffer.clear(), at);
+        new UnreadablePages(this, from).readAround(buffer.clear(), at, (byte) 0);
         to.write(buffer.flip(), at);
       }
     }

@@ -2,6 +2,7 @@ package dev.keelson.store.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 
 /**
  * The pages of one file that have a bad sector. A write to part of such a page fails, since the
@@ -10,6 +11,9 @@ import java.nio.ByteBuffer;
 public record UnreadablePages(Disk disk, Disk.File file) {
   public static final int SECTORS_PER_PAGE = 8;
 
+  /** More than this in one read is a volume that has failed, or that may yet come back. */
+  private static final int MAX_BAD_PAGES = 64;
+
   private int pageBytes() {
     return SECTORS_PER_PAGE * disk.sectorBytes();
   }
@@ -17,14 +21,63 @@ public record UnreadablePages(Disk disk, Disk.File file) {
   /** Whether the page that has this position is one of them. */
   public boolean include(long position) throws IOException {
     long start = position - position % pageBytes();
-    if (start >= file.size()) {
-      return false;
-    }
+    return start < file.size() && !tryRead(ByteBuffer.allocate(pageBytes()), start);
+  }
+
+  /**
+   * As {@link Disk.File#read}, but a page with a bad sector reads as {@code filler}. A page counts
+   * as bad only if it fails both before and after the disk has read another of the file. Any other
+   * error is thrown. Returns whether there was a bad page.
+   */
+  public boolean readAround(ByteBuffer into, long position, byte filler) throws IOException {
+    int start = into.position();
     try {
-      file.read(ByteBuffer.allocate(pageBytes()), start);
+      file.read(into, position);
       return false;
-    } catch (IOException _) {
+    } catch (IOException failure) {
+      int length = Math.clamp(file.size() - position, 0, into.limit() - start);
+      var failed = new LinkedHashMap<Long, ByteBuffer>();
+      for (int done = 0, bytes; done < length; done += bytes) {
+        long at = position + done;
+        bytes = (int) Math.min(length - done, pageBytes() - at % pageBytes());
+        ByteBuffer part = into.slice(start + done, bytes);
+        if (!tryRead(part, at)) {
+          failed.put(at, part);
+        }
+        if (failed.size() > MAX_BAD_PAGES) {
+          throw failure;
+        }
+      }
+      if (!failed.isEmpty() && !hasReadablePage()) {
+        throw failure;
+      }
+      failed.entrySet().removeIf(page -> tryRead(page.getValue().clear(), page.getKey()));
+      for (ByteBuffer part : failed.values()) {
+        for (part.clear(); part.hasRemaining(); ) {
+          part.put(filler);
+        }
+      }
+      into.position(start + length);
+      return !failed.isEmpty();
+    }
+  }
+
+  private boolean hasReadablePage() throws IOException {
+    long end = Math.min(file.size(), (MAX_BAD_PAGES + 1L) * pageBytes());
+    for (long at = 0; at < end; at += pageBytes()) {
+      if (!include(at)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean tryRead(ByteBuffer into, long position) {
+    try {
+      file.read(into, position);
       return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 

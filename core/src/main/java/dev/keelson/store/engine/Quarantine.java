@@ -9,6 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import dev.keelson.store.disk.UnreadablePages;
 
 /**
  * Gets rid of the files that a start has no use for. After damage they may hold the last copy of a
@@ -16,6 +17,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Quarantine {
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
+
+  /** A bad sector may hold anything. While its file is kept, no other file is given that place. */
+  private static final byte NOT_BLANK = -1;
+
   private static final String SUFFIX = ".damaged-";
   private static final Pattern NAME = Pattern.compile(".*\\.damaged-([0-9]{1,9})");
 
@@ -123,7 +128,7 @@ final class Quarantine {
   /** False at the end of the file. */
   private boolean read(String name, long position) throws IOException {
     try (Disk.File file = disk.open(name)) {
-      file.read(buffer.clear(), position);
+      new UnreadablePages(disk, file).readAround(buffer.clear(), position, NOT_BLANK);
       return buffer.flip().hasRemaining();
     } catch (IOException e) {
       throw UnusableFolderException.unreadable(disk, name, e);

@@ -476,6 +476,9 @@ final class StoreRecovery {
           && segment.serial() < firstNewSerial
           && !resumed.contains(segment.serial())) {
         SegmentFiles.Checked checked = segmentFiles.visit(segment, from, _ -> {});
+        while (checked.damaged() && segmentFiles.mendBit(segment, checked.upTo().index())) {
+          checked = segmentFiles.visit(segment, from, _ -> {});
+        }
         if (checked.damaged()) {
           onDamage(segment.fileName() + " is damaged, and no snapshot covers it");
           log.cutAt(segment, checked.upTo());

@@ -63,6 +63,32 @@ record Block(long filePosition, long position, int bytes, int storedBytes, boole
     return in.getInt(at) == checksum(in, at, stamp);
   }
 
+  /**
+   * The one bit that keeps {@code in} from being a sound block, if there is one. The block is taken
+   * to fill all of it, since the bit may be in the header.
+   */
+  static @Nullable FlippedBit flippedBitIn(ByteBuffer in, long filePosition, FileStamp stamp) {
+    int length = in.limit() - MARKER;
+    int actual = Checksum.of(in, MARKER, length);
+    int serial = Long.hashCode(stamp.serial());
+    var mended = ByteBuffer.allocate(in.limit()).put(0, in, 0, in.limit());
+    if (Integer.bitCount(in.getInt(0) ^ (actual + serial)) == 1) {
+      mended.putInt(0, actual + serial);
+    } else {
+      int bit = Checksum.bitThatChangesIt(actual ^ (in.getInt(0) - serial), length);
+      if (bit < 0) {
+        return null;
+      }
+      int at = MARKER + bit / Byte.SIZE;
+      mended.put(at, (byte) (in.get(at) ^ (1 << (bit % Byte.SIZE))));
+    }
+    Block block = claimedBy(mended, 0, filePosition, stamp);
+    int at = mended.mismatch(in);
+    return block == null || block.fileBytes() != in.limit()
+        ? null
+        : new FlippedBit(filePosition + at, mended.get(at), block);
+  }
+
   private int checksum(ByteBuffer bytes, int at, FileStamp stamp) {
     return Checksum.of(bytes, at + MARKER, fileBytes() - MARKER) + Long.hashCode(stamp.serial());
   }

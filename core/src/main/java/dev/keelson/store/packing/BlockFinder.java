@@ -13,10 +13,10 @@ final class BlockFinder {
   private static final int SEARCH_BYTES = 64 << 10;
   private static final int SECTOR_BYTES = 512;
 
-  private final Source file;
   private final long fileBytes;
   private final FileStamp stamp;
   private final Set<Gap> unreadableGaps = new LinkedHashSet<>();
+  private Source file;
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowPosition;
 
@@ -59,7 +59,9 @@ final class BlockFinder {
     while (last == null || last.end() <= position) {
       long from = last == null ? 0 : last.fileEnd();
       Block next = firstBetween(from, fileBytes);
-      if (next == null || next.position() > position) {
+      if (overlooksFlippedBit(from, next == null ? fileBytes : next.filePosition())) {
+        continue;
+      } else if (next == null || next.position() > position) {
         return gapBetween(last, next);
       } else if (next.filePosition() > from) {
         Gap _ = gapBetween(last, next);
@@ -67,6 +69,20 @@ final class BlockFinder {
       last = next;
     }
     return last;
+  }
+
+  /**
+   * A file whose marker is not known has been set aside, and nothing repairs it. So it is read as
+   * if a flipped bit between two sound blocks were right. The content's checksums judge the result.
+   */
+  private boolean overlooksFlippedBit(long from, long to) {
+    FlippedBit bit = stamp.marker() == FileStamp.ANY_MARKER && to > from ? flippedBitAt(from, to) : null;
+    if (bit != null) {
+      file = bit.mended(file);
+      window.limit(0);
+      inWindow = null;
+    }
+    return bit != null;
   }
 
   /** Notes it too, if it may have a bad sector. */
@@ -81,6 +97,24 @@ final class BlockFinder {
       unreadableGaps.add(gap);
     }
     return gap;
+  }
+
+  /** In a gap's first block. That ends where its header says, or else where the gap does. */
+  @Nullable FlippedBit flippedBitAt(long at, long gapEnd) {
+    Block claimed =
+        load(at, Block.HEADER_BYTES)
+            ? Block.claimedBy(window, (int) (at - windowPosition), at, stamp)
+            : null;
+    FlippedBit bit = claimed == null ? null : flippedBitIn(at, claimed.fileBytes());
+    return bit != null ? bit : flippedBitIn(at, gapEnd - at);
+  }
+
+  private @Nullable FlippedBit flippedBitIn(long at, long bytes) {
+    return bytes > Block.HEADER_BYTES
+            && bytes <= Block.HEADER_BYTES + Block.MAX_BYTES
+            && load(at, (int) bytes)
+        ? Block.flippedBitIn(window.slice((int) (at - windowPosition), (int) bytes), at, stamp)
+        : null;
   }
 
   Set<Gap> unreadableGaps() {

@@ -192,6 +192,18 @@ public final class PackedFile implements Source {
     return at;
   }
 
+  /** In the first gap between two positions of the content. */
+  public @Nullable FlippedBit flippedBitBetween(long from, long to) {
+    for (long at = from; at < to; ) {
+      Stretch stretch = moveTo(at, 0);
+      if (stretch instanceof Stretch.Gap) {
+        return finder.flippedBitAt(stretch.filePosition(), stretch.fileEnd());
+      }
+      at = stretch.end();
+    }
+    return null;
+  }
+
   /** The gaps that reads have met, and that may have a bad sector. Some hold no content. */
   public List<Stretch> unreadableGaps() {
     return List.copyOf(finder.unreadableGaps());

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 
 /** A segment's entries in their plain layout, however they are stored. It serves one job. */
 final class SegmentContents implements Source, Closeable {
@@ -19,12 +20,17 @@ final class SegmentContents implements Source, Closeable {
 
   /** {@code hint} is the index's, for the first position that will be read. */
   SegmentContents(Disk disk, Segment segment, long hint) {
+    this(disk, segment, hint, UnaryOperator.identity());
+  }
+
+  /** A packed file is read through {@code view}. */
+  SegmentContents(Disk disk, Segment segment, long hint, UnaryOperator<Source> view) {
     this.disk = disk;
     file = new LazyFile(segment.fileName());
     patch = new LazyFile(segment.patchName());
     packed =
         segment.isPacked()
-            ? new PackedFile(file, segment.fileBytes(), segment.stamp(), hint, patch)
+            ? new PackedFile(view.apply(file), segment.fileBytes(), segment.stamp(), hint, patch)
             : null;
   }
 

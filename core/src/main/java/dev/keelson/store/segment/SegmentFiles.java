@@ -95,7 +95,8 @@ public final class SegmentFiles {
 
   /**
    * The first entry that matches, and then as many as keep the payloads within the limit. A damaged
-   * entry before it is reported, and passed over if that is possible.
+   * entry before it is reported, and passed over if that is possible. A flipped bit is mended, and
+   * reported all the same.
    */
   public Found read(Segment segment, Target target, int maxBytes) throws IOException {
     SegmentIndex index = index(segment);
@@ -117,6 +118,10 @@ public final class SegmentFiles {
         ByteBuffer body = scanner.next();
         if (body == null) {
           damage = damage == null && scanner.isDamaged() ? scanner.at() : damage;
+          if (mendBit(segment, scanner)) {
+            Found again = read(segment, target, maxBytes);
+            return new Found(again.firstOffset, again.entries, damage, again.indexIsDamaged);
+          }
           if (entries.isEmpty()
               && scanner.isDamaged()
               && scanner.stepOverDamage()
@@ -138,8 +143,8 @@ public final class SegmentFiles {
   }
 
   /**
-   * Visits the entries from {@code fromIndex} to the segment's end, or to the first damage. An
-   * error in reading is thrown. In a packed segment, damage that lies only before them is passed.
+   * Visits the entries from {@code fromIndex} to the segment's end, or to the first damage. A
+   * bad sector is damage, and any other error in reading is thrown. In a packed segment, damage that lies only before them is passed.
    */
   public Checked visit(Segment segment, long fromIndex, Consumer<Entry> visitor)
       throws IOException {
@@ -175,7 +180,7 @@ public final class SegmentFiles {
     for (ByteBuffer body = scanner.next(); body != null; body = scanner.next()) {
       visitor.accept(EntryBody.decode(body));
     }
-    scanner.requireNoReadError();
+    scanner.requireNoReadErrorButBadSectors();
     return new Checked(scanner.at(), scanner.isDamaged());
   }
 
@@ -280,6 +285,7 @@ public final class SegmentFiles {
           new SegmentWriter(disk, settings, segment).zeroIfPatched(gap);
         }
       }
+      mendBit(segment, scanner);
       return new Checked(before, scanner.isDamaged());
     }
   }
@@ -345,6 +351,19 @@ public final class SegmentFiles {
     if (segment.isPacked()) {
       disk.delete(segment.patchName());
     }
+  }
+
+  /** Returns whether the first damage from this entry on was a flipped bit, and is now mended. */
+  public boolean mendBit(Segment segment, long index) throws IOException {
+    try (SegmentScanner scanner = scanTo(segment, index)) {
+      scanner.skipTo(Long.MAX_VALUE);
+      return mendBit(segment, scanner);
+    }
+  }
+
+  private boolean mendBit(Segment segment, SegmentScanner scanner) {
+    return scanner.isDamaged()
+        && new BitMender(disk, segment, index(segment), chunkBytes / 2).mend(scanner);
   }
 
   private SegmentScanner scanTo(Segment segment, long index) {

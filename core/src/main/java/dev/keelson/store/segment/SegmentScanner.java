@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import dev.keelson.store.packing.FlippedBit;
+import dev.keelson.store.disk.UnreadablePages;
 
 /**
  * Walks through a segment on a disk thread, checking every entry. A file that is missing, short or
@@ -33,10 +35,15 @@ final class SegmentScanner implements Closeable {
   private @Nullable IOException readError;
 
   SegmentScanner(Disk disk, Segment segment, Point from, long hint, int readAheadBytes) {
+    this(disk, segment, from, new SegmentContents(disk, segment, hint), readAheadBytes);
+  }
+
+  SegmentScanner(
+      Disk disk, Segment segment, Point from, SegmentContents contents, int readAheadBytes) {
     this.disk = disk;
     this.segment = segment;
     this.readAheadBytes = readAheadBytes;
-    this.contents = new SegmentContents(disk, segment, hint);
+    this.contents = contents;
     this.at = from;
   }
 
@@ -73,10 +80,43 @@ final class SegmentScanner implements Closeable {
     return damaged;
   }
 
+  /** The single bit of a packed file that may be all that is wrong with the damaged entry. */
+  @Nullable FlippedBit flippedBit() {
+    PackedFile packed = contents.packed();
+    if (packed == null || !damaged || readError != null) {
+      return null;
+    }
+    long end = at.position() + Segment.RECORD_HEADER_BYTES + EntryBody.MAX_BYTES;
+    return packed.flippedBitBetween(at.position(), Math.min(end, segment.bytes()));
+  }
+
   /** Throws if what seems to be damage may be only an error in reading. */
   void requireNoReadError() throws IOException {
     if (damaged && readError != null) {
       throw UnusableFolderException.unreadable(disk, segment.fileName(), readError);
+    }
+  }
+
+  /** As {@link #requireNoReadError}, but a bad sector is damage, since it will never be read. */
+  void requireNoReadErrorButBadSectors() throws IOException {
+    if (damaged && readError != null && !hasBadSector()) {
+      requireNoReadError();
+    }
+  }
+
+  private boolean hasBadSector() {
+    try (Disk.File file = disk.open(segment.fileName())) {
+      var pages = new UnreadablePages(disk, file);
+      var bytes = ByteBuffer.allocate(readAheadBytes);
+      long from = segment.isPacked() ? 0 : at.position();
+      for (; from < segment.fileBytes(); from += bytes.capacity()) {
+        if (pages.readAround(bytes.clear(), from, (byte) 0)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import dev.keelson.store.disk.UnreadablePages;
 
 /**
  * Reads the write-ahead log at start-up, and decides whether it ends in a torn write, which is
@@ -218,7 +219,7 @@ public final class WalReader {
   private ByteBuffer read(int number, Disk.File file, long offset, int length) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(length);
     try {
-      file.read(bytes, offset);
+      new UnreadablePages(disk, file).readAround(bytes, offset, WalSectors.UNREADABLE);
     } catch (IOException e) {
       throw UnusableFolderException.unreadable(disk, WalFiles.name(number), e);
     }

@@ -28,6 +28,12 @@ final class WalSectors {
     void copy(int from, int length, ByteBuffer into);
   }
 
+  /**
+   * Stands for each byte of a sector that cannot be read. It makes a mark that no log reaches, so
+   * the sector is damaged. Zeros would pass for a write that never finished.
+   */
+  static final byte UNREADABLE = -1;
+
   /** A file system caches and writes blocks of 4 KB. */
   private static final int MARK_BYTES = Long.BYTES;
 

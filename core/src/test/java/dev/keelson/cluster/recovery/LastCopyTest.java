@@ -451,7 +451,7 @@ class LastCopyTest {
     assertThat(operator.returnedOf("scans")).containsExactly(keyed(3) + "lost");
   }
 
-  /** The fifth shares a block with the fourth, so one flipped bit destroys both. */
+  /** The fifth shares a block with the fourth, so one spoilt byte destroys both. */
   @Test
   void aValueInTheSameBlockAsTheDamageIsPassedOverToo() {
     var shared = new ArrayList<>(keyedTexts(0, 20));
@@ -469,12 +469,10 @@ class LastCopyTest {
   }
 
   @Test
-  @KnownBug(id = "K4", failsWith = "the value beside the damage")
   void aValueBesideAFlippedBitIsKept() {
     List<String> shared = keyedTexts(0, 20);
     loseTheOthersAfterTheyCompact(shared, List.of(keyed(4) + "lost"), false);
-    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
-    cluster.history.of(cluster.partitionOf("scans")).compaction.isOnNoDisk(4);
+    survivor.rot(disk -> Operator.flipABit(disk, Kind.SEGMENT, shared.get(3)));
 
     operator.recover(survivor);
     others.forEach(SimNode::start);

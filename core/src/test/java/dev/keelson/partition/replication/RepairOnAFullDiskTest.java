@@ -47,7 +47,7 @@ class RepairOnAFullDiskTest {
     cluster.await("the finds", () -> partitionsWith(NodeEvent.Kind.DAMAGE_FOUND).size() == 16);
     cluster.runFor(seconds(10));
 
-    full.rot(disk -> disk.flipBit(segmentOf(ids.getFirst(), disk), 1_000));
+    full.rot(disk -> disk.spoilByte(segmentOf(ids.getFirst(), disk), 1_000));
     cluster.runFor(seconds(30));
     assertThat(partitionsWith(NodeEvent.Kind.DAMAGE_FOUND)).hasSameElementsAs(ids);
     assertThat(partitionsWith(NodeEvent.Kind.REPAIRED)).containsExactly(ids.getFirst());

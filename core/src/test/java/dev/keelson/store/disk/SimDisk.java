@@ -346,6 +346,13 @@ public final class SimDisk implements Disk {
     file(name).flip(position, random.nextInt(8));
   }
 
+  /** Flips two bits of a byte, which is more than a packed segment can mend by itself. */
+  public void spoilByte(String name, int position) {
+    int bit = random.nextInt(8);
+    file(name).flip(position, bit);
+    file(name).flip(position, (bit + 1) % 8);
+  }
+
   /** After a crash, flips one bit of the last write to the log that was synced, if there is one. */
   public void flipBitOfLastWrite() {
     lastWritten().ifPresent(file -> file.flipBitOfLastSynced(random));

@@ -2,6 +2,7 @@ package dev.keelson.store.engine;
 
 import static dev.keelson.loop.Nanos.millis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
@@ -169,6 +170,76 @@ class BadSectorTest {
     log = rig.owned(rig.log(1));
     log.commit(log.lastIndex());
     repairAll(log, 100);
+  }
+
+  @Test
+  void aStartTakesABadSectorInTheWriteAheadLogForDamageUnlessTheLogEndsBeforeIt()
+      throws IOException {
+    int kept = 0;
+    for (int page = 0; page < 16; page++) {
+      var rig = new StoreRig(1);
+      rig.settings = this.rig.settings;
+      rig.cutPowerAndStart();
+      rig.save(rig.newLog(1), 12);
+      int incarnation = rig.store.incarnation();
+      rig.disk.crash();
+      String name = rig.disk.files(SimDisk.Kind.WAL).getFirst();
+      int usedBytes = rig.contents(name).limit();
+      for (var bytes = rig.contents(name); bytes.get(usedBytes - 1) == 0; ) {
+        usedBytes--;
+      }
+      int at = page * SimFile.PAGE_BYTES;
+      rig.disk.spoilSector(name, at);
+
+      rig.start();
+
+      boolean isDamaged = rig.store.incarnation() != incarnation;
+      assertThat(isDamaged).as("page %d of %d bytes", page, usedBytes).isEqualTo(at <= usedBytes);
+      assertThat(rig.disk.list().contains(name + ".damaged-1")).isEqualTo(isDamaged);
+      if (!isDamaged) {
+        kept++;
+        assertThat(rig.log(1).lastIndex()).isEqualTo(12);
+      }
+      rig.save(rig.newLog(2), 5);
+      rig.cutPowerAndStart();
+      assertThat(rig.log(2).lastIndex()).isEqualTo(5);
+    }
+    assertThat(kept).isBetween(1, 14);
+  }
+
+  @Test
+  void aWriteAheadLogThatCannotBeReadAtAllStillStopsTheStart() throws IOException {
+    rig.save(rig.newLog(1), 12);
+    rig.disk.crash();
+    var before = rig.disk.list();
+    rig.disk.makeUnreadable(rig.disk.files(SimDisk.Kind.WAL).getFirst());
+
+    assertThatThrownBy(rig::start).hasMessageContaining("cannot read");
+    assertThat(rig.disk.list()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PLAIN", "NOISE"})
+  void aStartTakesABadSectorInEntriesThatItMustReplayForDamage(Layout layout) throws IOException {
+    if (layout != Layout.PLAIN) {
+      rig.startPacking();
+    }
+    rig.save(rig.newLog(1), 60);
+    rig.cutPowerAndStart();
+    int incarnation = rig.store.incarnation();
+    rig.disk.crash();
+    rig.disk.spoilSector(FILE, rig.contents(FILE).limit() - 1);
+
+    rig.start();
+
+    assertThat(rig.store.incarnation()).isNotEqualTo(incarnation);
+    StoredLog log = rig.owned(rig.log(1));
+    assertThat(log.lastIndex()).isLessThan(60);
+    log.commit(log.lastIndex());
+    rig.save(log, 30);
+    rig.runMillis(10_000);
+    assertThat(rig.failures).isEmpty();
+    assertThat(rig.readAll(restart())).isEqualTo(StoreRig.entries(1, log.lastIndex()));
   }
 
   @Test

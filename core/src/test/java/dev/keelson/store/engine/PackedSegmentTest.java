@@ -93,6 +93,56 @@ class PackedSegmentTest {
         .isEqualTo(new Read.Entries(1_400, entries(701, 701)));
   }
 
+  /** The places cover several blocks, with their headers, and then the file's last block. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anyOneFlippedBitIsMendedWithNoPeer(boolean isNoise) throws IOException {
+    rig.startPacking();
+    save(rig.newLog(1), index -> isNoise ? noise(index, 20) : StoreRig.entry(index, 1));
+    StoredLog log = restart();
+    ByteBuffer sound = rig.contents(FILE);
+
+    for (int at = 0; at < 400; at++) {
+      rig.disk.flipBit(FILE, at);
+      rig.disk.flipBit(FILE, sound.limit() - 1 - at);
+
+      assertThat(rig.readAll(log)).as("at %d", at).isEqualTo(saved);
+      assertThat(rig.contents(FILE)).isEqualTo(sound);
+    }
+    assertThat(rig.damageReports).isNotEmpty();
+  }
+
+  @Test
+  void aFileThatIsSetAsideIsReadWholeThoughABitHasFlipped() throws IOException {
+    StoredLog log = packedLog();
+    var isSetAside = new AtomicBoolean();
+    log.setAsideAfter(503, 9, 0, _ -> isSetAside.set(true));
+    rig.runUntil(isSetAside::get);
+    String name = "stream1-0.set-aside-9-from-1006";
+    int fileBytes = rig.contents(name).limit();
+
+    rig.disk.flipBit(name, fileBytes * 3 / 4);
+    rig.disk.flipBit(name, fileBytes - 1);
+
+    assertThat(inSetAsideFile(name)).isEqualTo(entries(504, COUNT));
+    assertThat(SetAsideFile.find(rig.disk, 1, 504, 1 << 20)).isEqualTo(entries(504, COUNT));
+  }
+
+  @Test
+  void aStartMendsAFlippedBitInEntriesThatItMustReplay() throws IOException {
+    rig.startPacking();
+    rig.save(rig.newLog(1), 60);
+    rig.cutPowerAndStart();
+    int incarnation = rig.store.incarnation();
+    rig.disk.crash();
+    rig.disk.flipBit(FILE, rig.contents(FILE).limit() / 2);
+
+    rig.start();
+
+    assertThat(rig.store.incarnation()).isEqualTo(incarnation);
+    assertThat(rig.log(1).lastIndex()).isEqualTo(60);
+  }
+
   @Test
   void plainSegmentsStayAsTheyAreOncePackingBegins() throws IOException {
     StoredLog log = save(rig.newLog(1), index -> StoreRig.entry(index, 1));
@@ -142,7 +192,7 @@ class PackedSegmentTest {
   void entryMaySpanManyBlocks() {
     rig.startPacking();
     StoredLog log = save(rig.newLog(1), index -> noise(index, index % 100 == 1 ? 20_000 : 10));
-    rig.disk.flipBit(FILE, 9_000);
+    rig.disk.spoilByte(FILE, 9_000);
 
     assertThat(rig.read(log, 1, 0)).isEqualTo(new Read.Damaged());
     repairAll(log, 1);
@@ -155,7 +205,7 @@ class PackedSegmentTest {
   void damagedBlockIsNeverServedAndIsRepairedInPlaceOnAFullDisk(int at) throws IOException {
     StoredLog log = packedLog();
     ByteBuffer before = rig.contents(FILE);
-    rig.disk.flipBit(FILE, at);
+    rig.disk.spoilByte(FILE, at);
     rig.disk.setCapacityBytes(rig.disk.usedBytes());
 
     rig.runUntil(() -> !rig.damageReports.isEmpty());
@@ -215,7 +265,7 @@ class PackedSegmentTest {
   @Test
   void logCanBeginInsideADamagedBlock() {
     StoredLog log = packedLog();
-    rig.disk.flipBit(FILE, 40);
+    rig.disk.spoilByte(FILE, 40);
 
     assertThat(log.startAt(new Base(3, 1, 6), entries(4, COUNT))).isZero();
     rig.runMillis(10_000);
@@ -242,7 +292,7 @@ class PackedSegmentTest {
     String name = "stream1-0.set-aside-9-from-1006";
     assertThat(inSetAsideFile(name)).isEqualTo(entries(504, COUNT));
     assertThat(SetAsideFile.find(rig.disk, 1, 900, 1)).isEqualTo(entries(900, 900));
-    rig.disk.flipBit(name, 5);
+    rig.disk.spoilByte(name, 5);
     assertThat(inSetAsideFile(name)).isEqualTo(entries(504, COUNT));
 
     rig.disk.remove(name);
@@ -288,7 +338,7 @@ class PackedSegmentTest {
     log.setAsideAfter(503, 9, 0, _ -> isSetAside.set(true));
     rig.runUntil(isSetAside::get);
 
-    rig.disk.flipBit("stream1-0.set-aside-9-from-1006", 1_000);
+    rig.disk.spoilByte("stream1-0.set-aside-9-from-1006", 1_000);
 
     assertThat(SetAsideFile.find(rig.disk, 1, 900, 1)).isEqualTo(entries(900, 900));
     assertThat(SetAsideFile.findByOffset(rig.disk, 1, 9, 1_799, 1).entries())
@@ -328,7 +378,7 @@ class PackedSegmentTest {
     packedLog();
     StoredLog log = restart();
     rig.runMillis(20);
-    rig.disk.flipBit(FILE, rig.contents(FILE).limit() - bytesBeforeEnd);
+    rig.disk.spoilByte(FILE, rig.contents(FILE).limit() - bytesBeforeEnd);
     int incarnation = rig.store.incarnation();
     rig.save(log, 30);
 
@@ -352,8 +402,8 @@ class PackedSegmentTest {
     int incarnation = rig.store.incarnation();
     rig.save(log, 30);
     rig.cutPowerAndStart();
-    rig.disk.flipBit(FILE, oldBytes - 1);
-    rig.disk.flipBit(FILE, oldBytes + 30);
+    rig.disk.spoilByte(FILE, oldBytes - 1);
+    rig.disk.spoilByte(FILE, oldBytes + 30);
 
     rig.cutPowerAndStart();
 
