@@ -10,6 +10,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.coordinator.CoordinatorHost;
+import dev.keelson.coordinator.SharedRoom;
 import dev.keelson.coordinator.StateTopic;
 import dev.keelson.group.pending.TransactionRequests;
 import dev.keelson.group.state.Caller;
@@ -54,7 +55,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
-import dev.keelson.coordinator.SharedRoom;
 
 /**
  * The entry point to consumer groups on a node. It accepts requests for any group and forwards them

@@ -18,9 +18,9 @@ import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.function.LongSupplier;
 
 /** One coordinator's table of IDs, the log that makes it durable, and its room. */
 final class TransactionalIds {

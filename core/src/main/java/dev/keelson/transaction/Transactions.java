@@ -14,6 +14,7 @@ import dev.keelson.coordinator.CoordinatorHost;
 import dev.keelson.coordinator.CoordinatorRuntime;
 import dev.keelson.coordinator.LeaderCalls;
 import dev.keelson.coordinator.Protocol;
+import dev.keelson.coordinator.SharedRoom;
 import dev.keelson.coordinator.StateTopic;
 import dev.keelson.group.Groups;
 import dev.keelson.loop.Loop;
@@ -42,7 +43,6 @@ import java.util.function.LongConsumer;
 import org.agrona.collections.MutableInteger;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
-import dev.keelson.coordinator.SharedRoom;
 
 /**
  * A node's way to the coordinators, and its part in running them. Any loop may call, and is called

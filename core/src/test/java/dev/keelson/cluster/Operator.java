@@ -28,8 +28,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 
 /** Someone who recovers a simulated cluster, and sees whether that has worked. */
 public record Operator(Simulation cluster) {

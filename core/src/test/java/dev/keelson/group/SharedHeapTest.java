@@ -32,7 +32,8 @@ class SharedHeapTest {
               new StateAccount(core.peers(), core.cluster(), List.of(rig.groupsOn(node).room()));
           accounts.put(node.id(), account);
           node.loop()
-              .every(millis(100), () -> account.divide(leftBytes.getOrDefault(node.id(), 1L << 30)));
+              .every(
+                  millis(100), () -> account.divide(leftBytes.getOrDefault(node.id(), 1L << 30)));
         });
     rig.cluster.runFor(seconds(1));
   }

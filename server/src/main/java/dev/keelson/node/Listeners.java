@@ -7,6 +7,7 @@ import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.archive.ArchiveHealth;
 import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.returned.ReturnedMessages;
+import dev.keelson.coordinator.StateAccount;
 import dev.keelson.core.Core;
 import dev.keelson.door.Confirmations;
 import dev.keelson.door.FrontDoor;
@@ -57,6 +58,7 @@ import dev.keelson.transaction.Transactions;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.channel.Channel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -66,8 +68,6 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
-import dev.keelson.coordinator.StateAccount;
-import java.util.ArrayList;
 
 /** The Kafka, HTTP and MQTT listeners, wired to a node's core. */
 final class Listeners {
@@ -236,7 +236,10 @@ final class Listeners {
                   + (hasArchive ? memory.archiveStateBytes(core.replicaCount()) : 0);
           account.divide(division.roomsBytes(core.replicaCount(), idleProducers, ownBytes));
           division.update(
-              core.replicaCount(), producers, ownBytes + inRoomsBytes, forRoomsBytes - inRoomsBytes);
+              core.replicaCount(),
+              producers,
+              ownBytes + inRoomsBytes,
+              forRoomsBytes - inRoomsBytes);
           kept.setLimitBytes(division.keptBufferBytes());
           division.updateDirect(linkBuffers.usedDirectMemory() + store.offHeapBytes());
         });

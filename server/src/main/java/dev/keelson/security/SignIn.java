@@ -6,6 +6,7 @@ import dev.keelson.access.Accounts;
 import dev.keelson.access.Credential;
 import dev.keelson.access.Identity;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.coordinator.SharedRoom;
 import dev.keelson.door.Confirmations;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -20,7 +21,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import dev.keelson.coordinator.SharedRoom;
 
 /**
  * How every listener signs a client in: by a password, a token or a certificate. No signature or

@@ -3,6 +3,8 @@ package dev.keelson.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.access.Identity;
+import dev.keelson.coordinator.RoomPart;
+import dev.keelson.coordinator.SharedRoom;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.schema.Digests;
@@ -13,8 +15,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import dev.keelson.coordinator.SharedRoom;
-import dev.keelson.coordinator.RoomPart;
 
 /**
  * Checks each token once, off the loops, and remembers a digest of it. HTTP sends the token with

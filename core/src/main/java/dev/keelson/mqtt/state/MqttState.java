@@ -8,6 +8,7 @@ import dev.keelson.cluster.metadata.PartitionFate;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.coordinator.CoordinatorHost;
 import dev.keelson.coordinator.CoordinatorRuntime;
+import dev.keelson.coordinator.SharedRoom;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.coordinator.StateTopic;
 import dev.keelson.loop.Loop;
@@ -33,7 +34,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import dev.keelson.coordinator.SharedRoom;
 
 /**
  * A node's way to the state, and its part in keeping it. Every node has one, whether or not it

@@ -1,6 +1,7 @@
 package dev.keelson.queue.host;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.coordinator.SharedRoom;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
@@ -22,7 +23,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import dev.keelson.coordinator.SharedRoom;
 
 /** A node's {@link Queues}. It also serves the other nodes, for the partitions that it leads. */
 public final class QueueHost implements Queues {

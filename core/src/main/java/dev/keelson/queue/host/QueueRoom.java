@@ -1,9 +1,9 @@
 package dev.keelson.queue.host;
 
+import dev.keelson.coordinator.RoomPart;
+import dev.keelson.coordinator.SharedRoom;
 import dev.keelson.partition.window.QueueWindow;
 import java.util.concurrent.atomic.AtomicLong;
-import dev.keelson.coordinator.SharedRoom;
-import dev.keelson.coordinator.RoomPart;
 
 /**
  * The heap for the queues that a node leads. A node follows about twice as many as it leads, so
@@ -76,7 +76,9 @@ final class QueueRoom {
 
   /** How many receipts a queue may keep. They give way before a new queue would be refused. */
   int maxReceipts() {
-    return usedBytes.get() + receiptBytes.get() < limitBytes() / 4 * 3 ? MAX_RECEIPTS : SURE_RECEIPTS;
+    return usedBytes.get() + receiptBytes.get() < limitBytes() / 4 * 3
+        ? MAX_RECEIPTS
+        : SURE_RECEIPTS;
   }
 
   void chargeReceipts(long bytes) {

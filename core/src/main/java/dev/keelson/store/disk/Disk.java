@@ -64,8 +64,8 @@ public interface Disk {
 
   /**
    * Gives a file's present contents a second name, which must be free. This default makes a copy,
-   * for a disk that has no hard links, with zeros for a bad sector. Throws {@link java.nio.file.NoSuchFileException} if there is
-   * no such file.
+   * for a disk that has no hard links, with zeros for a bad sector. Throws {@link
+   * java.nio.file.NoSuchFileException} if there is no such file.
    */
   default void link(String name, String secondName) throws IOException {
     try (File from = open(name);

@@ -2,6 +2,7 @@ package dev.keelson.store.engine;
 
 import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.UnreadablePages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -9,7 +10,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.keelson.store.disk.UnreadablePages;
 
 /**
  * Gets rid of the files that a start has no use for. After damage they may hold the last copy of a

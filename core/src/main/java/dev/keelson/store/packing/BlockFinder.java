@@ -76,7 +76,8 @@ final class BlockFinder {
    * if a flipped bit between two sound blocks were right. The content's checksums judge the result.
    */
   private boolean overlooksFlippedBit(long from, long to) {
-    FlippedBit bit = stamp.marker() == FileStamp.ANY_MARKER && to > from ? flippedBitAt(from, to) : null;
+    FlippedBit bit =
+        stamp.marker() == FileStamp.ANY_MARKER && to > from ? flippedBitAt(from, to) : null;
     if (bit != null) {
       file = bit.mended(file);
       window.limit(0);

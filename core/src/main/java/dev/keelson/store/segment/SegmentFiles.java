@@ -143,8 +143,9 @@ public final class SegmentFiles {
   }
 
   /**
-   * Visits the entries from {@code fromIndex} to the segment's end, or to the first damage. A
-   * bad sector is damage, and any other error in reading is thrown. In a packed segment, damage that lies only before them is passed.
+   * Visits the entries from {@code fromIndex} to the segment's end, or to the first damage. A bad
+   * sector is damage, and any other error in reading is thrown. In a packed segment, damage that
+   * lies only before them is passed.
    */
   public Checked visit(Segment segment, long fromIndex, Consumer<Entry> visitor)
       throws IOException {

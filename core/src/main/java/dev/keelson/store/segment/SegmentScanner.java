@@ -3,7 +3,9 @@ package dev.keelson.store.segment;
 import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.store.packing.BlockPlaces;
+import dev.keelson.store.packing.FlippedBit;
 import dev.keelson.store.packing.PackedFile;
 import dev.keelson.store.packing.Stretch;
 import dev.keelson.store.segment.Segment.Point;
@@ -12,8 +14,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.keelson.store.packing.FlippedBit;
-import dev.keelson.store.disk.UnreadablePages;
 
 /**
  * Walks through a segment on a disk thread, checking every entry. A file that is missing, short or

@@ -2,13 +2,13 @@ package dev.keelson.store.wal;
 
 import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.store.wal.WalFrame.Place;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.keelson.store.disk.UnreadablePages;
 
 /**
  * Reads the write-ahead log at start-up, and decides whether it ends in a torn write, which is

@@ -3,10 +3,15 @@ package dev.keelson.node.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.coordinator.RoomPart;
+import dev.keelson.coordinator.SharedRoom;
+import dev.keelson.coordinator.StateAccount;
+import dev.keelson.core.Core;
 import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.sim.Simulation;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.packing.Compressor;
@@ -19,11 +24,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.keelson.coordinator.RoomPart;
-import dev.keelson.coordinator.SharedRoom;
-import dev.keelson.coordinator.StateAccount;
-import dev.keelson.core.Core;
-import dev.keelson.sim.Simulation;
 
 /** The shares of a node's memory must add up, when all are full at once. */
 class MemorySharesTest {
