@@ -8,7 +8,8 @@
 
 **Fix.** None is possible in the node. `curl` through the proxy sends the same bytes, and must be served. The proxy can check the name, and a secured node refuses both.
 
-**Narrowed since.** The node now checks every name in `X-Forwarded-Host` too, if the request may be a page's. The guide's line for nginx passes `Host` on. A proxy that passes neither is still open.
+**Narrowed since.** The node now checks every name in `X-Forwarded-Host` too, if the request may be a page's. The guide's line for nginx sets that header. A proxy that does not is still open.
+The line first passed `Host` on. A trial with nginx showed that a name of one word, which the local network can answer for, then still got in: such a `Host` may be the proxy's own name for the nodes.
 `Sec-Fetch-Site` does not tell such a page apart: browsers send it only to secure origins, so an honest console at a plain address lacks it too. A page can leave `Referer` out.
 The cost is that a program which sends `Accept-Encoding` through such a proxy needs the proxy's name in `--advertise-http`, as a browser does.
 

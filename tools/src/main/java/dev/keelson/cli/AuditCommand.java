@@ -90,7 +90,7 @@ final class AuditCommand implements Callable<Integer> {
           ROW.formatted(
               Instant.parse(record.path("time").asText()).truncatedTo(ChronoUnit.SECONDS),
               user.isEmpty() ? "-" : user,
-              record.path("node").asInt() == 0 ? "-" : origin,
+              record.path("node").asInt() == 0 || user.isEmpty() ? "-" : origin,
               item.path("result").asText(),
               record.path("action").asText(),
               what.strip()));
