@@ -2,6 +2,7 @@ package dev.keelson.bench.load;
 
 import dev.keelson.bench.audit.AckedOffsets;
 import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.result.Refusals;
 import dev.keelson.bench.socket.FrameSocket;
 import dev.keelson.bench.socket.Framing;
 import io.netty.buffer.ByteBuf;
@@ -37,6 +38,7 @@ sealed class OrderedConnection implements FrameSocket.Listener permits ClientCon
   private final ArrayDeque<Call> calls = new ArrayDeque<>(AckedOffsets.MAX_IN_FLIGHT);
   private final ArrayDeque<ByteBuf> delayed = new ArrayDeque<>(0);
   private boolean open;
+  private boolean hasHeard;
   private boolean closed;
   private boolean closedByCaller;
   private boolean timerSet;
@@ -127,6 +129,7 @@ sealed class OrderedConnection implements FrameSocket.Listener permits ClientCon
 
   @Override
   public void received(ByteBuf frame) {
+    hasHeard = true;
     long delayNanos = loop.addedRoundTripNanos(broker);
     if (delayNanos == 0 && delayed.isEmpty()) {
       answered(frame);
@@ -152,12 +155,15 @@ sealed class OrderedConnection implements FrameSocket.Listener permits ClientCon
   @Override
   public void failed(String cause) {
     if (!closed) {
+      // One that has asked nothing may have been closed as idle.
+      boolean isRefused =
+          cause.equals(FrameSocket.DISCONNECTED) && !hasHeard && !(open && calls.isEmpty());
       hangUp();
       loop.after(
           0,
           () -> {
             if (!closedByCaller) {
-              listener.lost(cause);
+              listener.lost(isRefused ? Refusals.cause(broker.id()) : cause);
             }
           });
     }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -258,12 +259,16 @@ public final class ResultReport {
     if (!warmupErrors().isEmpty()) {
       remarks.add("Errors in the warm-up: " + warmupErrors());
     }
+    Optional<String> refusals = Refusals.remark(Result.total(result.timeline()).errors());
+    refusals.ifPresent(remarks::add);
     if (measured.lateness().quantileMillis(0.99) > Math.max(1, all.p99Ms() / 4)) {
       remarks.add(
-          "The generator ran late, and that is in these waits. Give it more "
-              + (result.cost().loadBusiestPercent() > FULL_THREAD_PERCENT
-                  ? "--threads."
-                  : "cores."));
+          "The generator ran late, and that is in these waits. "
+              + (refusals.isPresent()
+                  ? "Each refused client connects again and again, so end the refusals first."
+                  : result.cost().loadBusiestPercent() > FULL_THREAD_PERCENT
+                      ? "Give it more --threads."
+                      : "Give it more cores."));
     }
     if (measured.acksReceived() < KEEPING_UP * all.offered()) {
       remarks.add(

@@ -30,7 +30,9 @@ final class ChannelFrameSocket extends SimpleChannelInboundHandler<ByteBuf> impl
     connecting.addListener(
         done ->
             loop.execute(
-                done.isSuccess() ? listener::connected : () -> listener.failed("cannot connect")));
+                done.isSuccess()
+                    ? listener::connected
+                    : () -> listener.failed(FrameSocket.causeOfFailedConnect(done.cause()))));
   }
 
   @Override
@@ -58,14 +60,14 @@ final class ChannelFrameSocket extends SimpleChannelInboundHandler<ByteBuf> impl
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    listener.failed("disconnected");
+    listener.failed(DISCONNECTED);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     listener.failed(
         cause instanceof IOException || !channel.isActive()
-            ? "disconnected"
+            ? DISCONNECTED
             : cause.getClass().getSimpleName());
   }
 }

@@ -110,7 +110,7 @@ final class EpollFrameSocket implements FrameSocket, EpollIoHandle {
         read();
       }
     } catch (IOException e) {
-      listener.failed(connected ? "disconnected" : "cannot connect");
+      listener.failed(connected ? DISCONNECTED : FrameSocket.causeOfFailedConnect(e));
     } catch (RuntimeException e) {
       listener.failed(e.getClass().getSimpleName());
     }
@@ -134,7 +134,7 @@ final class EpollFrameSocket implements FrameSocket, EpollIoHandle {
         frame.position(frame.position() + socket.send(frame, frame.position(), frame.limit()));
       }
     } catch (IOException e) {
-      listener.failed("disconnected");
+      listener.failed(DISCONNECTED);
       return;
     }
     if (unsent != null) {

@@ -5,6 +5,14 @@ import java.nio.ByteBuffer;
 
 /** A client's socket that carries frames. Only its own loop may touch it. */
 public sealed interface FrameSocket permits ChannelFrameSocket, EpollFrameSocket {
+  /** The cause of a failure when the other side has closed or reset the connection. */
+  String DISCONNECTED = "disconnected";
+
+  /** The cause of a failure to connect. A reset can come before the connection is seen to be up. */
+  static String causeOfFailedConnect(Throwable failure) {
+    return String.valueOf(failure.getMessage()).contains("reset") ? DISCONNECTED : "cannot connect";
+  }
+
   /** Told what happens on the socket, but nothing before the call that opens it has returned. */
   interface Listener {
     void connected();

@@ -40,6 +40,19 @@ class ReportTest {
   }
 
   @Test
+  void refusedConnectionsAreNamedAsWhatMadeTheGeneratorLate() {
+    exposed.measured().get(4).errors().put("produce " + Refusals.cause(3), 1200L);
+    rest.measured().get(5).errors().put("fetch " + Refusals.cause(3), 34L);
+    rest.measured().get(5).lateness().record(30_000_000_000L);
+
+    String text = new ResultReport(exposed.plus(rest)).text();
+
+    assertThat(text)
+        .contains("New connections were refused: 1,234 by node 3.", "end the refusals first")
+        .doesNotContain("more cores");
+  }
+
+  @Test
   void unansweredMessageWaitsForEverAndFailsTheRun() {
     exposed.measured().get(4).slice(1).countOffer();
 
