@@ -25,4 +25,4 @@ Such a log is part of the log of the leader that wrote its last entry. So the co
 It takes wire version 8 on the nodes concerned, and no raise of the level.
 
 **What is left.** If entries lie between the whole log's end and the spare's start, both other voters are gone and the two cannot be joined. The spare's messages are then returned,
-but in an internal topic its records are not (SR9, `OffsetsAfterRecoveryTest.offsetThatOnlyASpareBeyondAGapHasIsKept`, expected to fail).
+and a coordinator's spare [has no such gap](sr9-spare-beyond-a-gap.md).

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     delete
  * @param deleteRetentionMillis how long compaction keeps a tombstone ({@code delete.retention.ms})
  * @param minDirtyRatio ({@code min.cleanable.dirty.ratio})
- * @param usesReserve whether full disks go on taking its messages. That is for a topic which
- *     Keelson itself trims, and so keeps small: the consumer groups'.
+ * @param isOfCoordinator whether it holds the state of groups, transactions or MQTT, which Keelson
+ *     itself keeps small. So full disks go on taking its messages, and its spares copy all of it.
  * @param local what each replica keeps of the archived messages ({@code local.retention.ms} and
  *     {@code local.retention.bytes}); null if the partition is never tiered
  * @param isBackedUp whether its messages go to the bucket, tiered or not
@@ -29,7 +29,7 @@ public record CleanupPolicy(
     double minDirtyRatio,
     long segmentMillis,
     long segmentBytes,
-    boolean usesReserve,
+    boolean isOfCoordinator,
     @Nullable LocalRetention local,
     boolean isBackedUp) {
 

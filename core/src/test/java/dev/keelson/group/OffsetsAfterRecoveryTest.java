@@ -7,7 +7,6 @@ import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
@@ -142,9 +141,8 @@ class OffsetsAfterRecoveryTest {
     assertThat(offsetAfterARecoveryBesideASpare(false)).isEqualTo(3);
   }
 
-  /** A log cannot have a hole, and nothing is returned to an internal topic. */
+  /** The old replica lacks a commit from before the spare came, so their logs cannot be joined. */
   @Test
-  @KnownBug(id = "SR9", failsWith = "the group's offset")
   void offsetThatOnlyASpareBeyondAGapHasIsKept() {
     assertThat(offsetAfterARecoveryBesideASpare(true)).as("the group's offset").isEqualTo(3);
   }

@@ -210,7 +210,8 @@ final class Lineup {
 
   /**
    * A spare starts at the commit index. A majority have fsynced that, so of two bad voters the one
-   * with the shorter log can be replaced at once.
+   * with the shorter log can be replaced at once. A coordinator's spare is whole before it votes:
+   * its records mean nothing without the earlier ones, so no recovery could return them.
    */
   private @Nullable Membership withNewcomer(LongPredicate mayJoin) {
     for (ReplicaSlot slot :
@@ -218,7 +219,7 @@ final class Lineup {
       Integer incarnation = links.incarnationOf(slot.node());
       long member = incarnation == null ? Raft.NOBODY : slot.member(incarnation);
       if (member != Raft.NOBODY && !now.contains(member) && mayJoin.test(member)) {
-        return assignment.hasSpareOn(slot.node())
+        return assignment.hasSpareOn(slot.node()) && !assignment.policy().isOfCoordinator()
             ? now.withSpare(
                 new Membership.Spare(member, replica.stateIndex(), replica.state().endOffset()))
             : now.withLearner(member);

@@ -102,7 +102,7 @@ public final class QuorumHealth {
    */
   public static boolean usesReserve(Replica replica) {
     Assignment assignment = replica.assignment();
-    return replica.isController() || (assignment != null && assignment.policy().usesReserve());
+    return replica.isController() || (assignment != null && assignment.policy().isOfCoordinator());
   }
 
   /** Whether a batch must be refused, as every majority within reach has a disk with no room. */
