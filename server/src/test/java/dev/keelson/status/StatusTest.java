@@ -5,8 +5,10 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
@@ -138,10 +140,15 @@ class StatusTest {
   }
 
   @Test
-  @KnownBug(id = "TL4", failsWith = "the removal.*204")
   void aNodeWithMessagesToReturnIsNotRemovedThoughItIsDown() {
-    cluster.addNode();
+    SimNode added = cluster.addNode();
     cluster.runFor(seconds(5));
+    cluster.withTopics(
+        List.of(new NewTopic("lone", 1, 1, TopicSettings.DEFAULT, List.of(List.of(4)))));
+    added.wipe();
+    added.start();
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(cluster.node(1));
     http.connect(cluster.node(1)).call("PUT /v1/nodes/4/drain", "");
     cluster.await("the drain", () -> cluster.metadata().partitionsOn(4) == 0);
     var waiting = new TreeMap<>(Map.of("s0", "A transaction has yet to end."));
@@ -154,6 +161,12 @@ class StatusTest {
     assertThat(http.connect(cluster.node(1)).call("DELETE /v1/nodes/4", "").status())
         .as("the removal")
         .isEqualTo(409);
+
+    assertThat(http.connect(cluster.node(1)).call("PUT /v1/nodes/4/dead", "").status())
+        .isEqualTo(204);
+    assertThat(http.connect(cluster.node(1)).call("DELETE /v1/nodes/4", "").status())
+        .as("the removal of a node that is gone for good")
+        .isEqualTo(204);
   }
 
   @Test

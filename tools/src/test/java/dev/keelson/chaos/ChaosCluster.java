@@ -162,9 +162,8 @@ public final class ChaosCluster implements AutoCloseable {
   void remove(LocalNode node) {
     stop(node);
     members.remove(node);
-    order("DELETE", "/v1/nodes/" + node.id(), "");
-    // It was stopped before it could hear of its removal, so deletions would wait for it.
     order("PUT", "/v1/nodes/" + node.id() + "/dead", "");
+    order("DELETE", "/v1/nodes/" + node.id(), "");
     node.wipe();
   }
 

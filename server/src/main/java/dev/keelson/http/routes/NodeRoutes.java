@@ -6,6 +6,7 @@ import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Unheard;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.http.etag.EntityTag;
 import dev.keelson.http.etag.VersionTag;
 import dev.keelson.http.network.Exchange;
@@ -13,10 +14,12 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
+import dev.keelson.status.ClusterStatus;
 import dev.keelson.status.NodeSummary;
 import dev.keelson.status.StatusCollector;
 import dev.keelson.status.StopCheck;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 
 /** The cluster's members: listing, checking, draining and removing them. */
@@ -99,27 +102,35 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
     commands.carryOut(exchange, command.apply(node), noSuchNode(node));
   }
 
-  /** The controller counts only replicas, and knows nothing of a node's set-aside files. */
+  /** The controller counts only replicas. Only the node itself knows of its set-aside files. */
   private void removeUnlessReturning(Exchange exchange) {
     int node = nodeIn(exchange.request());
-    if (cluster.metadata().node(node) == null || !cluster.isUp(node)) {
-      remove(exchange);
-      return;
-    }
     collector.status(
         exchange::isAbandoned,
-        status -> {
-          if (status.get().nodes().stream()
-              .anyMatch(each -> each.id() == node && each.returning())) {
-            exchange.fail(
-                new Problem(
-                    Problem.Kind.CONFLICT,
-                    "Node %d has yet to return set-aside messages, which may be the only copies. See 'keelson status'."
-                        .formatted(node)));
-          } else {
-            remove(exchange);
-          }
-        });
+        status ->
+            status.get().nodes().stream()
+                .filter(each -> each.id() == node)
+                .flatMap(each -> obstacleToRemovalOf(each).stream())
+                .findAny()
+                .ifPresentOrElse(
+                    why -> exchange.fail(new Problem(Problem.Kind.CONFLICT, why)),
+                    () -> remove(exchange)));
+  }
+
+  private Optional<String> obstacleToRemovalOf(ClusterStatus.NodeView node) {
+    if (node.returning()) {
+      return Optional.of(
+          "Node %d has yet to return set-aside messages, which may be the only copies. See 'keelson status'."
+              .formatted(node.id()));
+    }
+    boolean hasAnswered = node.disk() != null;
+    return hasAnswered
+            || cluster.metadata().lastRecoveryVersion() == 0
+            || ValueFamily.DEAD_NODES.has(cluster.metadata(), node.id())
+        ? Optional.empty()
+        : Optional.of(
+            "Node %1$d does not answer, and may have the only copies of messages that a recovery gave up. Start it, or if it is gone for good, first run 'keelson node dead %1$d'."
+                .formatted(node.id()));
   }
 
   /**

@@ -1141,6 +1141,7 @@ paths:
       operationId: removeNode
       parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Forget a node that has been drained
+      description: It is refused while the node has set-aside messages to return. After a recovery or a restore, a node that does not answer must first be declared dead.
       x-needs: ALTER on the cluster
       responses: *done
 
