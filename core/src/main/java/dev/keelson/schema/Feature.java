@@ -14,6 +14,7 @@ public enum Feature {
   REQUIRED_IF_MATCH(7, "an HTTP change that deletes or replaces something needs If-Match"),
   QUEUES(7, "workers take jobs from streams, in share groups"),
   LETTER_RECEIPTS(8, "a dead letter that a recovery or a restore has lost is written again"),
+  RESTORED_JOBS(8, "an undone retention gives queues their expired jobs back"),
   KEY_SEARCHES(7, "a read by key searches at the leader, and copies no batches between nodes"),
   SPARES(7, "a bad replica has a spare within seconds"),
   RECOVERED_PARTICIPANTS(

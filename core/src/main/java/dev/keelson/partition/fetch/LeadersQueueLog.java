@@ -53,6 +53,11 @@ record LeadersQueueLog(
   }
 
   @Override
+  public long lowestStartOffset() {
+    return replica.state().lowestStartOffset();
+  }
+
+  @Override
   public void append(WindowChange change, Consumer<Boolean> done) {
     produce.appendCommandNow(
         appender,

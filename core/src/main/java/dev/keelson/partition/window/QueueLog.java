@@ -32,6 +32,9 @@ public interface QueueLog {
   /** The most messages that there can be from one offset to below the other. */
   long messagesBetween(long fromOffset, long toOffset);
 
+  /** The lowest offset to which an undone retention could take the partition's start back. */
+  long lowestStartOffset();
+
   /**
    * Appends at once, which needs {@link Readiness#READY}. The answer is true once the change has
    * committed, even under the next leader. After false it may still commit.

@@ -29,6 +29,8 @@ public final class QueueWindow {
   /** By their jobs' first offsets, the oldest first. */
   private final Map<Long, Receipt> receipts = new LinkedHashMap<>();
 
+  private final ExpiredJobs expiredJobs = new ExpiredJobs();
+
   private long nextOffset;
   private long available;
   private long held;
@@ -56,7 +58,12 @@ public final class QueueWindow {
       case Run run when window != null -> window.put(run);
       case Receipt receipt when window != null -> window.keep(receipt);
       case WindowEdit.DropReceipt(long first) when window != null -> window.receipts.remove(first);
-      case WindowEdit.Count _, Run _, Receipt _, WindowEdit.DropReceipt _ -> {}
+      case WindowEdit.Expire(Run jobs, long forgottenBelow) when window != null -> {
+        window.put(Run.finished(jobs.first(), jobs.end()));
+        window.expiredJobs.forget(0, forgottenBelow);
+        window.expiredJobs.add(jobs);
+      }
+      case WindowEdit.Count _, Run _, Receipt _, WindowEdit.DropReceipt _, WindowEdit.Expire _ -> {}
     }
     return window;
   }
@@ -77,6 +84,7 @@ public final class QueueWindow {
   }
 
   private void clear(long from, long to) {
+    expiredJobs.forget(from, to);
     for (Map.Entry<Long, Run> last; (last = runs.lowerEntry(to)) != null; ) {
       Run old = last.getValue();
       if (old.end() <= from) {
@@ -127,10 +135,10 @@ public final class QueueWindow {
 
   /** The window itself counts as two items. */
   public long heapBytes() {
-    return ITEM_BYTES * (2L + runs.size() + receipts.size());
+    return ITEM_BYTES * (2L + runs.size() + receipts.size() + expiredJobs.runCount());
   }
 
-  /** All jobs below it are finished. */
+  /** All jobs below it are finished, or have expired. */
   public long startOffset() {
     return runs.isEmpty() ? nextOffset : runs.firstKey();
   }
@@ -193,6 +201,10 @@ public final class QueueWindow {
     return expired;
   }
 
+  public ExpiredJobs expiredJobs() {
+    return expiredJobs;
+  }
+
   /** A view, with the oldest first. */
   public Collection<Receipt> receipts() {
     return Collections.unmodifiableCollection(receipts.values());
@@ -204,6 +216,7 @@ public final class QueueWindow {
     copy.expired = expired;
     runs.values().forEach(copy::add);
     copy.receipts.putAll(receipts);
+    expiredJobs.allFrom(0).forEach(copy.expiredJobs::add);
     return copy;
   }
 
@@ -215,6 +228,11 @@ public final class QueueWindow {
             List.copyOf(receipts.values()),
             List.<Receipt>of(),
             all -> out.list(all, each -> each.writeFields(out)))
+        .tagged(
+            2,
+            expiredJobs.allFrom(0),
+            List.<Run>of(),
+            all -> out.list(all, each -> each.writeFields(out)))
         .end();
   }
 
@@ -225,6 +243,8 @@ public final class QueueWindow {
     in.list(() -> Run.readFields(in)).forEach(window::put);
     in.tagged(1, () -> in.list(() -> Receipt.readFields(in)), List.<Receipt>of())
         .forEach(window::keep);
+    in.tagged(2, () -> in.list(() -> Run.readFields(in)), List.<Run>of())
+        .forEach(window.expiredJobs::add);
     return in.end(window);
   }
 }

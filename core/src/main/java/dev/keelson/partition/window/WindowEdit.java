@@ -32,6 +32,14 @@ public sealed interface WindowEdit {
     }
   }
 
+  /**
+   * Finishes jobs that retention has deleted, and remembers them in case that is undone.
+   *
+   * @param jobs as they were when they were available
+   * @param forgottenBelow the partition's start can never go back below this
+   */
+  record Expire(Run jobs, long forgottenBelow) implements WindowEdit {}
+
   /** Forgets the receipt for the jobs that begin at this offset. */
   record DropReceipt(long first) implements WindowEdit {}
 
@@ -84,6 +92,11 @@ public sealed interface WindowEdit {
           : new Run(from, to, state, deliveries, excused, lock);
     }
 
+    /** Whether the two could be one run. */
+    public boolean isFollowedBy(Run next) {
+      return end == next.first && between(next.first, next.end).equals(next);
+    }
+
     public Run under(Lock next) {
       return new Run(first, end, State.HELD, deliveries, excused, next);
     }
@@ -124,6 +137,7 @@ public sealed interface WindowEdit {
       case Count(long dead, long expired) -> out.number(3).number(dead).number(expired);
       case Receipt receipt -> receipt.writeFields(out.number(4));
       case DropReceipt(long first) -> out.number(5).number(first);
+      case Expire(Run jobs, long below) -> jobs.writeFields(out.number(6)).number(below);
     };
   }
 
@@ -136,6 +150,7 @@ public sealed interface WindowEdit {
       case 3 -> new Count(in.number(), in.number());
       case 4 -> Receipt.readFields(in);
       case 5 -> new DropReceipt(in.number());
+      case 6 -> new Expire(Run.readFields(in), in.number());
       default -> throw new TooNewException("edit of a queue " + kind);
     };
   }

@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the jobs for a take: first those that are to be delivered again, then new ones. An old
+ * Chooses the jobs for a take: first those that are to be delivered again, then those that an undone retention has brought back, then new ones. An old
  * job that cannot be read, as while the bucket is away, is passed over.
  */
 final class JobPicker {
@@ -61,8 +61,10 @@ final class JobPicker {
 
   /** How many offsets a take could get now. Some may turn out to be no jobs. */
   long waiting(QueueWindow window, QueueSettings settings) {
-    long unseen = reader.endOffset(isolationOf(settings)) - window.nextOffset();
-    return window.available() + Math.max(0, Math.min(unseen, roomIn(window, settings)));
+    long unseen = Math.max(0, reader.endOffset(isolationOf(settings)) - window.nextOffset());
+    Run restored = window.expiredJobs().firstFrom(reader.startOffset());
+    long needingRoom = unseen + (restored == null ? 0 : restored.count());
+    return window.available() + Math.max(0, Math.min(needingRoom, roomIn(window, settings)));
   }
 
   private long roomIn(QueueWindow window, QueueSettings settings) {
@@ -132,13 +134,17 @@ final class JobPicker {
   private @Nullable Run nextRun(long fromOffset, QueueRules rules) {
     QueueWindow window = rules.window();
     Run available = window.firstAvailable(fromOffset);
-    if (available != null) {
+    if (available != null || roomIn(window, rules.settings()) <= 0) {
       return available;
     }
+    Run restored = window.expiredJobs().firstFrom(reader.startOffset());
+    while (restored != null && restored.first() < fromOffset) {
+      restored = window.expiredJobs().firstFrom(restored.end());
+    }
     long end = reader.endOffset(isolationOf(rules.settings()));
-    return window.nextOffset() < end && roomIn(window, rules.settings()) > 0
+    return restored == null && window.nextOffset() < end
         ? new Run(window.nextOffset(), end, State.AVAILABLE, 0, 0, null)
-        : null;
+        : restored;
   }
 
   /** Ends a cycle. What was read ahead is kept only if {@code isBusy}, and there is room. */
@@ -206,7 +212,7 @@ final class JobPicker {
       }
       boolean fills = request.fillsBatch() && maxJobs == request.maxJobs() && run.deliveries() == 0;
       long most = Math.min(run.count(), fills ? Long.MAX_VALUE : maxJobs - count);
-      if (run.first() >= rules.window().nextOffset()) {
+      if (rules.window().runAt(run.first()) == null) {
         most = Math.min(most, Math.max(1, roomIn(rules.window(), rules.settings())));
       }
       endOffset = batch.endOfJobsFrom(run.first(), run.first() + most);

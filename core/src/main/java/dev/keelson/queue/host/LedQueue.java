@@ -395,7 +395,7 @@ final class LedQueue {
   /** Looks up the oldest job's time, unless that is known. */
   void findOldest(Runnable done) {
     QueueWindow window = editor.window();
-    long offset = window == null ? -1 : Math.max(window.startOffset(), leadership.startOffset());
+    long offset = window == null ? -1 : Math.max(startOf(window), leadership.startOffset());
     if (window == null || offset >= leadership.endOffset()) {
       oldestOffset = -1;
       oldestMillis = -1;
@@ -415,21 +415,31 @@ final class LedQueue {
     done.run();
   }
 
+  private long startOf(QueueWindow window) {
+    WindowEdit.Run restored = window.expiredJobs().firstFrom(leadership.startOffset());
+    return Math.min(window.startOffset(), restored == null ? Long.MAX_VALUE : restored.first());
+  }
+
   /** One element, or none if there is no queue. */
   List<QueueCounts> counts() {
     QueueWindow window = editor.window();
     if (window == null) {
       return List.of();
     }
+    long restored =
+        window.expiredJobs().allFrom(leadership.startOffset()).stream()
+            .mapToLong(run -> leadership.queues().messagesBetween(run.first(), run.end()))
+            .sum();
     long waiting =
         window.available()
+            + restored
             + leadership.queues().messagesBetween(window.nextOffset(), leadership.endOffset());
     return List.of(
         new QueueCounts(
             group,
             leadership.partitionId(),
             leadership.epoch(),
-            window.startOffset(),
+            startOf(window),
             waiting,
             window.held(),
             window.dying(),
@@ -438,7 +448,7 @@ final class LedQueue {
             waiting + window.unfinished() == 0 ? -1 : oldestMillis,
             loop.nanos() - workedAtNanos,
             window.dying() == 0 ? "" : deadLetters.obstacle(),
-            window.nextOffset() - window.unfinished()));
+            window.nextOffset() - window.unfinished() - restored));
   }
 
   private void charge() {

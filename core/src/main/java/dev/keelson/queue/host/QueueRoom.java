@@ -31,6 +31,7 @@ final class QueueRoom {
   private static final int SPARE_DYING_JOBS = 10_000;
   private static final int MAX_RECEIPTS = 4_000;
   private static final int RECEIPT_BYTES = 256;
+  private static final int EXPIRED_RUN_BYTES = 256;
 
   private final long fullBytes;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -60,7 +61,9 @@ final class QueueRoom {
   }
 
   static long bytesFor(QueueWindow window) {
-    return QUEUE_BYTES + Math.max(0, window.unfinished() - SURE_JOBS) * JOB_BYTES;
+    return QUEUE_BYTES
+        + Math.max(0, window.unfinished() - SURE_JOBS) * JOB_BYTES
+        + (long) window.expiredJobs().runCount() * EXPIRED_RUN_BYTES;
   }
 
   static long bytesForSpareReceipts(QueueWindow window) {
@@ -71,6 +74,7 @@ final class QueueRoom {
   static long bytesForHidden(QueueWindow window) {
     return IDLE_QUEUE_BYTES
         + window.unfinished() * JOB_BYTES
+        + (long) window.expiredJobs().runCount() * EXPIRED_RUN_BYTES
         + (long) Math.min(window.receipts().size(), SURE_RECEIPTS) * RECEIPT_BYTES;
   }
 

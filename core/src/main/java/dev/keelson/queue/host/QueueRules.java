@@ -14,6 +14,7 @@ import dev.keelson.partition.window.WindowEdit.Run;
 import dev.keelson.partition.window.WindowEdit.State;
 import dev.keelson.queue.Acknowledgment;
 import dev.keelson.queue.QueueOutcome.Reason;
+import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -153,18 +154,26 @@ record QueueRules(
     long expired = 0;
     for (Run run : window.runsThat(each -> each.state() == State.AVAILABLE)) {
       if (run.first() < start) {
-        Run gone = Run.finished(run.first(), Math.min(run.end(), start));
+        Run gone = run.between(run.first(), Math.min(run.end(), start));
         expired += gone.count();
-        editor.edit(gone);
+        expire(gone);
       }
     }
     if (window.nextOffset() < start) {
       expired += leadership.queues().messagesBetween(window.nextOffset(), start);
-      editor.edit(Run.finished(window.nextOffset(), start));
+      expire(new Run(window.nextOffset(), start, State.AVAILABLE, 0, 0, null));
     }
     if (expired > 0) {
       editor.edit(new WindowEdit.Count(0, expired));
     }
+  }
+
+  private void expire(Run jobs) {
+    long lowest = leadership.queues().lowestStartOffset();
+    editor.edit(
+        jobs.end() > lowest && cluster.metadata().isOn(Feature.RESTORED_JOBS)
+            ? new WindowEdit.Expire(jobs, lowest)
+            : Run.finished(jobs.first(), jobs.end()));
   }
 
   /**

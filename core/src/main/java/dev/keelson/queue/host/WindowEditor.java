@@ -7,7 +7,6 @@ import dev.keelson.partition.window.WindowEdit;
 import dev.keelson.partition.window.WindowEdit.Run;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,20 +44,12 @@ final class WindowEditor {
     if (edit instanceof Run next
         && !edits.isEmpty()
         && edits.getLast() instanceof Run last
-        && continues(last, next)) {
+        && last.isFollowedBy(next)) {
       edits.removeLast();
       whole = last.between(last.first(), next.end());
     }
     edits.add(whole);
     window = QueueWindow.after(whole, window);
-  }
-
-  private static boolean continues(Run last, Run next) {
-    return last.end() == next.first()
-        && last.state() == next.state()
-        && last.deliveries() == next.deliveries()
-        && last.excused() == next.excused()
-        && Objects.equals(last.lock(), next.lock());
   }
 
   /** The next change will name the request. There will be one, even without edits. */

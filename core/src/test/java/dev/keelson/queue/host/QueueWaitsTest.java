@@ -87,7 +87,6 @@ class QueueWaitsTest {
   }
 
   @Test
-  @KnownBug(id = "LD7", failsWith = "the restored jobs")
   void anUndoneRetentionGivesAQueueItsJobsBack() {
     QueueRig rig =
         queueOn(Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(60)).start());
@@ -102,6 +101,43 @@ class QueueWaitsTest {
 
     assertThat(rig.cluster.readAll(JOBS)).containsExactly("waiting");
     assertThat(takeWithinTenSeconds(rig)).as("the restored jobs").contains("waiting");
+  }
+
+  @Test
+  void onlyUnfinishedJobsComeBackAndTheyKeepToTheLimitOfLocks() {
+    QueueRig rig =
+        queueOn(Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(600)).start());
+    rig.set(QueueSetting.SHARE_PARTITION_MAX_RECORD_LOCKS, 100);
+    rig.publish("released", "accepted");
+    List<Job> first = rig.take(2);
+    rig.say(Kind.RELEASE, first.getFirst());
+    rig.say(Kind.ACCEPT, first.getLast());
+    rig.publish(QueueRig.numbered(150));
+    rig.cluster.runFor(seconds(3));
+    setRetention(rig, 1);
+    rig.cluster.runFor(seconds(15));
+    setRetention(rig, -1);
+    rig.publish("new");
+    rig.say(Kind.ACCEPT, rig.takeOne());
+    rig.cluster.nodes().forEach(SimNode::restart);
+    rig.cluster.runFor(seconds(10));
+    assertThat(rig.counts().waiting()).isZero();
+
+    rig.cluster.restore((restores, reply) -> restores.restoreExpired(streamOf(rig), reply));
+
+    assertThat(rig.counts().waiting()).isEqualTo(151);
+    var done = new ArrayList<String>();
+    while (rig.counts().lag() > 0) {
+      var held = new ArrayList<Job>();
+      for (int i = 0; i < 4; i++) {
+        var holder = rig.newToken();
+        held.addAll(QueueNodes.jobsIn(rig.ask(rig.request(holder, 60, seconds(1))), holder));
+      }
+      assertThat(held).hasSizeBetween(1, 100);
+      held.forEach(job -> rig.say(Kind.ACCEPT, job));
+      done.addAll(QueueRig.texts(held));
+    }
+    assertThat(done).hasSize(151).startsWith("released").endsWith(QueueRig.numbered(150));
   }
 
   @Test
