@@ -30,3 +30,13 @@ A commit is refused if a participant's partition has been recovered since, or th
 - A commit that is decided before the coordinator has heard of the recovery counts as made before it. Its offsets go back, like any others that the recovery gave up.
 
 `TransactionsTest.aTransactionCannotCommitOnceARecoveryHasDroppedAPartOfIt` has the cases.
+
+**A marker that only a spare has.** A whole replica that has a marker has its batches too, but a spare need not. Its commit was dropped, and so were the batches that another node brought later.
+Now a node whose files begin beyond what the recovery kept writes their lost commit markers to the partition again (`LostCommits.markAgain`), where every node already looks. It does so once nothing from before the recovery is open there, so they change nothing for readers.
+That costs up to 64 offsets for each producer and file, and no new format. `ReturnedMessagesTest.committedMessageReturnsThoughItsMarkerIsOnlyInAnotherNodesFile` shows it.
+
+**What is left.** If no disk that returns has the marker, a committed transaction's file equals an aborted one's, and nothing can tell them apart. `recover --read` prints such messages as undecided.
+They also stay in their file if the spare returns after them (`committedMessageReturnsThoughItsMarkerComesAfterIt`, expected to fail), or once retention has taken the marker. Two designs for that were rejected before any code:
+
+- To go through all files again after a new marker returns messages twice beyond the ledger's 120 ranges, as in TR1.
+- To put the transaction in doubt would do so whenever a trailing replica is a moment quicker than its leader, and an operator could then commit what was aborted.

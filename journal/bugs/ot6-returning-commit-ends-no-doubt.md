@@ -19,4 +19,4 @@ An older test of the operator's decision had passed only by this bug, since its 
 **Cost.** For each file with a lost commit, the partition is read once from the recovery to its end. It is read from its start only if the operator has aborted such a transaction.
 The file counts as returned only once no transaction from before the recovery is open in its partition.
 
-**What is left.** A batch that only one node's file has is not returned if its marker is only in another node's (J4, `committedMessageReturnsThoughItsMarkerIsOnlyInAnotherNodesFile`, expected to fail).
+**What is left.** A batch whose marker is only in another node's file: see [J4](j4-recovery-gives-up-a-decision.md).

@@ -16,6 +16,9 @@ public interface SetAsideFiles {
     /** 0 if no recovery has given its messages up. */
     long recoveryVersion();
 
+    /** The first offset that was given up. */
+    long fromOffset();
+
     /** See {@link #markCompared}; or {@link #NEVER_COMPARED}. */
     long comparedVersion();
 

@@ -12,6 +12,8 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.Transaction;
+import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -82,7 +84,7 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
   }
 
   /**
-   * Gives {@code visitor} each page that begins between the offsets, with what goes on to the next.
+   * Gives {@code visitor} each page that begins between the offsets, with what goes on to the next. What is published meanwhile is not waited for.
    */
   void scan(
       long partitionId,
@@ -100,9 +102,9 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
         fromOffset,
         isolation,
         page -> {
-          long next = page.isLast() ? endOffset : page.nextOffset();
+          long end = Math.min(endOffset, page.endOffset());
           visitor.accept(
-              page.batches(), () -> scan(partitionId, next, endOffset, isolation, visitor, done));
+              page.batches(), () -> scan(partitionId, page.nextOffset(), end, isolation, visitor, done));
         });
   }
 
@@ -137,6 +139,15 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
     if (batches.isEmpty()) {
       done.run();
     }
+  }
+
+  /** Has a partition's leader, wherever it is, write the marker of a transaction's commit. */
+  void markCommitted(long partitionId, Transaction transaction, Runnable done) {
+    partitions.publish(
+        partitionId,
+        transaction.serial(),
+        TransactionalBatches.marker(transaction, true, loop.wallMillis()),
+        outcome -> requireSaved(List.of(outcome), () -> loop.execute(done)));
   }
 
   private void requireSaved(List<Outcome> outcomes, Runnable done) {

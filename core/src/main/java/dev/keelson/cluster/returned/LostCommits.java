@@ -7,6 +7,7 @@ import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * The commit markers that one set-aside file has and its partition has lost. The partition may have
  * kept their batches, which the file need not have: a spare's log has no history. Such a
  * transaction commits if it is in doubt. If it has been aborted, its batches are read from the
- * partition and returned.
+ * partition and returned. If they may be in another node's files alone, the marker is written to
+ * the partition again, where that node looks for it.
  */
 final class LostCommits {
   /**
@@ -36,6 +38,9 @@ final class LostCommits {
   /** What the partition has kept through its recoveries lies below this. */
   private final long resumeOffset;
 
+  /** Whether messages may lie between what the partition has kept and this node's files. */
+  private final boolean followsAGap;
+
   private final Set<Long> returnedEndOffsets;
   private final Map<Long, NavigableSet<Transaction>> byProducer = new TreeMap<>();
   private long firstMarkerOffset = Long.MAX_VALUE;
@@ -44,7 +49,8 @@ final class LostCommits {
   private @Nullable Set<Transaction> suspects;
 
   /** The partition's files on this node share {@code returnedEndOffsets}. */
-  LostCommits(long partitionId, long resumeOffset, Set<Long> returnedEndOffsets) {
+  LostCommits(long partitionId, long resumeOffset, boolean followsAGap, Set<Long> returnedEndOffsets) {
+    this.followsAGap = followsAGap;
     this.returnedEndOffsets = returnedEndOffsets;
     this.partitionId = partitionId;
     this.resumeOffset = resumeOffset;
@@ -85,7 +91,14 @@ final class LostCommits {
         partitionId,
         stableOffset -> {
           if (stableOffset >= resumeOffset) {
-            findAborted(attempt, aborted -> returnKept(attempt, aborted, sender, done));
+            findMarkers(
+                attempt,
+                (committed, aborted) ->
+                    returnKept(
+                        attempt,
+                        aborted,
+                        sender,
+                        () -> markAgain(attempt, toMarkAgain(committed), done)));
           } else {
             findSuspects(attempt, stableOffset, open -> awaitEnds(attempt, coordinators, open));
           }
@@ -126,7 +139,9 @@ final class LostCommits {
         });
   }
 
-  private void findAborted(Attempt attempt, Consumer<Set<Transaction>> done) {
+  /** Gives those that the partition has a commit marker for, and those that it has aborted. */
+  private void findMarkers(Attempt attempt, BiConsumer<Set<Transaction>, Set<Transaction>> done) {
+    var committed = new TreeSet<Transaction>();
     var aborted = new TreeSet<Transaction>();
     attempt.scan(
         partitionId,
@@ -134,13 +149,35 @@ final class LostCommits {
         Long.MAX_VALUE,
         Isolation.STORED,
         (batches, next) -> {
-          batches.stream()
-              .map(LostCommits::abortedBy)
-              .filter(each -> each != null && ofProducer(each.producerId()).anyMatch(each::equals))
-              .forEach(aborted::add);
+          for (ByteBuffer batch : batches) {
+            if (RecordBatches.view(batch).isControlBatch()) {
+              ByteBuffer marker = TransactionalBatches.payloadOfMarker(batch);
+              Transaction ended = TransactionalBatches.transactionOf(marker);
+              if (ofProducer(ended.producerId()).anyMatch(ended::equals)) {
+                (TransactionalBatches.commits(marker) ? committed : aborted).add(ended);
+              }
+            }
+          }
           next.run();
         },
-        () -> done.accept(aborted));
+        () -> done.accept(committed, aborted));
+  }
+
+  private Iterator<Transaction> toMarkAgain(Set<Transaction> marked) {
+    return byProducer.values().stream()
+        .flatMap(Set::stream)
+        .filter(each -> followsAGap && !marked.contains(each))
+        .toList()
+        .iterator();
+  }
+
+  /** None of them is open in the partition, so its readers get nothing new. */
+  private void markAgain(Attempt attempt, Iterator<Transaction> left, Runnable done) {
+    if (left.hasNext()) {
+      attempt.markCommitted(partitionId, left.next(), () -> markAgain(attempt, left, done));
+    } else {
+      done.run();
+    }
   }
 
   private static @Nullable Transaction abortedBy(ByteBuffer batch) {

@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
  * Finds what one part of a set-aside file has to return: the committed messages that the stream's
  * readers do not get.
  *
- * <p>The marker of a lost batch is behind it in the set-aside files, or else its coordinator writes
- * it to the recovered partition. With neither, the batch stays only in its file. A batch that the
+ * <p>The marker of a lost batch is behind it in the set-aside files, or else its coordinator or
+ * another node's {@link LostCommits} writes it to the recovered partition. With neither, the batch stays only in its file. A batch that the
  * partition has kept is lost too, if its commit marker was, and it has been aborted since.
  */
 final class LostTransactions {
@@ -56,6 +56,8 @@ final class LostTransactions {
 
   /** Those that are {@link Coordinators.Stage#DECIDED}. */
   private final Set<Transaction> markersDue = new HashSet<>();
+
+  private final Set<Transaction> abortedByDecision = new HashSet<>();
 
   /** A commit marker of the files, and its batches that the partition has kept. */
   private record Commit(Transaction transaction, Parcel.Item marker, List<Parcel.Item> kept) {}
@@ -190,35 +192,38 @@ final class LostTransactions {
   }
 
   private void searchPartition(long offset) {
-    if (sought.isEmpty() || offset == Long.MAX_VALUE) {
-      if (markersDue.stream().anyMatch(sought::containsKey)) {
-        attempt.fail(UNDECIDED);
-      } else {
-        findAborted();
-      }
-      return;
-    }
-    attempt.read(
+    Runnable end =
+        () -> {
+          if (markersDue.stream()
+              .anyMatch(each -> sought.containsKey(each) && !abortedByDecision.contains(each))) {
+            attempt.fail(UNDECIDED);
+          } else {
+            findAborted();
+          }
+        };
+    attempt.scan(
         file.log(),
         offset,
+        sought.isEmpty() ? offset : Long.MAX_VALUE,
         Isolation.STORED,
-        page -> {
-          page.batches().stream()
+        (batches, next) -> {
+          batches.stream()
               .filter(batch -> RecordBatches.view(batch).isControlBatch())
               .map(TransactionalBatches::payloadOfMarker)
               .forEach(this::onMarkerInPartition);
-          searchPartition(page.isLast() ? Long.MAX_VALUE : page.nextOffset());
-        });
+          (sought.isEmpty() ? end : next).run();
+        },
+        end);
   }
 
   /**
-   * An operator may have aborted what had committed. Such batches stay out of the ledger, so that a
-   * disk with their commit can still return them.
+   * An operator may have aborted what had committed. Such batches stay sought, and out of the
+   * ledger, so that a disk with their commit can still return them.
    */
   private void onMarkerInPartition(ByteBuffer marker) {
     Transaction transaction = TransactionalBatches.transactionOf(marker);
     if (markersDue.contains(transaction) && !TransactionalBatches.commits(marker)) {
-      sought.remove(transaction);
+      abortedByDecision.add(transaction);
     } else {
       onMarker(marker);
     }

@@ -185,9 +185,17 @@ final class SetAsideSender {
   }
 
   private LostCommits newCommitsOf(Name file) {
+    long firstOffset =
+        files.stream()
+            .filter(each -> each.log() == file.log())
+            .filter(each -> each.recoveryVersion() == file.recoveryVersion())
+            .mapToLong(Name::fromOffset)
+            .reduce(file.fromOffset(), Math::min);
     return new LostCommits(
         file.log(),
         recoveryOf(file).resumeOffset(),
+        recoveryOf(file).knownCuts().stream()
+            .anyMatch(cut -> cut.savedOffset() < firstOffset && firstOffset < cut.resumeOffset()),
         keptAndReturned.computeIfAbsent(file.log(), _ -> new HashSet<>()));
   }
 

@@ -38,6 +38,12 @@ final class GivenUpObjects implements SetAsideFiles {
       return Long.MAX_VALUE;
     }
 
+    /** The objects before it have what it lacks. */
+    @Override
+    public long fromOffset() {
+      return 0;
+    }
+
     @Override
     public String name() {
       return "the archive's object partitions/" + log + "/" + object;

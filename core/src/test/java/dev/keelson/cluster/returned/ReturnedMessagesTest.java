@@ -25,7 +25,9 @@ import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Transaction;
+import dev.keelson.partition.spare.Cover;
 import dev.keelson.partition.state.FirstPlace;
 import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.record.RecordBatches;
@@ -36,6 +38,7 @@ import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.sim.clients.SimConsumer;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -277,22 +280,78 @@ class ReturnedMessagesTest {
     assertThat(all).as("what is returned").doesNotHaveDuplicates();
   }
 
-  /** Only a marker shows that a transaction has committed, and no node reads another's files. */
+  @Test
+  void committedMessageReturnsThoughItsMarkerIsOnlyInAnotherNodesFile() {
+    commitBesideASpare(() -> {});
+
+    cluster.node(5).start();
+    cluster.runFor(seconds(10));
+
+    assertThat(operator.returnedOf(stream)).as("what is returned").containsExactly("committed");
+    assertThat(cluster.readAll(stream)).isEmpty();
+  }
+
+  /** Only a marker shows that a transaction has committed, and a file is gone through once. */
   @Test
   @KnownBug(id = "J4", failsWith = "what is returned")
-  void committedMessageReturnsThoughItsMarkerIsOnlyInAnotherNodesFile() {
+  void committedMessageReturnsThoughItsMarkerComesAfterIt() {
+    var spare = new ArrayList<SimNode>();
+    commitBesideASpare(
+        () -> {
+          spare.add(new Cover(cluster).spareOf(stream));
+          spare.forEach(SimNode::crash);
+        });
+
+    cluster.node(5).start();
+    cluster.runFor(seconds(10));
+    spare.forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+
+    assertThat(operator.returnedOf(stream)).as("what is returned").containsExactly("committed");
+  }
+
+  /** Node 5 has only the message, the spare only its marker, and node 4 both. */
+  private void commitBesideASpare(Runnable afterwards) {
     create(TopicSettings.DEFAULT);
     cluster.runFor(seconds(10));
     cluster.node(1).crash();
     saveInTransaction(0, SimBatches.transactional(16, (short) 0, 0, 0, "committed"));
     cluster.runFor(seconds(8));
     cluster.node(5).crash();
-    giveUp(() -> endTransaction(0, true));
+    giveUp(
+        () -> {
+          endTransaction(0, true);
+          afterwards.run();
+        });
+  }
 
-    cluster.node(5).start();
-    cluster.runFor(seconds(10));
+  @Test
+  void aScanEndsThoughItsPartitionGrowsAsFastAsItIsRead() {
+    create(TopicSettings.DEFAULT);
+    String page = "x".repeat(Chunks.MAX_BYTES);
+    saveAtOnce(List.of(page, page, page));
+    SimNode leader = cluster.leaderOf(stream);
+    var ends = new ArrayList<String>();
+    var attempt =
+        new Attempt(leader.loop(), leader.core().cluster(), leader.core().partitions(), ends::add);
+    var steps = new ArrayDeque<Runnable>();
+    steps.add(
+        () ->
+            attempt.scan(
+                cluster.partitionOf(stream),
+                0,
+                Long.MAX_VALUE,
+                Isolation.STORED,
+                (_, next) -> steps.add(next),
+                () -> ends.add("done")));
 
-    assertThat(operator.returnedOf(stream)).as("what is returned").containsExactly("committed");
+    for (int i = 0; i < 10 && !steps.isEmpty(); i++) {
+      leader.loop().execute(steps.remove());
+      cluster.runFor(seconds(1));
+      saveAtOnce(List.of(page, page));
+    }
+
+    assertThat(ends).containsExactly("done");
   }
 
   private void endTransaction(int serial, boolean commits) {
