@@ -21,7 +21,7 @@ Such a log is part of the log of the leader that wrote its last entry. So the co
 
 **Test.** `SparesInRecoveryTest.whatOnlyTheSpareHasIsJoinedToTheBestWholeLog` and `OffsetsAfterRecoveryTest.offsetThatOnlyASpareHasIsKept`. `bin/simulate --recoveries --spares` no longer lets a plan give up what a spare has saved beyond the survivor's log.
 
-**Cost.** A plan asks every node twice if there was something to copy. While a copy takes over 5 s, or its disk is full or frozen, the plan gets 503, which names both nodes.
+**Cost.** A plan asks every node twice if there was something to copy. While a copy takes over 5 s, or its disk is frozen, the plan gets 503, which names both nodes.
 It takes wire version 8 on the nodes concerned, and no raise of the level.
 
 **What is left.** If entries lie between the whole log's end and the spare's start, both other voters are gone and the two cannot be joined. The spare's messages are then returned,

@@ -62,7 +62,10 @@ public record RecoveryPlan(
     NO_REPLICA,
 
     /** It was restored, and its replicas have yet to get its messages from the bucket. */
-    DOWNLOADING
+    DOWNLOADING,
+
+    /** Its best whole replica has no room for the messages that only a spare has. */
+    DISK_FULL
   }
 
   /**

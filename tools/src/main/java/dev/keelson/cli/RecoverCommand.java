@@ -383,6 +383,8 @@ final class RecoverCommand implements Callable<Integer> {
           "A node has yet to act on the newest metadata. Try again; if this stays, look at its disk.";
       case DOWNLOADING ->
           "It was restored, and gets a leader once it has been downloaded from the bucket. Only if the bucket has lost it, give its messages up with 'keelson recover STREAM --partition N'.";
+      case DISK_FULL ->
+          "Its best replica's disk is too full to copy what only a spare has. Free that disk, or run 'keelson recover STREAM --partition N', and those messages come back in a stream of their own.";
       case NO_REPLICA ->
           "No node with a replica answers. Start one of them, with an empty folder if need be, or erase the stream.";
     };

@@ -19,6 +19,7 @@ import dev.keelson.partition.LogJoin;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.peer.Address;
+import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
@@ -316,10 +317,15 @@ public final class RecoveryCoordinator implements Recoveries {
                 answers.stream().filter(answer -> hasController || !answer.holdsBack()).toList();
             var planner =
                 new RecoveryPlanner(
-                    metadata, usable, this::announcedEpoch, controllerRecovery.loop().random());
+                    metadata, usable, this::announcedEpoch, this::isFull, controllerRecovery.loop().random());
             then.accept(planner.plan(scope, peers.lineage().rivals()));
           }
         });
+  }
+
+  private boolean isFull(int node) {
+    DiskReport disk = peers.diskOf(node);
+    return disk != null && disk.isFull();
   }
 
   private int announcedEpoch(long partitionId) {

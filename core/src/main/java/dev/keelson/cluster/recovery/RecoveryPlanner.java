@@ -27,8 +27,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -53,6 +55,7 @@ final class RecoveryPlanner {
 
   private final Metadata metadata;
   private final LongToIntFunction announcedEpoch;
+  private final IntPredicate isFull;
   private final Map<Integer, NodeLogs> answers = new TreeMap<>();
   private final LongHashSet led;
   private final Long2ObjectHashMap<List<LogSummary>> logsByPartition = new Long2ObjectHashMap<>();
@@ -68,12 +71,15 @@ final class RecoveryPlanner {
 
   /**
    * {@code announcedEpoch} gives the highest leader epoch of a partition that gossip has told of.
+   * {@code isFull} is for a node's disk.
    */
   RecoveryPlanner(
       Metadata metadata,
       List<NodeLogs> heard,
       LongToIntFunction announcedEpoch,
+      IntPredicate isFull,
       RandomGenerator random) {
+    this.isFull = isFull;
     this.random = random;
     this.metadata = metadata;
     this.announcedEpoch = announcedEpoch;
@@ -166,6 +172,8 @@ final class RecoveryPlanner {
     Obstacle obstacle = obstacleTo(placement, logs);
     if (obstacle == null && !isNamed && isDownloading(placement, logs)) {
       obstacle = Obstacle.DOWNLOADING;
+    } else if (obstacle == null && !isNamed && joinOf(logs).filter(this::lacksRoom).isPresent()) {
+      obstacle = Obstacle.DISK_FULL;
     }
     if (obstacle == Obstacle.NO_REPLICA && partitionId == CONTROLLER_PARTITION) {
       // Every node has a copy of the metadata, which is all that the controller needs.
@@ -186,10 +194,8 @@ final class RecoveryPlanner {
 
   private void include(
       Placement placement, List<LogSummary> logs, @Nullable String topic, int partition) {
-    // Of equal logs the first survives, so that leaders stay spread as the placements have them.
-    LogSummary survivor =
-        logs.stream().filter(LogSummary::complete).max(UP_TO_DATE).orElse(emptied(logs.getFirst()));
-    noteJoin(survivor, logs);
+    LogSummary survivor = bestWholeOf(logs).orElse(emptied(logs.getFirst()));
+    joinOf(logs).filter(join -> !lacksRoom(join)).ifPresent(joins::add);
     RecoveryOrder order = orderFor(placement, logs, survivor);
     // A log that was kept through the last recovery may still name the voters from before it.
     Membership membership =
@@ -245,16 +251,28 @@ final class RecoveryPlanner {
     }
   }
 
-  private void noteJoin(LogSummary survivor, List<LogSummary> logs) {
-    List<Long> donors =
-        logs.stream()
-            .filter(log -> UP_TO_DATE.compare(log, survivor) > 0)
-            .sorted(UP_TO_DATE)
-            .map(LogSummary::member)
-            .toList();
-    if (!donors.isEmpty() && logs.stream().anyMatch(LogSummary::complete)) {
-      joins.add(new LogJoin(survivor.partitionId(), survivor.member(), donors));
-    }
+  /** Of equal logs it is the first, so that leaders stay spread as the placements have them. */
+  private static Optional<LogSummary> bestWholeOf(List<LogSummary> logs) {
+    return logs.stream().filter(LogSummary::complete).max(UP_TO_DATE);
+  }
+
+  private static Optional<LogJoin> joinOf(List<LogSummary> logs) {
+    return bestWholeOf(logs)
+        .map(
+            best ->
+                new LogJoin(
+                    best.partitionId(),
+                    best.member(),
+                    logs.stream()
+                        .filter(log -> UP_TO_DATE.compare(log, best) > 0)
+                        .sorted(UP_TO_DATE)
+                        .map(LogSummary::member)
+                        .toList()))
+        .filter(join -> !join.donors().isEmpty());
+  }
+
+  private boolean lacksRoom(LogJoin join) {
+    return isFull.test(ReplicaSlot.nodeOf(join.receiver()));
   }
 
   /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Cover;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.cluster.RecoveryPlan.Loss;
 import dev.keelson.sim.SimNode;
@@ -66,13 +67,48 @@ class SparesInRecoveryTest {
     assertThat(operator.returnedOf("scans")).containsExactly("on two and the spare");
   }
 
-  /** The leader has saved the last messages with the spare alone, and then stays away. */
   @Test
   void whatOnlyTheSpareHasIsJoinedToTheBestWholeLog() {
     SimNode leader = cluster.leaderOf("scans");
+    SimNode spare = cover.spareOf("scans");
+    List<String> saved = saveWithTheSpareAlone();
+
+    RecoveryPlan plan = operator.recover(spare);
+
+    assertThat(partOf(plan, "scans").endOffset()).isEqualTo(saved.size());
+    assertThat(partOf(plan, "scans").loss()).isNotEqualTo(Loss.CERTAIN);
+    assertThat(cluster.readAll("scans")).isEqualTo(saved);
+    leader.start();
+    operator.awaitWhole();
+    assertThat(operator.returnedOf("scans")).isEmpty();
+  }
+
+  @Test
+  void fullSurvivorHoldsUpOnlyItsOwnPartition() {
+    SimNode spare = cover.spareOf("scans");
+    List<String> saved = saveWithTheSpareAlone();
+    List<SimNode> survivors = whole.stream().filter(SimNode::isRunning).toList();
+    survivors.forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes() + (1 << 16)));
+    cluster.runFor(seconds(5));
+
+    assertThat(operator.plan(spare).skipped())
+        .containsExactly(new RecoveryPlan.Skipped("scans", 0, RecoveryPlan.Obstacle.DISK_FULL));
+    assertThat(operator.tryToPlan(spare, new Recoveries.Scope("scans", 0)))
+        .isInstanceOfSatisfying(
+            Recoveries.Done.class,
+            done -> assertThat(partOf(done.plan(), "scans").loss()).isEqualTo(Loss.CERTAIN));
+
+    survivors.forEach(node -> node.disk().setCapacityBytes(1L << 40));
+    cluster.runFor(seconds(5));
+    operator.recover(spare);
+    assertThat(cluster.readAll("scans")).isEqualTo(saved);
+  }
+
+  /** The leader saves the last messages with the spare alone, and then stays away. */
+  private List<String> saveWithTheSpareAlone() {
+    SimNode leader = cluster.leaderOf("scans");
     SimNode trailing =
         whole.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
-    SimNode spare = cover.spareOf("scans");
     var saved = new ArrayList<>(cluster.readAll("scans"));
     trailing.disk().freeze();
     for (int i = 0; i < 20; i++) {
@@ -84,15 +120,7 @@ class SparesInRecoveryTest {
     trailing.start();
     old.start();
     cluster.runFor(seconds(25));
-
-    RecoveryPlan plan = operator.recover(spare);
-
-    assertThat(partOf(plan, "scans").endOffset()).isEqualTo(saved.size());
-    assertThat(partOf(plan, "scans").loss()).isNotEqualTo(Loss.CERTAIN);
-    assertThat(cluster.readAll("scans")).isEqualTo(saved);
-    leader.start();
-    operator.awaitWhole();
-    assertThat(operator.returnedOf("scans")).isEmpty();
+    return saved;
   }
 
   @Test

@@ -1750,7 +1750,7 @@ components:
             properties:
               stream: *streamOrController
               partition: {type: integer}
-              why: {enum: [has_majority, changing, no_replica, downloading]}
+              why: {enum: [has_majority, changing, no_replica, downloading, disk_full]}
 
     Problem:
       type: object
