@@ -18,3 +18,9 @@ To retain the message there anyway was tried, and brought back a value that a cl
 **Test.** `MqttMergeTest.retainedMessageThatARecoveryGaveUpReturnsWithItsDisks` and `retainedMessageThatReturnsUndoesNoNewerValueOrRemoval`. `topicsFirstRetainedMessage…` is expected to fail.
 
 **In 0.6.0.** The mechanism was removed: see [nothing is merged](../nothing-is-merged.md). The text above describes 0.5.0.
+
+**In 0.7.0.** From level 8, a node goes through its set-aside files of `__mqtt` itself (`RetainedSender`), and offers each retained message or removal there to its keeper. The keeper takes one only in place of an earlier offset of the same partition.
+Offsets never go back, so that needs no memory and no clock, whenever and however often a disk returns. No user's stream is read, so TO3's forged header has no part in it, and a message that its stream never lost is reached too.
+A subscriber that is connected meanwhile is not sent it. The cost is a round trip and a commit for each, in the background. The test is `retainedMessageThatARecoveryGaveUpReturnsWithItsDisks`.
+
+A topic with no retained message is still left alone, for the reason above (`topicsFirstRetainedMessageReturnsWithItsDisks`, expected to fail). So is one that has moved to another partition.

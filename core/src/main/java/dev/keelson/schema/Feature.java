@@ -15,6 +15,7 @@ public enum Feature {
   QUEUES(7, "workers take jobs from streams, in share groups"),
   LETTER_RECEIPTS(8, "a dead letter that a recovery or a restore has lost is written again"),
   RESTORED_JOBS(8, "an undone retention gives queues their expired jobs back"),
+  RETURNED_RETAINED(8, "a retained message that a recovery gave up comes back with its disk"),
   KEY_SEARCHES(7, "a read by key searches at the leader, and copies no batches between nodes"),
   SPARES(7, "a bad replica has a spare within seconds"),
   RECOVERED_PARTICIPANTS(

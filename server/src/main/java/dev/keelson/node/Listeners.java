@@ -278,6 +278,7 @@ final class Listeners {
         new ReturnedMessages(
             loop, core.cluster(), core.partitions(), core.peers().rpc(), core.setAsideFiles());
     returned.setCoordinators(transactions);
+    returned.setKeeper(broker.state()::takeBack);
     var archive = new ArchiveHealth(loop, core.cluster(), core.archive());
     ArchiveMetrics.register(metrics, archive);
     monitor.reportNotices(

@@ -1,6 +1,7 @@
 package dev.keelson.cluster.returned;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -17,6 +18,7 @@ public final class ReturnedMessages {
   private static final long LISTING_GAP_NANOS = Nanos.millis(200);
 
   private final SetAsideSender sender;
+  private final RetainedSender retained;
 
   public ReturnedMessages(
       Loop loop, Cluster cluster, Partitions partitions, PeerRpc rpc, SetAsideFiles files) {
@@ -30,10 +32,24 @@ public final class ReturnedMessages {
         (_, parcel, reply) ->
             writer.receive(parcel, text -> reply.accept(new Encoder().text(text).end().written())));
 
+    retained = new RetainedSender(cluster, files);
     var sending = new Rounds(loop, sender::hasWork, sender::round);
-    files.onAdded(
-        new CoalescedTask(loop, LISTING_GAP_NANOS, () -> sender.listFiles(sending::wake))::ask);
-    cluster.onChange(sending::wake);
+    var retaining =
+        new Rounds(
+            loop,
+            this::hasRetained,
+            done -> retained.sendFiles(sender.files().iterator(), () -> sender.listFiles(done)));
+    Runnable wake =
+        () -> {
+          sending.wake();
+          retaining.wake();
+        };
+    files.onAdded(new CoalescedTask(loop, LISTING_GAP_NANOS, () -> sender.listFiles(wake))::ask);
+    cluster.onChange(wake);
+  }
+
+  private boolean hasRetained() {
+    return sender.files().stream().anyMatch(retained::isDue);
   }
 
   /**
@@ -41,7 +57,16 @@ public final class ReturnedMessages {
    * lost. Each comes with a sentence that says what is in the way, or with "".
    */
   public SortedMap<String, String> waiting() {
-    return sender.waiting();
+    SortedMap<String, String> streams = sender.waiting();
+    if (hasRetained()) {
+      streams.put(Topic.MQTT, "");
+    }
+    return streams;
+  }
+
+  /** Call this before the node's loops start. */
+  public void setKeeper(RetainedSender.Keeper keeper) {
+    retained.setKeeper(keeper);
   }
 
   /** Call this before the node's loops start. */

@@ -82,6 +82,11 @@ final class SetAsideSender {
     coordinators = those;
   }
 
+  /** As they were last listed. */
+  List<? extends Name> files() {
+    return files;
+  }
+
   void listFiles(Runnable done) {
     folder.list(
         all -> {

@@ -6,6 +6,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.PartitionFate;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.returned.RetainedSender;
 import dev.keelson.coordinator.CoordinatorHost;
 import dev.keelson.coordinator.CoordinatorRuntime;
 import dev.keelson.coordinator.SharedRoom;
@@ -25,9 +26,13 @@ import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.mqtt.will.WillPublisher;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.transport.PeerRpc;
+import dev.keelson.record.decode.RecordReader;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -177,6 +182,35 @@ public final class MqttState {
       Executor home,
       Consumer<StateReply> done) {
     ask(Hash.of(topic), new StateRequest.Retain(id, stored), home, done);
+  }
+
+  /** See {@link RetainedSender.Keeper}. */
+  public void takeBack(List<ByteBuffer> batches, Consumer<Boolean> done) {
+    var offers = new ArrayList<StateRequest.TakeBack>();
+    for (ByteBuffer batch : batches) {
+      RecordReader.forEach(
+          batch, record -> Optional.ofNullable(RetainedKeeper.offerOf(record)).ifPresent(offers::add));
+    }
+    offer(offers.iterator(), done);
+  }
+
+  private void offer(Iterator<StateRequest.TakeBack> left, Consumer<Boolean> done) {
+    if (!left.hasNext()) {
+      done.accept(true);
+      return;
+    }
+    StateRequest.TakeBack next = left.next();
+    ask(
+        Hash.of(next.stored().message().topic()),
+        next,
+        loops.control()::execute,
+        reply -> {
+          if (reply == StateReply.Plain.DONE) {
+            offer(left, done);
+          } else {
+            done.accept(false);
+          }
+        });
   }
 
   /** The parts in which a filter's retained messages are kept, as a bit for each. */

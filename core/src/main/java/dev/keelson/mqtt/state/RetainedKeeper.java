@@ -9,8 +9,11 @@ import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.record.ChangeLog;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.record.decode.RecordReader;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -306,6 +309,33 @@ final class RetainedKeeper {
     if (!byTopic.containsKey(topic)) {
       put(topic, new Kept(found.user(), clock.millis(), found.stored()));
     }
+  }
+
+  /** Null unless the stored record has a retained message. */
+  static StateRequest.@Nullable TakeBack offerOf(RecordReader.Fields record) {
+    ByteBuffer value = record.value();
+    if (value == null || new Decoder(requireNonNull(record.key())).integer() != RECORD_KIND) {
+      return null;
+    }
+    Kept kept = read(new Decoder(RecordBatches.copy(value)));
+    return new StateRequest.TakeBack(kept.user(), kept.stored());
+  }
+
+  /**
+   * Only an earlier message of the same partition is replaced, so this may come at any time, and in
+   * any order. A topic with no message may have been cleared since, which is not remembered.
+   */
+  StateReply takeBack(StateRequest.TakeBack lost) {
+    if (isAfterRetained(lost.stored(), false)) {
+      var kept = new Kept(lost.user(), clock.millis(), lost.stored());
+      String topic = lost.stored().message().topic();
+      long moreBytes = kept.weightBytes() - requireNonNull(byTopic.get(topic)).weightBytes();
+      if (!room.allows(lost.user(), moreBytes, true)) {
+        return StateReply.Plain.NO_ROOM;
+      }
+      put(topic, kept);
+    }
+    return StateReply.Plain.DONE;
   }
 
   private static Kept read(Decoder in) {

@@ -106,6 +106,7 @@ final class StateLeader implements HostedCoordinator {
       case StateRequest.AnnounceWill(var announce) -> retained.announce(announce, true, onceSaved);
       case StateRequest.Check check -> onceSaved.accept(sessions.check(check));
       case StateRequest.Retain retain -> onceSaved.accept(retained.retain(retain));
+      case StateRequest.TakeBack lost -> onceSaved.accept(retained.takeBack(lost));
       case StateRequest.FindRetained search ->
           retained.find(search, page -> runtime.whenConfirmed(() -> reply.accept(page)));
       case StateRequest.Report report -> onceSaved.accept(shares.report(report));

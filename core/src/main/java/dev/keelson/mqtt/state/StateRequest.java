@@ -60,6 +60,7 @@ sealed interface StateRequest {
                   in.number(),
                   ShareProgress.readFields(in));
           case 10 -> new Check(SessionName.read(in), in.bits(), in.number());
+          case 11 -> new TakeBack(in.text(), StoredMessage.read(in));
           default -> throw new TooNewException("MQTT request " + kind);
         });
   }
@@ -184,6 +185,14 @@ sealed interface StateRequest {
     @Override
     public Encoder write(Encoder out) {
       return out.number(5).bits(id).tagged(1, stored, null, each -> each.write(out));
+    }
+  }
+
+  /** Offers a retained message, or a removal, that a recovery gave up. It takes feature level 8. */
+  record TakeBack(String user, StoredMessage stored) implements StateRequest {
+    @Override
+    public Encoder write(Encoder out) {
+      return stored.write(out.number(11).text(user));
     }
   }
 

@@ -56,18 +56,18 @@ class MqttMergeTest {
   }
 
   @Test
-  void retainedMessageGoesBackWithARecoveryAndTheLostOneIsInTheReturnedStream() {
+  void retainedMessageThatARecoveryGaveUpReturnsWithItsDisks() {
     SimMqtt broker = recovered("orders/limit", false, List.of());
 
-    assertThat(retainedAfterTheReturn(broker)).containsExactly("PUBLISH orders/limit 80");
+    assertThat(retainedAfterTheReturn(broker)).containsExactly("PUBLISH orders/limit 50");
     assertThat(broker.values("orders.returned")).containsExactly("50");
   }
 
-  /** Nothing that returns is merged into live state, since a later removal cannot be told. */
+  /** A topic that never had one cannot be told from one that was cleared since the recovery. */
   @Test
   @KnownBug(id = "LE20", failsWith = "the retained messages")
-  void retainedMessageThatARecoveryGaveUpReturnsWithItsDisks() {
-    assertThat(retainedAfterTheReturn("orders/limit", false, List.of()))
+  void topicsFirstRetainedMessageReturnsWithItsDisks() {
+    assertThat(retainedAfterTheReturn("orders/other", false, List.of()))
         .as("the retained messages")
         .containsExactly("PUBLISH orders/limit 50");
   }
@@ -124,7 +124,7 @@ class MqttMergeTest {
   @Test
   void returnedRecordThatOnlyHasTheHeaderIsNotRetained() {
     assertThat(retainedAfterTheReturn("orders/limit", true, List.of()))
-        .containsExactly("PUBLISH orders/limit 80");
+        .containsExactly("PUBLISH orders/limit 50");
   }
 
   @Test

@@ -78,6 +78,7 @@ final class SimMqtt {
                   node.loop());
           var broker = new MqttBroker(parts, this.settings, memory, BUFFER_BYTES, stateBytes);
           broker.listen();
+          node.returned().setKeeper(broker.state()::takeBack);
           listeners.put(
               node.id(), new MqttListener(broker, signIn, memory, BUFFER_BYTES, List.of()));
         });
