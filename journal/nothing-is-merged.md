@@ -6,7 +6,7 @@ Disks can return at any time, so that memory has no bound. Each fix had a bound,
 | mechanism | its wrong answers | now |
 |---|---|---|
 | `recover --append` | J20, TN6, OP5b, TQ7: messages twice | Removed. The operator publishes again what is wanted. |
-| retaining from a returned stream | TO3, TO4: the wrong value retained | Removed. Retained messages go back with a recovery, and its plan says so. That narrows a promise (LE20), and repairs nothing. |
+| retaining from a returned stream | TO3, TO4: the wrong value retained | Removed. Retained messages go back with a recovery, and its plan says so. That narrows a promise, and repairs nothing. 0.7.0 takes back [those that offsets prove newer](bugs/le20-recovery-keeps-older-retained.md). |
 | adopting MQTT's state at any time | TF3: an ended session came back | Only while cleanup is paused. |
 | giving a returning stream its name back | J17: a reader skipped messages | The returning stream is always the one that is renamed. |
 

@@ -59,8 +59,8 @@ final class RecoverCommand implements Callable<Integer> {
 
   private static final String MQTT_GOES_BACK =
       """
-      MQTT's sessions and retained messages go back to what the survivors have, even if the other
-      nodes return. Publish again the retained messages that may have changed since.""";
+      MQTT's sessions and retained messages go back to what the survivors have. A node that returns
+      replaces only older retained messages. Publish again those that may have changed since.""";
 
   private static final String DOUBTFUL_OFFSETS =
       """

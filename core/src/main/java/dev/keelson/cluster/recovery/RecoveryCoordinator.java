@@ -317,7 +317,11 @@ public final class RecoveryCoordinator implements Recoveries {
                 answers.stream().filter(answer -> hasController || !answer.holdsBack()).toList();
             var planner =
                 new RecoveryPlanner(
-                    metadata, usable, this::announcedEpoch, this::isFull, controllerRecovery.loop().random());
+                    metadata,
+                    usable,
+                    this::announcedEpoch,
+                    this::isFull,
+                    controllerRecovery.loop().random());
             then.accept(planner.plan(scope, peers.lineage().rivals()));
           }
         });

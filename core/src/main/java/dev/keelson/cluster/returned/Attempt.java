@@ -84,7 +84,8 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
   }
 
   /**
-   * Gives {@code visitor} each page that begins between the offsets, with what goes on to the next. What is published meanwhile is not waited for.
+   * Gives {@code visitor} each page that begins between the offsets, with what goes on to the next.
+   * What is published meanwhile is not waited for.
    */
   void scan(
       long partitionId,
@@ -104,7 +105,8 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
         page -> {
           long end = Math.min(endOffset, page.endOffset());
           visitor.accept(
-              page.batches(), () -> scan(partitionId, page.nextOffset(), end, isolation, visitor, done));
+              page.batches(),
+              () -> scan(partitionId, page.nextOffset(), end, isolation, visitor, done));
         });
   }
 

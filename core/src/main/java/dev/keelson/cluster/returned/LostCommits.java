@@ -49,7 +49,8 @@ final class LostCommits {
   private @Nullable Set<Transaction> suspects;
 
   /** The partition's files on this node share {@code returnedEndOffsets}. */
-  LostCommits(long partitionId, long resumeOffset, boolean followsAGap, Set<Long> returnedEndOffsets) {
+  LostCommits(
+      long partitionId, long resumeOffset, boolean followsAGap, Set<Long> returnedEndOffsets) {
     this.followsAGap = followsAGap;
     this.returnedEndOffsets = returnedEndOffsets;
     this.partitionId = partitionId;

@@ -31,8 +31,9 @@ import org.slf4j.LoggerFactory;
  * readers do not get.
  *
  * <p>The marker of a lost batch is behind it in the set-aside files, or else its coordinator or
- * another node's {@link LostCommits} writes it to the recovered partition. With neither, the batch stays only in its file. A batch that the
- * partition has kept is lost too, if its commit marker was, and it has been aborted since.
+ * another node's {@link LostCommits} writes it to the recovered partition. With neither, the batch
+ * stays only in its file. A batch that the partition has kept is lost too, if its commit marker
+ * was, and it has been aborted since.
  */
 final class LostTransactions {
   private static final Logger LOG = LoggerFactory.getLogger(LostTransactions.class);

@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Goes through this node's set-aside files of MQTT's state, for the retained messages in them. After
- * any failure a file is simply gone through again.
+ * Goes through this node's set-aside files of MQTT's state, for the retained messages in them.
+ * After any failure a file is simply gone through again.
  */
 public final class RetainedSender {
   private static final Logger LOG = LoggerFactory.getLogger(RetainedSender.class);

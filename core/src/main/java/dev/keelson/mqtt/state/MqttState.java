@@ -189,7 +189,8 @@ public final class MqttState {
     var offers = new ArrayList<StateRequest.TakeBack>();
     for (ByteBuffer batch : batches) {
       RecordReader.forEach(
-          batch, record -> Optional.ofNullable(RetainedKeeper.offerOf(record)).ifPresent(offers::add));
+          batch,
+          record -> Optional.ofNullable(RetainedKeeper.offerOf(record)).ifPresent(offers::add));
     }
     offer(offers.iterator(), done);
   }

@@ -15,8 +15,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the jobs for a take: first those that are to be delivered again, then those that an undone retention has brought back, then new ones. An old
- * job that cannot be read, as while the bucket is away, is passed over.
+ * Chooses the jobs for a take: first those that are to be delivered again, then those that an
+ * undone retention has brought back, then new ones. An old job that cannot be read, as while the
+ * bucket is away, is passed over.
  */
 final class JobPicker {
   private static final long SLOW_READ_MILLIS = 200;

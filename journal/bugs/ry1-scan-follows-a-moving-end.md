@@ -1,4 +1,4 @@
-# RC1: A search for markers need never end in a busy stream
+# RY1: A search for markers need never end in a busy stream
 
 **Found by** a model, by reading.
 

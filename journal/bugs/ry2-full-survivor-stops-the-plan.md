@@ -1,4 +1,4 @@
-# RC2: One full disk leaves a recovery with no plan
+# RY2: One full disk leaves a recovery with no plan
 
 **Found by** a model, by reading the fix of [SR6](sr6-recovery-drops-a-spare.md).
 
