@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * Reading trusts no length.
  */
 public final class CheckpointCodec {
+  /** A long entry is written in pieces, since a full heap has no room for a copy of it. */
+  private static final int MAX_PIECE_BYTES = 64 << 10;
+
   /**
    * A checkpoint that has been read. Its own list of log images is empty: the logs are in {@code
    * logs}, ready for the write-ahead log to be replayed on them.
@@ -137,12 +140,15 @@ public final class CheckpointCodec {
 
   private static void write(DataOutputStream out, Bodies tail) throws IOException {
     out.writeInt(tail.count());
-    ByteBuffer body = ByteBuffer.allocate(0);
+    ByteBuffer piece = ByteBuffer.allocate(0);
     for (int i = 0; i < tail.count(); i++) {
-      body = tail.length(i) <= body.capacity() ? body.clear() : ByteBuffer.allocate(tail.length(i));
-      tail.copy(i, body);
       out.writeInt(tail.length(i));
-      out.write(body.array(), 0, tail.length(i));
+      for (int from = 0; from < tail.length(i); from += MAX_PIECE_BYTES) {
+        int bytes = Math.min(MAX_PIECE_BYTES, tail.length(i) - from);
+        piece = bytes <= piece.capacity() ? piece.clear() : ByteBuffer.allocate(bytes);
+        tail.copy(i, from, bytes, piece);
+        out.write(piece.array(), 0, bytes);
+      }
     }
   }
 
