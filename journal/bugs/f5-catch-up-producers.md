@@ -55,6 +55,9 @@ A node that keeps its disk and is given less memory still loads all that it had,
 That is kept by choice. Producers may fill the room of every node, and none is forgotten for a day. Held to the room, such a cluster could not rebuild a dead node's replicas, and a lone survivor would take no messages,
 though the heaps could hold them. The first of those tests and `repairMayTakeANodeBeyondItsRoom` ask for opposite things. Holding repairs to the room was tried, and undone: both expected failures then passed, but that test failed. A node over its room has less heap for clients, and refuses new producers.
 
+A second look, for 0.7.0, changed nothing. In both tests every node that could take the replica is short of room, so no placement passes them. A node that is held to its room refuses new producers too, so waiting would cost a replica and spare no client.
+Asking for a node with room first would help only where there is one, and would delay every other repair. The heap's bound on repairs now also leaves what [other rooms](../one-account-for-state.md) may come to hold.
+
 ## A relative: the answer about room comes too late
 
 Found by: a tester of the fix above, by reading.

@@ -31,3 +31,15 @@ At 256m the store and the map leave 48 MiB for direct buffers, and one message o
 **Test.** `LargeMessagesIT` measures a real node. `MemorySharesTest.directBuffersStayWithinTheirHalfOfTheMemory` adds up the budgets, and is expected to fail.
 
 **Cost.** A read of 8 MB takes 32 system calls. Threads share an arena's lock when their own caches miss, and a buffer of over 2 MiB takes page faults each time. None of that was measured.
+
+## Looked at again, for 0.7.0
+
+Nothing was built. Each of these was ruled out by arithmetic or by reading.
+
+| idea | why not |
+|---|---|
+| one allowance for all links' queues, and one message for a link whose queue is empty | That is 16 MiB for two links, and as much for the frames that they are receiving. At 384m there are 13. It would also let forwarded publishes starve entries. |
+| queue a backed-up frame on the heap, which is resident anyway | It would turn too much memory into [a crash](sg9-large-messages-end-a-full-node.md). |
+| queue a position in the store's memory, and copy as the socket takes it | A stuck link would then hold the store's memory, and stop every partition. |
+
+So the fix is still entries that travel in pieces, and are put together in the receiver's store. SG9's fix has moved passing copies off the heap, where they add to this bug.

@@ -44,5 +44,5 @@ The sum in `MemorySharesTest` lacked the floors of MQTT and keys, and did not ho
 **What is left.**
 
 - The rooms of groups, transactions, queues and MQTT do not shrink for replicas and producers that came first, and all of them together do not fit ([SG7](sg7-rooms-pass-the-heap.md), since fixed).
-- Messages of 8 MB still ended a full node of 256m. It held three at once, in a checkpoint, a read for a follower and a frame (SG9).
+- Messages of 8 MB still ended a full node of 256m. It held three at once, in a checkpoint, a read for a follower and a frame ([SG9](sg9-large-messages-end-a-full-node.md), since narrowed).
 - During the burst a full node makes a full collection every few seconds.

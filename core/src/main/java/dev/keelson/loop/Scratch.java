@@ -2,6 +2,8 @@ package dev.keelson.loop;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +19,13 @@ public final class Scratch {
   private final @Nullable ByteBuffer[] buffers;
   private final int[] borrowers;
   private final KeptBuffers.Keeper keeper;
+  private final List<OffHeap> offHeap;
 
   public Scratch(Loops loops) {
     this.loops = loops;
     keeper = loops.keptBuffers().new Keeper();
     buffers = new ByteBuffer[loops.count()];
+    offHeap = Stream.generate(OffHeap::forOneThread).limit(loops.count()).toList();
     borrowers = new int[STRIDE * (loops.count() + 2)];
   }
 
@@ -29,7 +33,7 @@ public final class Scratch {
   public ByteBuffer borrow(int bytes) {
     int thread = loops.thread();
     if (borrowers[STRIDE * (thread + 1)]++ > 0 || bytes > MAX_KEPT_BYTES) {
-      return ByteBuffer.allocate(bytes);
+      return offHeap.get(thread).allocate(bytes);
     }
     ByteBuffer buffer = buffers[thread];
     if (buffer == null || buffer.capacity() <= bytes) {
@@ -46,8 +50,11 @@ public final class Scratch {
   public void giveBack() {
     int thread = loops.thread();
     ByteBuffer lent = buffers[thread];
-    if (--borrowers[STRIDE * (thread + 1)] == 0 && lent != null) {
-      spoil(lent, 0, lent.limit());
+    if (--borrowers[STRIDE * (thread + 1)] == 0) {
+      offHeap.get(thread).free();
+      if (lent != null) {
+        spoil(lent, 0, lent.limit());
+      }
     }
   }
 

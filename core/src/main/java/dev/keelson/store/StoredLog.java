@@ -179,6 +179,11 @@ public interface StoredLog extends Log {
   /** The entry, if it is in memory. Its payload is valid only until the caller returns. */
   @Nullable Entry cached(long index);
 
+  /** Whether the entry is in memory. {@link #cached} has to copy a long one. */
+  default boolean isCached(long index) {
+    return cached(index) != null;
+  }
+
   /**
    * After a {@link #reset} or a deletion, what was returned before has no entries, and keeps its
    * last start offset.

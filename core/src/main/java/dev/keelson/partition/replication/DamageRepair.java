@@ -258,7 +258,7 @@ public final class DamageRepair {
     Replica present = replicas.apply(replica.partitionId());
     if (present != null && present.log().lacksRetainedData()) {
       begin(present, present.log().baseIndex());
-    } else if (holdsCommitted(replica, index) && replica.log().cached(index) == null) {
+    } else if (holdsCommitted(replica, index) && !replica.log().isCached(index)) {
       replica.log().readFromIndex(index, 1, Priority.BACKGROUND, _ -> {});
     }
   }

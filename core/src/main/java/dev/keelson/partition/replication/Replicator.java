@@ -128,7 +128,7 @@ final class Replicator {
               && follower.isStreaming()
               && !needsSnapshot()
               && peerFitness == Fitness.FIT
-              && replica.log().cached(follower.nextIndex()) != null);
+              && replica.log().isCached(follower.nextIndex()));
     }
 
     private boolean hasEntriesToSend() {

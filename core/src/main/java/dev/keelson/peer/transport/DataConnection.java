@@ -3,6 +3,7 @@ package dev.keelson.peer.transport;
 import dev.keelson.loop.KeptBuffers;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
+import dev.keelson.loop.OffHeap;
 import dev.keelson.loop.ShardLoop;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
@@ -109,7 +110,8 @@ final class DataConnection {
 
   /** One thread's messages, until its turn ends. */
   private final class Outgoing implements Runnable {
-    final FrameBuilder frame = new FrameBuilder();
+    private final OffHeap offHeap = OffHeap.forAnyThread();
+    final FrameBuilder frame = new FrameBuilder(offHeap::allocate);
     private boolean isDue;
 
     void sendSoon() {
@@ -131,6 +133,7 @@ final class DataConnection {
     void sendNow() {
       send(frame);
       frame.clear(keeper);
+      offHeap.free();
     }
   }
 
@@ -219,13 +222,30 @@ final class DataConnection {
       while (end < to && FrameBuilder.next(frame, end) - start <= PARCEL_BYTES) {
         end = FrameBuilder.next(frame, end);
       }
-      Parcels.Parcel parcel = parcels.copy(frame, start, end);
       if (handler.equals(reader)) {
         parcelsForReader.incrementAndGet();
       }
-      handler.execute(
-          new Delivery(handler, parcel.block().bytes, parcel.from(), parcel.to(), parcel));
+      if (end - start >= OffHeap.MIN_BYTES) {
+        postOffHeap(handler, frame, start, end - start);
+      } else {
+        Parcels.Parcel parcel = parcels.copy(frame, start, end);
+        handler.execute(
+            new Delivery(handler, parcel.block().bytes, parcel.from(), parcel.to(), parcel));
+      }
     }
+  }
+
+  private void postOffHeap(Loop handler, ByteBuffer frame, int from, int length) {
+    var memory = OffHeap.forAnyThread();
+    ByteBuffer copy = memory.allocate(length).put(0, frame, from, length);
+    handler.execute(
+        () -> {
+          deliver(handler, copy, 0, length);
+          memory.free();
+          if (handler.equals(reader)) {
+            parcelsForReader.decrementAndGet();
+          }
+        });
   }
 
   private Loop handlerOf(ByteBuffer frame, int message) {

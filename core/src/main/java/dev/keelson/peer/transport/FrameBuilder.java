@@ -4,6 +4,7 @@ import dev.keelson.loop.KeptBuffers;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 
 /**
@@ -35,6 +36,16 @@ final class FrameBuilder {
 
   private int recentBytes;
   private int keptBytes;
+  private final IntFunction<ByteBuffer> allocator;
+
+  FrameBuilder() {
+    this(ByteBuffer::allocate);
+  }
+
+  /** No buffer of over a megabyte is used after {@link #clear}. */
+  FrameBuilder(IntFunction<ByteBuffer> allocator) {
+    this.allocator = allocator;
+  }
 
   /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
   ByteBuffer add(Kind kind, Service service, int call, int length) {
@@ -129,7 +140,8 @@ final class FrameBuilder {
     if (needed > buffer.capacity()) {
       // A short last message must not double the buffer of a long one.
       buffer =
-          ByteBuffer.allocate(Math.max(needed + FIRST_CAPACITY, 2 * buffer.capacity()))
+          allocator
+              .apply(Math.max(needed + FIRST_CAPACITY, 2 * buffer.capacity()))
               .put(buffer.flip());
     }
   }

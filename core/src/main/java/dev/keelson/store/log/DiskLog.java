@@ -385,10 +385,12 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
 
   @Override
   public @Nullable Entry cached(long index) {
-    Tail tail = state.tail();
-    return index < tail.firstIndex() || index > tail.lastIndex()
-        ? null
-        : tail.entry(index, wal.memory().view());
+    return isCached(index) ? state.tail().entry(index, wal.memory().view()) : null;
+  }
+
+  @Override
+  public boolean isCached(long index) {
+    return index >= state.tail().firstIndex() && index <= state.tail().lastIndex();
   }
 
   @Override

@@ -146,7 +146,7 @@ class MemorySharesTest {
     assertThat(bytesForMessagesInTransit()).isGreaterThan(2L * Partitions.MAX_BATCH_BYTES);
   }
 
-  /** A checkpoint, a read for a follower and a frame for that follower can each hold one. */
+  /** A publish that waits, a read for a follower and a shard that sends can each hold one. */
   @Test
   @KnownBug(id = "SG9", failsWith = "for three copies")
   void whatThreadsKeepLeavesRoomForTheCopiesOfTheLargestMessage() {
