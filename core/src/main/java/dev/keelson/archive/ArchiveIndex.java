@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param endByHistory where the objects end that each history has named
  * @param clockMillis the reading of the partition's own clock, at {@code serviceMillis} of this
  *     node's time in service
- * @param unbrokenFrom from here on, no message was deleted before it had been uploaded, and no
- *     object has been given up
+ * @param unbrokenFrom from here on, each object begins where the one before it ends, and none has
+ *     been given up
  */
 public record ArchiveIndex(
     List<ArchivedObject> roots,
@@ -82,6 +82,19 @@ public record ArchiveIndex(
   /** The bucket has every message from the partition's start up to here. */
   public long endOffset() {
     return last().endOffset();
+  }
+
+  /** Whether the bucket has any message that an undone trim could bring back. */
+  public boolean hasRestorable() {
+    return endOffset() > unbrokenFrom;
+  }
+
+  /**
+   * Whether messages were deleted before their upload, just after restorable ones. The next object
+   * then begins with empty batches in their place.
+   */
+  public boolean awaitsFillerUpTo(long startOffset) {
+    return hasRestorable() && endOffset() < startOffset;
   }
 
   /**

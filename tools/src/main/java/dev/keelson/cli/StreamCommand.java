@@ -385,6 +385,7 @@ final class StreamCommand {
         answer,
         table
             + "\n\nAny earlier messages are no longer in the archive, or beyond the retention: raise that first."
+            + "\nMessages that were deleted before their upload stay lost, and readers pass over their offsets."
             + "\nTo bring back a deleted stream that had this name, add --as NEW-NAME.");
   }
 

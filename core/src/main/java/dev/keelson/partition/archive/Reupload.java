@@ -248,6 +248,7 @@ public final class Reupload {
       upload(
           new Upload.Plan(
               offset,
+              offset,
               missing.endOffset(),
               Long.MAX_VALUE,
               stored.roots(),
@@ -257,6 +258,7 @@ public final class Reupload {
     }
     upload(
         new Upload.Plan(
+            offset,
             offset,
             missing.name().firstOffset(),
             client.settings().objectBytes(),

@@ -6,17 +6,20 @@ import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.ObjectName;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.archive.ObjectHead.Block;
+import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Read;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +34,13 @@ final class Upload {
   /**
    * What to upload.
    *
+   * @param keptOffset the messages below this have been deleted, and get empty batches
    * @param earlier see {@link ObjectHead}
    * @param describe gives null to call the upload off
    */
   record Plan(
       long firstOffset,
+      long keptOffset,
       long targetOffset,
       long maxBytes,
       List<ArchivedObject> earlier,
@@ -82,9 +87,11 @@ final class Upload {
       long targetOffset,
       long history) {
     ArchiveIndex index = state.archive();
-    long firstOffset = state.unarchivedOffset();
+    long keptOffset = state.unarchivedOffset();
+    long firstOffset = index.awaitsFillerUpTo(keptOffset) ? index.endOffset() : keptOffset;
     return new Plan(
         firstOffset,
+        keptOffset,
         targetOffset,
         client.settings().objectBytes(),
         index.roots(),
@@ -103,9 +110,14 @@ final class Upload {
   }
 
   void readNextBlock() {
+    if (endOffset < plan.keptOffset && plan.keptOffset >= plan.targetOffset) {
+      addBlock(fillerUpTo(plan.keptOffset));
+      send();
+      return;
+    }
     long askedNanos = loop.nanos();
     log.readFromOffset(
-        endOffset,
+        nextOffset(),
         client.settings().blockBytes(),
         StoredLog.Priority.BACKGROUND,
         read -> {
@@ -118,6 +130,10 @@ final class Upload {
         });
   }
 
+  private long nextOffset() {
+    return Math.max(endOffset, plan.keptOffset);
+  }
+
   private boolean add(Read read) {
     List<Entry> entries =
         read instanceof Read.Entries found
@@ -128,9 +144,25 @@ final class Upload {
                             && Payload.baseOffset(entry.payload()) < plan.targetOffset)
                 .toList()
             : List.of();
-    if (entries.isEmpty() || !continuesAt(endOffset, entries)) {
+    if (entries.isEmpty() || !continuesAt(nextOffset(), entries)) {
       return false;
     }
+    List<Entry> filler = fillerUpTo(Payload.baseOffset(entries.getFirst().payload()));
+    addBlock(Stream.concat(filler.stream(), entries.stream()).toList());
+    return true;
+  }
+
+  /** The same empty batches as those that compaction leaves. */
+  private List<Entry> fillerUpTo(long offset) {
+    var filler = new ArrayList<Entry>();
+    for (long next = endOffset; next < offset; next = ObjectHead.endOf(filler)) {
+      ByteBuffer gap = BatchFilter.gap(next, offset);
+      filler.add(new Entry(0, 0, Entry.Kind.DATA, Payload.records(gap), Payload.timeMillis(gap), gap));
+    }
+    return filler;
+  }
+
+  private void addBlock(List<Entry> entries) {
     Entry last = entries.getLast();
     endOffset = ObjectHead.endOf(entries);
     endIndex = last.term() == 0 ? 0 : last.index();
@@ -138,7 +170,6 @@ final class Upload {
     long maxTimeMillis = entries.stream().mapToLong(Entry::timeMillis).max().orElseThrow();
     blocks.add(new Unstored(endOffset, maxTimeMillis, content));
     bytes += content.length;
-    return true;
   }
 
   /** An object never has a gap, whatever the log gives. A trim may fall inside the first batch. */

@@ -1,5 +1,6 @@
 package dev.keelson.partition.fetch;
 
+import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.partition.OffsetJump;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.produce.LeaderAppender;
@@ -54,7 +55,8 @@ record LeadersQueueLog(
 
   @Override
   public long lowestStartOffset() {
-    return replica.state().lowestStartOffset();
+    ArchiveIndex index = replica.state().archive();
+    return index.hasRestorable() ? index.unbrokenFrom() : replica.state().startOffset();
   }
 
   @Override

@@ -171,11 +171,13 @@ public final class Tiering {
       replica.tiered().boundDroppedTimes();
     }
     if (mayPropose() && isTrusted) {
-      if (local != null && waitedMillis >= 0) {
+      if (local != null && (waitedMillis >= 0 || untrimAwaitsUpload())) {
         archiveIfDue(history, local, waitedMillis);
       }
       replica.tiered().searchForExpired(policy.retentionMillis(), policy.retentionBytes());
-      untrimIfOrdered();
+      if (local == null || !untrimAwaitsUpload()) {
+        untrimIfOrdered();
+      }
       copyInherited();
       sweepIfDue(history);
       if (points != null && expiredPoint != null && points.deleteBefore(expiredPoint)) {
@@ -402,6 +404,7 @@ public final class Tiering {
     }
     return isOverdue
         || awaitedOffset() > 0
+        || untrimAwaitsUpload()
         || log.due().startOffset() > replica.state().unarchivedOffset()
         || !log.messagesFit(replica.state().archive().last().endIndex() + 1, dueBytes);
   }
@@ -449,6 +452,12 @@ public final class Tiering {
 
   private boolean awaitsCommit() {
     return proposedTerm == replica.raft().term() && log.commitIndex() < proposedIndex;
+  }
+
+  /** The start can go back only over objects, so the next one must reach it first. */
+  private boolean untrimAwaitsUpload() {
+    return archive.awaitsUntrim(replica.partitionId())
+        && replica.state().archive().awaitsFillerUpTo(replica.state().startOffset());
   }
 
   /** See {@link Archive#untrim}. The answer waits until nothing more can be brought back. */

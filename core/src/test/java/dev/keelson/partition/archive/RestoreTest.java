@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.Sealed;
 import dev.keelson.archive.SimBucket;
@@ -571,7 +570,7 @@ class RestoreTest {
   }
 
   @Test
-  void undoingAnExpiryStopsAtMessagesThatTheBucketNeverGot() {
+  void undoingAnExpiryPassesOverMessagesThatTheBucketNeverGot() {
     var stream = withLongGrace().withHistory(50);
     stream.bucket.failures = 1;
     stream.set(TopicSetting.RETENTION_MS, 1);
@@ -583,12 +582,18 @@ class RestoreTest {
     stream.cluster.await("all to expire", () -> stream.startOffset() == 150);
     stream.set(TopicSetting.RETENTION_MS, -1);
 
-    assertThat(unexpire(stream)).isEqualTo(new RestoreResult.Untrimmed(List.of(100L)));
-    assertThat(stream.cluster.readAll(NAME)).isEqualTo(stream.texts.subList(100, 150));
+    assertThat(unexpire(stream)).isEqualTo(new RestoreResult.Untrimmed(List.of(0L)));
+    stream.texts.subList(50, 100).clear();
+    stream.assertWhole();
+    assertThat(stream.findByTime(0)).hasValue(0);
+
+    stream.cluster.runFor(seconds(10));
+    Simulation next = emptyNodesAfter(stream.cluster);
+    next.restore();
+    assertThat(next.readAll(NAME)).as("after a restore").isEqualTo(stream.texts);
   }
 
   @Test
-  @KnownBug(id = "J6", failsWith = "what the bucket had")
   void undoingAnExpiryBringsBackWhatLiesBeforeAGapToo() {
     var stream = withLongGrace().withHistory(50);
     stream.bucket.failures = 1;
@@ -601,6 +606,25 @@ class RestoreTest {
     unexpire(stream);
 
     assertThat(stream.startOffset()).as("the start of what the bucket had").isZero();
+    stream.texts.removeLast();
+    stream.publish(1);
+    stream.cluster.nodes().forEach(SimNode::restart);
+    stream.cluster.runFor(seconds(10));
+    stream.assertWhole();
+  }
+
+  @Test
+  void recordsThatWereDeletedByHandComeBackThoughTheLastWereNotUploaded() {
+    var stream = withLongGrace().withHistory(50);
+    stream.bucket.failures = 1;
+    stream.publish(20);
+    stream.cluster.trimBefore(stream.partitionId, 60);
+    stream.bucket.heal();
+    stream.withHistory(1);
+
+    assertThat(unexpire(stream)).isEqualTo(new RestoreResult.Untrimmed(List.of(0L)));
+    stream.texts.subList(50, 60).clear();
+    stream.assertWhole();
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.state.ArchiveCommand;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.clients.Publish;
@@ -365,7 +366,11 @@ public final class ResponseChecker {
                   && nextOffset < endOffset()
                   && partition.holding(nextOffset).isGap
                   && SimBatches.epochOf(batch) < 0;
-          nextOffset = isMadeUp ? checkJump(nextOffset, batch) : checkBatch(nextOffset, batch);
+          if (!isMadeUp && isFiller(nextOffset, batch)) {
+            nextOffset = Payload.endOffsetOfBatch(batch);
+          } else {
+            nextOffset = isMadeUp ? checkJump(nextOffset, batch) : checkBatch(nextOffset, batch);
+          }
         }
       }
       case ReadResult.OutOfRange(long startOffset, long endOffset, _) -> {
@@ -408,8 +413,23 @@ public final class ResponseChecker {
     }
   }
 
+  /** Whether the batch is empty, and its offsets had been deleted when they were first uploaded. */
+  private boolean isFiller(long offset, ByteBuffer batch) {
+    long endOffset = Payload.endOffsetOfBatch(batch);
+    if (partition.compaction.mayBeCompacted() || SimBatches.epochOf(batch) >= 0 || endOffset <= offset || !SimBatches.messages(batch).isEmpty()) {
+      return false;
+    }
+    for (WrittenEntry at = partition.lastCommitted(); at.index > 0; at = at.previous()) {
+      if (at.command instanceof ArchiveCommand.Uploaded(var object, _)
+          && object.name().firstOffset() <= offset) {
+        return endOffset <= Math.min(object.endOffset(), at.startOffset);
+      }
+    }
+    return false;
+  }
+
   /**
-   * An empty batch may stand for a recovery's jump, which has been deleted or left out of a copy,
+   * Any other empty batch may stand for a recovery's jump, which has been deleted or left out of a copy,
    * and for nothing else.
    */
   private long checkJump(long offset, ByteBuffer batch) {
