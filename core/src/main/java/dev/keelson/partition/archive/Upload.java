@@ -157,7 +157,8 @@ final class Upload {
     var filler = new ArrayList<Entry>();
     for (long next = endOffset; next < offset; next = ObjectHead.endOf(filler)) {
       ByteBuffer gap = BatchFilter.gap(next, offset);
-      filler.add(new Entry(0, 0, Entry.Kind.DATA, Payload.records(gap), Payload.timeMillis(gap), gap));
+      filler.add(
+          new Entry(0, 0, Entry.Kind.DATA, Payload.records(gap), Payload.timeMillis(gap), gap));
     }
     return filler;
   }

@@ -416,7 +416,10 @@ public final class ResponseChecker {
   /** Whether the batch is empty, and its offsets had been deleted when they were first uploaded. */
   private boolean isFiller(long offset, ByteBuffer batch) {
     long endOffset = Payload.endOffsetOfBatch(batch);
-    if (partition.compaction.mayBeCompacted() || SimBatches.epochOf(batch) >= 0 || endOffset <= offset || !SimBatches.messages(batch).isEmpty()) {
+    if (partition.compaction.mayBeCompacted()
+        || SimBatches.epochOf(batch) >= 0
+        || endOffset <= offset
+        || !SimBatches.messages(batch).isEmpty()) {
       return false;
     }
     for (WrittenEntry at = partition.lastCommitted(); at.index > 0; at = at.previous()) {
@@ -429,8 +432,8 @@ public final class ResponseChecker {
   }
 
   /**
-   * Any other empty batch may stand for a recovery's jump, which has been deleted or left out of a copy,
-   * and for nothing else.
+   * Any other empty batch may stand for a recovery's jump, which has been deleted or left out of a
+   * copy, and for nothing else.
    */
   private long checkJump(long offset, ByteBuffer batch) {
     long endOffset = Payload.endOffsetOfBatch(batch);
