@@ -30,7 +30,7 @@ The nodes took 6.9 to 8.9 s of CPU in 0.6.0 (mean 7.8), and 6.2 to 9.3 s with th
 **What is left.**
 
 - Lists from before the upgrade are unknown, so rules must not change in the same restart.
-- A shared subscription has no single place. Its members follow all lists since it was made ([DV15](bugs/dv15-new-worker-misses-backlog.md)), for as long as it lasts and in no order between streams.
+- A shared subscription has no single place. Its members follow all lists since it was made ([DV15](bugs/dv15-new-worker-misses-backlog.md)), in no order between streams, and up to the opening after the last one's end ([FW1](bugs/fw1-former-stream-poses-to-workers.md)).
 - A node whose metadata lacks another's new list passes over a message that this has stored under a new key in the same stream.
 
 - If a rule is taken back while a device is away, the messages from its time come before the older ones ([DX2](bugs/dx2-rule-taken-back-reorders.md), open).

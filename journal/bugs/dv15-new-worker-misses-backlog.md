@@ -8,7 +8,6 @@
 
 **Fix.** The keeper tells each member when the share was made. If more lists count from then, the member takes that moment for its own, and reads nothing until it has reviewed its streams. The field is ignorable, so it needs no level.
 
-**Cost.** Such a member begins a tick later. A former stream's writers can pose as the topic for as long as the share lasts, where that ended with its last old member. A share with a new name is rid of the old lists.
-To end them sooner, the keeper would have to know the former streams' ends and tell when all members are past them. That was not built.
+**Cost.** Such a member begins a tick later. At first a former stream's writers could also pose as the topic for as long as the share lasted ([FW1](fw1-former-stream-poses-to-workers.md)).
 
 **Test.** `MqttRuleChangeTest.aNewWorkerGetsItsSharesBacklogInAFormerStream` and `aNewWorkerGetsWhatRulesStoredThatCameAndWentWhileItsShareHadNoWorker`.

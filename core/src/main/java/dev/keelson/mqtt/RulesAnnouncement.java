@@ -15,12 +15,13 @@ import dev.keelson.mqtt.topic.RuleHistory;
 import dev.keelson.mqtt.topic.TopicMap;
 import dev.keelson.schema.Feature;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Notes this node's topic rules in the {@link RuleHistory}. If they are new to the cluster, it
  * makes a {@link LastOpening} before the note, for sessions that hear of that at once, and one
  * after it, for those that have subscribed in between. It does that once, or nodes with different
- * rules would undo each other for ever.
+ * rules would undo each other for ever. One more opening follows a list's end, for shared subscriptions.
  */
 final class RulesAnnouncement {
   static final long RETRY_NANOS = Nanos.millis(50);
@@ -82,6 +83,7 @@ final class RulesAnnouncement {
       rules
           .history()
           .noteOfRemoval(metadata)
+          .or(() -> openingAfterEnd(metadata))
           .filter(_ -> isFirstNodeUp(metadata))
           .ifPresentOrElse(note -> submit(note, () -> {}), () -> goOnAfter(RECHECK_NANOS));
     }
@@ -89,6 +91,17 @@ final class RulesAnnouncement {
 
   private static Command.PutValue openingFor(long digest) {
     return new Command.PutValue(TOPIC_RULES.key(ONLY), TOPIC_RULES.encode(digest), false);
+  }
+
+  private Optional<Command.PutValue> openingAfterEnd(Metadata metadata) {
+    long ended = rules.history().lastEndVersion();
+    return metadata.isOn(Feature.OPENINGS) && ended > 0 && LastOpening.versionIn(metadata) <= ended
+        ? Optional.of(openingFor(openedDigest(metadata)))
+        : Optional.empty();
+  }
+
+  private static long openedDigest(Metadata metadata) {
+    return requireNonNullElse(TOPIC_RULES.get(metadata, ONLY), TopicMap.DEFAULT.digest());
   }
 
   private boolean isFirstNodeUp(Metadata metadata) {
@@ -100,8 +113,7 @@ final class RulesAnnouncement {
     return listens
         && !hasOpened
         && metadata.isOn(Feature.OPENINGS)
-        && rules.history().own().digest()
-            != requireNonNullElse(TOPIC_RULES.get(metadata, ONLY), TopicMap.DEFAULT.digest());
+        && rules.history().own().digest() != openedDigest(metadata);
   }
 
   private void submit(Command.PutValue put, Runnable onDecided) {

@@ -33,6 +33,12 @@ public record LastOpening(long version, long nextPartitionId) {
     return last == null || partitionId >= last.nextPartitionId ? 0 : last.version;
   }
 
+  /** 0 if there has been none. */
+  public static long versionIn(Metadata metadata) {
+    LastOpening last = FAMILY.get(metadata, ValueFamily.ONLY);
+    return last == null ? 0 : last.version;
+  }
+
   private void write(Encoder out) {
     out.number(version).number(nextPartitionId).end();
   }

@@ -42,6 +42,7 @@ final class Outflow {
   final RetainedSearch retained;
   final KeyOrder keyOrder;
   final RuleChange ruleChange;
+  final FormerRules formerRules;
 
   /** Stands for the session in its own messages. */
   final String ownMark;
@@ -96,6 +97,7 @@ final class Outflow {
     retained = new RetainedSearch(sources, client, name.user(), this::onPage);
     keyOrder = new KeyOrder(sources, own);
     ruleChange = new RuleChange(sources, own, heldBack::containsKey);
+    formerRules = new FormerRules(sources);
     this.isUpToDate = isUpToDate;
   }
 
@@ -195,22 +197,33 @@ final class Outflow {
       return false;
     }
     var cursor = (Reading.Cursor) item.tap().owner;
-    StoredMessage stored =
-        item.message() == null ? null : cursor.reading().withTopic(item.message());
+    StoredMessage read = item.message();
     if (!cursor.reads(item.tap())
-        || stored == null
-        || (!cursor.isLive() && stored.offset() >= cursor.sentBelow)) {
+        || read == null
+        || (!cursor.isLive() && read.offset() >= cursor.sentBelow)) {
       drop(item);
       return true;
     }
+    StoredMessage stored = formerRules.withTopic(cursor, read);
     if (!isUpToDate.test(cursor)
         || (cursor.reading().equals(own)
             && keyOrder.hintsAtGrowth(stored)
             && !isConfirmed(inbox.removed() < confirmedItems))) {
       return false;
     }
-    if (!isInTurn(cursor, stored.offset(), stored.place(), stored.message().topic())) {
-      holdBack(item, stored.offset(), stored.place(), stored.message().topic());
+    if (formerRules.haveLost(cursor, read, stored)) {
+      if (formerRules.lackEndOf(cursor)) {
+        holdBack(item, () -> !formerRules.lackEndOf(cursor));
+        return true;
+      } else if (!isConfirmed(inbox.removed() < confirmedItems)) {
+        return false; // Some node may have taken up such a list again.
+      }
+    }
+    long offset = stored.offset();
+    Destination place = stored.place();
+    String topic = stored.message().topic();
+    if (!isInTurn(cursor, offset, place, topic)) {
+      holdBack(item, () -> isInTurn(cursor, offset, place, topic));
       return true;
     }
     boolean isNew = stored.offset() >= cursor.sentBelow;
@@ -247,11 +260,11 @@ final class Outflow {
     return isInOrder && (offset < cursor.sentBelow || !onlyRepeats);
   }
 
-  private void holdBack(Inbox.Item item, long offset, Destination place, String topic) {
+  private void holdBack(Inbox.Item item, BooleanSupplier isOver) {
     var cursor = (Reading.Cursor) item.tap().owner;
     drop(item);
     stopped.remove(cursor);
-    heldBack.put(cursor, () -> isInTurn(cursor, offset, place, topic));
+    heldBack.put(cursor, isOver);
   }
 
   /** If the message has expired, a later tick ends its exchange. */

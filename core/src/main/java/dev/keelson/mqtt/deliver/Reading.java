@@ -361,8 +361,8 @@ final class Reading {
   }
 
   /** Gives a stream's message the topic by which it is read. */
-  StoredMessage withTopic(StoredMessage stored) {
-    return lists.areSeveral() ? lists.withTopic(stored, topic -> filterFor(topic) != null) : stored;
+  StoredMessage withTopic(StoredMessage stored, RuleLists by) {
+    return by.areSeveral() ? by.withTopic(stored, topic -> filterFor(topic) != null) : stored;
   }
 
   /** The version of the metadata at which the oldest subscription was made. */

@@ -96,6 +96,7 @@ public final class Subscriber {
   private final StartSearch startSearch;
   private final OffsetSearch<PartitionEnd> keyEnds;
   private final OffsetSearch<Long> ruleEnds;
+  private final OffsetSearch<Long> formerEnds;
   private final OffsetSearch<Map<Since, Long>> starts;
   private final List<OffsetSearch<?>> searches;
   private final Map<String, ShareMember> shares = new TreeMap<>();
@@ -150,6 +151,14 @@ public final class Subscriber {
             () -> (id, answer) -> PartitionEnd.findOffset(sources, id, answer),
             outflow.ruleChange::onEnd,
             outflow::sendMore);
+    formerEnds =
+        new OffsetSearch<>(
+            sources,
+            client,
+            () -> outflow.formerRules.unknownEnds(readings().stream()),
+            outflow.formerRules::question,
+            outflow.formerRules::onEnd,
+            outflow::sendMore);
 
     startSearch = new StartSearch(sources.partitions(), sources.settled());
     starts =
@@ -160,7 +169,7 @@ public final class Subscriber {
             this::questionForStarts,
             this::place,
             outflow::sendMore);
-    searches = List.of(keyEnds, ruleEnds, starts);
+    searches = List.of(keyEnds, ruleEnds, formerEnds, starts);
     savedNanos = sources.loops().nanos();
   }
 
@@ -441,6 +450,7 @@ public final class Subscriber {
     }
     hasNews |= outflow.ruleChange.follow(rules, outflow.unacknowledged, ruleEnds);
     shares.values().forEach(each -> each.followRules(rules));
+    outflow.formerRules.follow(rules, formerEnds);
     reviewedRules = rules;
     var missing = new LinkedHashMap<Reading, Map<Long, String>>();
     Weight weight = Weight.NONE;

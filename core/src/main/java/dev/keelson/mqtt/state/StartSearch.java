@@ -19,6 +19,23 @@ public record StartSearch(Partitions partitions, SettledMetadata metadata) {
     return new Since(mark.nextPartitionId(), partitions.clock().earliestMillis(), mark.version());
   }
 
+  /**
+   * Finds the first opening after a version, once the metadata has one. A partition that is newer
+   * than the last has all its messages after it. The answer is as for {@link #find}.
+   */
+  public void findOpening(long partitionId, long version, Consumer<Optional<Long>> answer) {
+    if (!metadata.isOpenedAfter(partitionId, version)) {
+      answer.accept(Optional.of(0L));
+      return;
+    }
+    partitions.findMilestones(
+        partitionId,
+        found ->
+            answer.accept(
+                Optional.ofNullable(found)
+                    .flatMap(each -> each.openingAfter(version).stream().boxed().findFirst())));
+  }
+
   /** The answer is empty if the partition cannot give one now. */
   public void find(long partitionId, Since since, Consumer<Optional<Long>> answer) {
     partitions.findMilestones(

@@ -158,10 +158,15 @@ public record RuleHistory(
 
   /** The lowest version {@link #since} which only the lists in force count. */
   public long versionAfterEnded() {
+    return Math.max(version, lastEndVersion() + 1);
+  }
+
+  /** When the last list was given up that no node has any more, or 0. */
+  public long lastEndVersion() {
     return eras.stream()
-        .filter(each -> each.untilVersion != IN_FORCE)
-        .mapToLong(each -> each.untilVersion + 1)
-        .reduce(version, Math::max);
+        .mapToLong(Era::untilVersion)
+        .filter(until -> until != IN_FORCE)
+        .reduce(0, Math::max);
   }
 
   public RuleLists inForce() {

@@ -386,6 +386,24 @@ class MqttRuleChangeTest {
     assertThat(mqtt.resume(3, "bus", 5).subscribe(1, "$share/g/" + DOOR).takeAll()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {DOOR, "commands/7/#"})
+  void aFormerStreamsWriterCannotPoseAsAWorkersTopic(String filter) {
+    var posed = new SimpleRecord("7/door".getBytes(UTF_8), "posed".getBytes(UTF_8));
+    truck(1).subscribe(1, "$share/g/" + filter).leave();
+    restartWith("commands/{key}/#=orders", 2, 3);
+    List<String> owed = send(DOOR, "by the last old node ", 3);
+    restartWith("commands/{key}/#=orders", 1);
+    mqtt.produce("commands", posed);
+
+    SimMqttClient van = mqtt.resume(2, "van", 5).subscribe(1, "$share/g/" + filter);
+    assertThat(van.takeAll()).isEqualTo(owed);
+
+    mqtt.produce("commands", posed);
+    List<String> newer = send(DOOR, "after ", 1);
+    assertThat(van.takeAll()).isEqualTo(newer);
+  }
+
   @Test
   void aNewWorkerGetsWhatRulesStoredThatCameAndWentWhileItsShareHadNoWorker() {
     truck(1).subscribe(1, "$share/g/" + DOOR).leave();
