@@ -12,5 +12,6 @@
 
 **The rest, fixed later.** Over Kafka's protocol only revocations waited, so a restore could lack a new user or a granted right. Those now wait for the bucket too, as over HTTP, but not for every node.
 While the bucket fails they get `REQUEST_TIMED_OUT` after 8 s, with a message that the change holds. `GrantInBackupTest` shows it.
+A connection takes one such request at a time, so a revocation behind three grants then took 25 s to hold. With a sound bucket in a local folder, a grant took about 50 ms.
 
 **Test.** `SoundBackupTest.aRevocationIsDoneOnlyOnceARestoreWouldHaveIt`.

@@ -44,6 +44,7 @@ record ControlledShutdown(
   void begin(Runnable exit) {
     LOG.info("Stopping: handing off partitions");
     listeners.redirectClients();
+    listeners.reportWrongPasswords();
     long stopNanos = loop.nanos();
     core.replicaManager().leave(() -> giveNotice(stopNanos, exit));
   }

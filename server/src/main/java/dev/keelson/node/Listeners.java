@@ -474,6 +474,12 @@ final class Listeners {
     kafka.redirectProducers();
   }
 
+  void reportWrongPasswords() {
+    if (signIn != null) {
+      signIn.reportWrongPasswords();
+    }
+  }
+
   boolean awaitsPartOfSend(long stopNanos) {
     return kafka.awaitsPartOfSend(stopNanos);
   }

@@ -85,6 +85,11 @@ public final class SignIn {
     publishedKeys.start();
   }
 
+  /** For the control loop of a node that is stopping, and cannot wait for the minute's end. */
+  public void reportWrongPasswords() {
+    wrongPasswords.report();
+  }
+
   public Accounts accounts() {
     return accounts;
   }

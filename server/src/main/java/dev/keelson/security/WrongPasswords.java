@@ -57,7 +57,11 @@ final class WrongPasswords {
         });
   }
 
-  private void report() {
+  /** Only for the control loop. */
+  void report() {
+    if (tallyByUser.isEmpty()) {
+      return;
+    }
     List<Map.Entry<String, Tally>> ranked = new ArrayList<>(tallyByUser.entrySet());
     ranked.sort(Comparator.comparingLong(each -> -each.getValue().count));
     var items = new ArrayList<Item>();

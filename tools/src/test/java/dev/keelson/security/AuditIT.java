@@ -96,6 +96,22 @@ class AuditIT {
     }
   }
 
+  @Test
+  void wrongPasswordsAreInTheLogThoughTheirNodeIsStoppedAtOnce(@TempDir Path secrets)
+      throws Exception {
+    try (var cluster = new SecureCluster(secrets, 1)) {
+      assertThat(cluster.refusalOf(cluster.access("admin", SECRET), "GET /v1/streams"))
+          .isEqualTo(401);
+
+      cluster.nodes().node(1).stop();
+      cluster.nodes().node(1).start();
+      cluster.nodes().node(1).awaitReady();
+      cluster.settle();
+
+      assertThat(cluster.keelson("audit")).containsSubsequence("SignIn", "admin", "wrong passwords");
+    }
+  }
+
   private static NewTopic topic(String name) {
     return new NewTopic(name, 1, (short) 3);
   }
