@@ -21,7 +21,8 @@ import java.util.Optional;
  * Notes this node's topic rules in the {@link RuleHistory}. If they are new to the cluster, it
  * makes a {@link LastOpening} before the note, for sessions that hear of that at once, and one
  * after it, for those that have subscribed in between. It does that once, or nodes with different
- * rules would undo each other for ever. One more opening follows a list's end, for shared subscriptions.
+ * rules would undo each other for ever. One more opening follows a list's end, for shared
+ * subscriptions.
  */
 final class RulesAnnouncement {
   static final long RETRY_NANOS = Nanos.millis(50);

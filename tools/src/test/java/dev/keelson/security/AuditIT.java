@@ -108,7 +108,8 @@ class AuditIT {
       cluster.nodes().node(1).awaitReady();
       cluster.settle();
 
-      assertThat(cluster.keelson("audit")).containsSubsequence("SignIn", "admin", "wrong passwords");
+      assertThat(cluster.keelson("audit"))
+          .containsSubsequence("SignIn", "admin", "wrong passwords");
     }
   }
 
