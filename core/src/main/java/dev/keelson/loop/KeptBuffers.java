@@ -28,8 +28,18 @@ public final class KeptBuffers {
 
   /** The buffers that are given up together, such as those of one link. */
   public final class Keeper {
+    private final double mostShare;
     private long heldBytes;
     private boolean isClosed;
+
+    public Keeper() {
+      this(1);
+    }
+
+    /** It takes no more than this share of all the room. */
+    Keeper(double mostShare) {
+      this.mostShare = mostShare;
+    }
 
     /**
      * Keeps an array of {@code bytes} in the place of one of {@code oldBytes}. Either may be 0. If
@@ -41,7 +51,9 @@ public final class KeptBuffers {
         return bytes == 0 || usedBytes <= limitBytes;
       }
       synchronized (KeptBuffers.this) {
-        if (isClosed || (moreBytes > 0 && moreBytes > limitBytes - usedBytes)) {
+        long roomBytes =
+            Math.min(limitBytes - usedBytes, (long) (mostShare * (double) limitBytes) - heldBytes);
+        if (isClosed || (moreBytes > 0 && moreBytes > roomBytes)) {
           return false;
         }
         heldBytes += moreBytes;

@@ -50,6 +50,7 @@ public final class Loops {
   Stage.Listener stageListener = (_, _, _) -> {};
   private final Headroom headroom = new Headroom();
   private final KeptBuffers keptBuffers = new KeptBuffers();
+  private final BufferPool bufferPool = new BufferPool(keptBuffers);
 
   public Loops(Loop control, int shardCount, SplittableRandom seeds, Runner runner) {
     if (shardCount < 1 || shardCount > MAX_SHARDS) {
@@ -78,6 +79,10 @@ public final class Loops {
 
   public KeptBuffers keptBuffers() {
     return keptBuffers;
+  }
+
+  public BufferPool bufferPool() {
+    return bufferPool;
   }
 
   public List<ShardLoop> shards() {

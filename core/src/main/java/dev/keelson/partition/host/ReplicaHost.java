@@ -245,6 +245,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     private @Nullable ByteBuffer payload;
     private @Nullable Outcome outcome;
     private int chargedBytes;
+    private boolean isPooled;
 
     PostedPublish(
         Loop caller, long partitionId, ByteBuffer payload, long fence, Consumer<Outcome> done) {
@@ -257,7 +258,10 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
     void sendTo(ShardLoop owner, ProduceBudget budget) {
       if (!owner.tryRunNow(this)) {
-        payload = Scratch.keep(Objects.requireNonNull(payload));
+        ByteBuffer lent = Objects.requireNonNull(payload);
+        ByteBuffer pooled = loops.bufferPool().tryTake(lent.remaining());
+        isPooled = pooled != null;
+        payload = pooled == null ? Scratch.keep(lent) : pooled.put(0, lent, 0, lent.remaining());
         chargedBytes = ProduceBudget.bytesFor(payload);
         budget.charge(chargedBytes);
         owner.execute(this);
@@ -273,6 +277,9 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
         payload = null;
         budgets.get().charge(-chargedBytes);
         shardOf(partitionId).produce().publish(partitionId, taken, fence, this);
+        if (isPooled) {
+          loops.bufferPool().giveBack(taken);
+        }
       }
     }
 

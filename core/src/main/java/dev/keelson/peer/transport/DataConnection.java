@@ -65,7 +65,7 @@ final class DataConnection {
     this.channel = channel;
     this.owner = owner;
     keeper = reader.loops().keptBuffers().new Keeper();
-    parcels = new Parcels(keeper);
+    parcels = new Parcels(keeper, reader.loops().bufferPool());
     byThread = new Outgoing[reader.loops().count()];
   }
 

@@ -1,17 +1,20 @@
 package dev.keelson.peer.transport;
 
+import dev.keelson.loop.BufferPool;
 import dev.keelson.loop.KeptBuffers;
 import dev.keelson.loop.Scratch;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The memory in which one link's messages go to other threads. The shard that reads the link fills
  * one block after another, and a block comes back once all that is in it has been handled. Only a
- * few blocks are made, so a stuck loop cannot hold one for each short message.
+ * few blocks are made, so a stuck loop cannot hold one for each short message. A message
+ * that finds no place in them has a buffer to itself.
  */
 final class Parcels {
   static final int BLOCK_BYTES = 64 << 10;
@@ -27,16 +30,16 @@ final class Parcels {
     /** Its parcels, and the reader while it fills the block. */
     private final AtomicInteger users = new AtomicInteger();
 
-    private final boolean isReused;
+    private final Consumer<Block> whenUnused;
 
-    private Block(int capacity, boolean isReused) {
-      this.bytes = ByteBuffer.allocate(capacity);
-      this.isReused = isReused;
+    private Block(ByteBuffer bytes, Consumer<Block> whenUnused) {
+      this.bytes = bytes;
+      this.whenUnused = whenUnused;
     }
 
     private void release() {
-      if (users.decrementAndGet() == 0 && isReused) {
-        spare.add(this);
+      if (users.decrementAndGet() == 0) {
+        whenUnused.accept(this);
       }
     }
   }
@@ -52,12 +55,16 @@ final class Parcels {
 
   private final Queue<Block> spare = new ManyToOneConcurrentArrayQueue<>(MAX_BLOCKS);
   private final KeptBuffers.Keeper keeper;
+  private final BufferPool pool;
+  private final Consumer<Block> backToPool;
   private int blocksMade;
   private @Nullable Block filling;
   private int filledBytes;
 
-  Parcels(KeptBuffers.Keeper keeper) {
+  Parcels(KeptBuffers.Keeper keeper, BufferPool pool) {
     this.keeper = keeper;
+    this.pool = pool;
+    backToPool = block -> pool.giveBack(block.bytes);
   }
 
   Parcel copy(ByteBuffer frame, int from, int to) {
@@ -65,7 +72,11 @@ final class Parcels {
     Block block = blockWithRoomFor(length);
     int at = 0;
     if (block == null) {
-      block = new Block(length, false);
+      ByteBuffer pooled = pool.tryTake(length);
+      block =
+          pooled == null
+              ? new Block(ByteBuffer.allocate(length), _ -> {})
+              : new Block(pooled, backToPool);
     } else {
       at = filledBytes;
       filledBytes += length;
@@ -86,7 +97,7 @@ final class Parcels {
       filling = spare.poll();
       if (filling == null && blocksMade < MAX_BLOCKS && keeper.tryReplace(0, BLOCK_BYTES)) {
         blocksMade++;
-        filling = new Block(BLOCK_BYTES, true);
+        filling = new Block(ByteBuffer.allocate(BLOCK_BYTES), spare::add);
       }
       if (filling != null) {
         filling.users.set(1);

@@ -2,6 +2,7 @@ package dev.keelson.peer.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.loop.BufferPool;
 import dev.keelson.loop.KeptBuffers;
 import dev.keelson.peer.transport.Parcels.Parcel;
 import java.nio.ByteBuffer;
@@ -18,7 +19,7 @@ class ParcelsTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final KeptBuffers kept = new KeptBuffers();
-  private final Parcels parcels = new Parcels(kept.new Keeper());
+  private final Parcels parcels = new Parcels(kept.new Keeper(), new BufferPool(kept));
   private final Set<ByteBuffer> blocks = Collections.newSetFromMap(new IdentityHashMap<>());
 
   @Test
