@@ -36,7 +36,6 @@ final class DataConnection {
     void beforeSend(FrameBuilder frame);
   }
 
-  private static final int FULL_FRAME_BYTES = 256 << 10;
 
   private static final int PARCEL_BYTES = Parcels.BLOCK_BYTES / 2;
 
@@ -91,7 +90,7 @@ final class DataConnection {
   /** Starts a message in this turn's frame: see {@link FrameBuilder#add}. */
   ByteBuffer add(FrameBuilder.Kind kind, Service service, int call, int length) {
     Outgoing outgoing = outgoing();
-    if (outgoing.frame.sizeBytes() >= FULL_FRAME_BYTES) {
+    if (outgoing.frame.sizeBytes() > 0 && !outgoing.frame.hasRoomFor(length)) {
       outgoing.sendNow();
     }
     outgoing.sendSoon();

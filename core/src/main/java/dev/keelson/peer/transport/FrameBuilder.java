@@ -20,6 +20,13 @@ final class FrameBuilder {
 
   static final int MESSAGE_HEADER_BYTES = 10;
   private static final int FIRST_CAPACITY = 256;
+
+  /**
+   * Only a frame with one message is longer. A socket takes this much with no buffer of its own,
+   * and the collector needs no whole region for it.
+   */
+  private static final int FULL_BYTES = 400 << 10;
+
   private static final int ALWAYS_WORTH_KEEPING_BYTES = 16 << 10;
   private static final int MAX_KEPT_CAPACITY = 1 << 20;
   private static final List<Kind> KINDS = List.of(Kind.values());
@@ -55,6 +62,10 @@ final class FrameBuilder {
         .put((byte) service.ordinal())
         .putInt(call)
         .putInt(length);
+  }
+
+  boolean hasRoomFor(int length) {
+    return sizeBytes() + length <= FULL_BYTES - FIRST_CAPACITY;
   }
 
   int sizeBytes() {
@@ -139,10 +150,8 @@ final class FrameBuilder {
     int needed = buffer.position() + bytes;
     if (needed > buffer.capacity()) {
       // A short last message must not double the buffer of a long one.
-      buffer =
-          allocator
-              .apply(Math.max(needed + FIRST_CAPACITY, 2 * buffer.capacity()))
-              .put(buffer.flip());
+      int doubled = Math.min(FULL_BYTES, 2 * buffer.capacity());
+      buffer = allocator.apply(Math.max(needed + FIRST_CAPACITY, doubled)).put(buffer.flip());
     }
   }
 }
