@@ -107,6 +107,11 @@ public final class RequestBudget {
     return excessBytes() > 0;
   }
 
+  /** Whether a connection may hold a larger buffer than it needs now. */
+  public boolean hasRoomToSpare() {
+    return heldBytes() < Math.min(ceilingBytes, buffered.limitBytes()) / 2;
+  }
+
   /** Kept requests are on the heap, and so borrow no direct memory. */
   private long excessBytes() {
     return Math.max(heldBytes() - ceilingBytes, buffered.usedBytes() - buffered.limitBytes());

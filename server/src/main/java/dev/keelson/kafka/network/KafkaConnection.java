@@ -252,10 +252,15 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     } else if (state == State.ORPHANED && holder == null && !requests.hasWholeRequest()) {
       dispose();
     } else {
-      requests.settle();
+      requests.settle(expectsPublishes());
       socket.setReading(wantsMore);
       moveIfDue();
     }
+  }
+
+  /** {@link #flush} asks again after each answer, so an idle connection holds nothing. */
+  private boolean expectsPublishes() {
+    return habit == Habit.PUBLISHES && pipeline.hasCalls() && onControl == null;
   }
 
   /** Returns whether more should be read from the socket. */
@@ -494,6 +499,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     } else if (requests.hasPrefix() || state == State.ORPHANED) {
       socket.post(start); // In another cycle, or a flood of requests would never let this one end.
     } else {
+      requests.settle(expectsPublishes());
       if (!pipeline.hasCalls() && !pipeline.awaitsSocket()) {
         idleSinceNanos = socket.owner().nanos();
       }

@@ -23,6 +23,12 @@ final class RequestBuffer {
   /** What follows a request that was put together. It stays in the read buffer if it can. */
   private @Nullable ByteBuf behind;
 
+  /**
+   * An empty buffer in which a large request was put together, for the next. A new one would be
+   * cleared, and copied each time that it doubled.
+   */
+  private ByteBuf emptied = Unpooled.EMPTY_BUFFER;
+
   private boolean mayGrow;
   private volatile int chargedBytes;
 
@@ -53,17 +59,28 @@ final class RequestBuffer {
   }
 
   private void borrow(ByteBuf arrived) {
-    bytes.release();
-    bytes = arrived;
+    replace(arrived);
     borrowed = true;
+  }
+
+  private void replace(ByteBuf next) {
+    // The control loop may still be reading a request that it was lent.
+    if (!borrowed
+        && bytes.capacity() > Math.max(RequestBudget.SMALL_REQUEST_BYTES, emptied.capacity())
+        && bytes.refCnt() == 1) {
+      emptied.release();
+      emptied = bytes.clear();
+    } else {
+      bytes.release();
+    }
+    bytes = next;
   }
 
   private void append(ByteBuf arrived, int count) {
     if (count > bytes.writableBytes()) {
       int needed = bytes.readableBytes() + count;
       // Behind a whole request comes only what a client that has hung up left in its socket.
-      moveTo(
-          allocator.ioBuffer(hasWholeRequest() && behind == null ? 2 * needed : roomFor(needed)));
+      moveTo(hasWholeRequest() && behind == null ? 2 * needed : roomFor(needed));
     }
     bytes.writeBytes(arrived, count);
   }
@@ -83,6 +100,11 @@ final class RequestBuffer {
     return bytes.getInt(bytes.readerIndex());
   }
 
+  /** A client that stalls in such a request is dropped when its memory is wanted. */
+  private boolean isLarge() {
+    return hasPrefix() && length() > RequestBudget.SMALL_REQUEST_BYTES;
+  }
+
   short apiKey() {
     return bytes.getShort(bytes.readerIndex() + Frames.LENGTH_BYTES);
   }
@@ -98,7 +120,7 @@ final class RequestBuffer {
 
   /** The next request, for another loop to read and release. It stays here until it is skipped. */
   ByteBuf lend() {
-    settle();
+    settle(false);
     return bytes.retainedSlice(bytes.readerIndex() + Frames.LENGTH_BYTES, length());
   }
 
@@ -116,36 +138,56 @@ final class RequestBuffer {
     return chargedBytes;
   }
 
-  /** Lets go of the requests that have started, and accounts for the rest. */
-  void settle() {
+  /**
+   * Lets go of the requests that have started, and accounts for the rest.
+   *
+   * @param expectsMore whether to keep a large buffer, if memory is plentiful
+   */
+  void settle(boolean expectsMore) {
     if (behind != null) {
       append(behind, behind.readableBytes());
       behind.release();
       behind = null;
     }
     if (!bytes.isReadable()) {
-      bytes.release();
-      bytes = Unpooled.EMPTY_BUFFER;
-    } else if (borrowed || bytes.readerIndex() > bytes.capacity() / 2) {
-      moveTo(allocator.ioBuffer(bytes.readableBytes()));
+      replace(Unpooled.EMPTY_BUFFER);
+    } else if (borrowed || isMostlyUnused()) {
+      moveTo(bytes.readableBytes());
     }
-    if (bytes.capacity() != chargedBytes) {
-      requestBudget.chargeBuffered(bytes.capacity() - chargedBytes);
-      chargedBytes = bytes.capacity();
+    if (emptied.capacity() > 0
+        && !(expectsMore && !bytes.isReadable() && requestBudget.hasRoomToSpare())) {
+      emptied.release();
+      emptied = Unpooled.EMPTY_BUFFER;
     }
+    int heldBytes = bytes.capacity() + emptied.capacity();
+    if (heldBytes != chargedBytes) {
+      requestBudget.chargeBuffered(heldBytes - chargedBytes);
+      chargedBytes = heldBytes;
+    }
+  }
+
+  private boolean isMostlyUnused() {
+    int usedBytes = Math.max(bytes.readableBytes(), RequestBudget.SMALL_REQUEST_BYTES);
+    return bytes.readerIndex() > bytes.capacity() / 2
+        || (bytes.capacity() > 2L * usedBytes && !isLarge());
   }
 
   void discard() {
     ReferenceCountUtil.release(behind);
     behind = null;
     bytes.skipBytes(bytes.readableBytes());
-    settle();
+    settle(false);
   }
 
-  private void moveTo(ByteBuf fresh) {
-    fresh.writeBytes(bytes);
-    bytes.release();
-    bytes = fresh;
+  private void moveTo(int leastBytes) {
+    ByteBuf fresh;
+    if (emptied.capacity() >= leastBytes && isLarge() && requestBudget.hasRoomToSpare()) {
+      fresh = emptied;
+      emptied = Unpooled.EMPTY_BUFFER;
+    } else {
+      fresh = allocator.ioBuffer(leastBytes);
+    }
+    replace(fresh.writeBytes(bytes));
     borrowed = false;
   }
 }
