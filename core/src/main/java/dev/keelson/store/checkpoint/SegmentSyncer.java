@@ -43,6 +43,12 @@ final class SegmentSyncer {
   /** What one sync counts for on a volume, beside its bytes. */
   private static final int SYNC_COST_BYTES = Disk.OPERATION_BYTES / 8;
 
+  /**
+   * With no hurry, a piece delays the log's sync by a millisecond at most. Each costs a sleep and
+   * several system calls, so at a high rate they grow, and do not come ever more often.
+   */
+  private static final int GENTLE_PIECES_PER_PIECE = 5;
+
   /** How quickly to sync. The maintenance thread asks before each step. */
   interface Pace {
     long bytesPerSecond();
@@ -218,7 +224,8 @@ final class SegmentSyncer {
       sendPiece(awaited.keySet(), pieceBytes, HURRIED_FILES, HURRIED_FILES);
     } else {
       isEarlysTurn = awaited.isEmpty() || (!isEarlysTurn && !early.isEmpty());
-      long bytes = sendPiece(isEarlysTurn ? early : awaited.keySet(), Disk.OPERATION_BYTES, 1, 1);
+      long gentleBytes = Math.max(Disk.OPERATION_BYTES, pieceBytes / GENTLE_PIECES_PER_PIECE);
+      long bytes = sendPiece(isEarlysTurn ? early : awaited.keySet(), gentleBytes, 1, 1);
       disk.rest(Nanos.seconds(bytes) / pace.bytesPerSecond());
     }
   }
@@ -233,8 +240,11 @@ final class SegmentSyncer {
     List<String> group = new ArrayList<>();
     long bytes = 0;
     for (String name : names) {
-      long from = unsentFrom(name);
-      long length = Math.max(from, files.lengthOf(name));
+      Unsent unsent = Objects.requireNonNull(awaited.getOrDefault(name, unsynced.get(name)));
+      long from = unsent.from;
+      // The file may have grown since the last report, which matters only near that report's end.
+      long length =
+          unsent.to - from > pieceBytes ? unsent.to : Math.max(from, files.lengthOf(name));
       if (bytes + length - from > pieceBytes) {
         if (group.size() >= leastFiles) {
           break;
@@ -255,10 +265,6 @@ final class SegmentSyncer {
       group.forEach(this::onSynced);
     }
     return bytes;
-  }
-
-  private long unsentFrom(String name) {
-    return Objects.requireNonNull(awaited.getOrDefault(name, unsynced.get(name))).from;
   }
 
   private void onSent(String name, long sentBytes) {
