@@ -33,7 +33,7 @@ final class ObjectPacker implements AutoCloseable {
     position += content.length;
     if (content.length == 0
         || content.length > MAX_BYTES
-        || !tries.tries(ByteBuffer.wrap(content), at, content.length)) {
+        || !tries.tries(() -> ByteBuffer.wrap(content), at, content.length)) {
       return content;
     }
     var pieces = new ArrayList<byte[]>();

@@ -87,6 +87,7 @@ public final class Payload {
       return 0;
     }
     var checksum = new CRC32C();
+    ByteBuffer cursor = payload.duplicate();
     for (int at = payload.position() + HEADER_BYTES; at < payload.limit(); ) {
       int body = afterVarints(1, payload, at);
       long zigzag = 0;
@@ -95,7 +96,7 @@ public final class Payload {
       }
       int content = afterVarints(3, payload, body); // The attributes, and two deltas.
       at = Math.clamp(body + (zigzag >>> 1), content, payload.limit());
-      checksum.update(payload.slice(content, at - content));
+      checksum.update(cursor.limit(at).position(content));
     }
     return (int) checksum.getValue();
   }

@@ -79,12 +79,13 @@ public final class BlockWriter {
   private ByteBuffer toStore(ByteBuffer content, long position) {
     int bytes = content.remaining();
     boolean mustFit = fileLimit != Long.MAX_VALUE;
-    ByteBuffer packed =
-        mustFit || tries.tries(content, position, bytes)
-            ? Compressor.ofThisThread().pack(content.array(), content.arrayOffset(), bytes)
-            : null;
     boolean mustHalve = !mustFit && bytes > blockBytes / SMALL_BLOCKS_PER_BLOCK;
-    if (packed == null || (mustHalve && packed.limit() > bytes / 2)) {
+    int mostBytes = mustHalve ? bytes / 2 : Compressor.mostWorthStoring(bytes) - 1;
+    ByteBuffer packed =
+        mustFit || tries.tries(() -> content, position, bytes)
+            ? Compressor.ofThisThread().pack(content.array(), content.arrayOffset(), bytes, mostBytes)
+            : null;
+    if (packed == null) {
       return content;
     }
     tries.shrank();

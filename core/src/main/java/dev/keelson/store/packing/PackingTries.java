@@ -2,6 +2,7 @@ package dev.keelson.store.packing;
 
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.function.Supplier;
 
 /**
  * Decides which parts of a run of bytes are worth a try at packing. What looks like noise is passed
@@ -38,12 +39,12 @@ public final class PackingTries {
    * Whether to try the part at this position of the run. It counts as a failure unless {@link
    * #shrank} is called next.
    *
-   * @param sample the part, or as much of it as is at hand
+   * @param sample the part, or as much of it as is at hand. The longest pause needs none.
    */
-  public boolean tries(ByteBuffer sample, long position, int bytes) {
+  public boolean tries(Supplier<ByteBuffer> sample, long position, int bytes) {
     boolean lastShrank = unshrunkBytes == 0 && position > 0;
     boolean isDue = position / longestPauseBytes != (position + bytes) / longestPauseBytes;
-    if (unshrunkBytes >= longestPauseBytes || looksLikeNoise(sample)) {
+    if (unshrunkBytes >= longestPauseBytes || looksLikeNoise(sample.get())) {
       unshrunkBytes = Math.max(1, unshrunkBytes);
       return lastShrank || isDue;
     }

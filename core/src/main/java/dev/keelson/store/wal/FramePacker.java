@@ -65,7 +65,7 @@ final class FramePacker {
     }
     long beganNanos = clock.getAsLong();
     if (beganNanos < paidUntilNanos
-        || !tries.tries(sample(view, position, length), position, length)) {
+        || !tries.tries(() -> sample(view, position, length), position, length)) {
       return null;
     }
     ByteBuffer frame = packPieces(view, position, length);

@@ -72,7 +72,7 @@ class BlockWriterTest {
     var tries = new PackingTries(BLOCK_BYTES, 0);
 
     assertThat(LongStream.range(0, 6_400))
-        .filteredOn(block -> tries.tries(letters, block * BLOCK_BYTES, BLOCK_BYTES))
+        .filteredOn(block -> tries.tries(() -> letters, block * BLOCK_BYTES, BLOCK_BYTES))
         .hasSizeBetween(100, 110);
   }
 
