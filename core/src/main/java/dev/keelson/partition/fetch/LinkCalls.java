@@ -9,6 +9,7 @@ import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -50,13 +51,13 @@ final class LinkCalls {
     if (call == null || (call.isSent && call.ticket < ticket)) {
       call = new Call(node);
       latestByNode.put(node, call);
-      loop.atCycleEnd(call::send);
+      loop.atCycleEnd(call);
     }
     call.ticket = Math.max(call.ticket, ticket);
     call.waiting.add(then);
   }
 
-  private final class Call {
+  private final class Call implements Runnable, Consumer<@Nullable Note> {
     private final int node;
     private final List<Runnable> waiting = new ArrayList<>();
     private long ticket;
@@ -66,21 +67,24 @@ final class LinkCalls {
       this.node = node;
     }
 
-    void send() {
+    /** Sends it. */
+    @Override
+    public void run() {
       isSent = true;
       LinkRounds link = links.roundsWith(node);
       if (link == null) {
-        end(null);
+        accept(null);
       } else {
         link.putNote(
             links
                 .rpc()
                 .composeCall(
-                    node, Service.ROUNDS, Note.BYTES, TIMEOUT_NANOS, Note::decode, this::end));
+                    node, Service.ROUNDS, Note.BYTES, TIMEOUT_NANOS, Note::decode, this));
       }
     }
 
-    void end(@Nullable Note echo) {
+    @Override
+    public void accept(@Nullable Note echo) {
       if (echo != null) {
         links.receive(node, echo);
       }

@@ -13,6 +13,13 @@ import java.util.concurrent.locks.LockSupport;
 public final class DiskThreads implements DiskQueue.Factory {
   private record Submitted(DiskQueue.Job job, Executor completions) {}
 
+  private record Finished(DiskQueue.Completion completion, long tookNanos) implements Runnable {
+    @Override
+    public void run() {
+      completion.run(tookNanos);
+    }
+  }
+
   @Override
   public DiskQueue open(String name) {
     Queue<Submitted> jobs = new ConcurrentLinkedQueue<>();
@@ -42,7 +49,7 @@ public final class DiskThreads implements DiskQueue.Factory {
       long startNanos = System.nanoTime();
       DiskQueue.Completion completion = next.job.run();
       long tookNanos = System.nanoTime() - startNanos;
-      next.completions.execute(() -> completion.run(tookNanos));
+      next.completions.execute(new Finished(completion, tookNanos));
     }
   }
 }

@@ -344,6 +344,15 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
+  /** A write that fails has not moved the buffer's position, so it can be made again. */
+  private record Write(FileChannel channel, ByteBuffer bytes, long position)
+      implements RoomWait.Call<Integer> {
+    @Override
+    public Integer make() throws IOException {
+      return channel.write(bytes, position);
+    }
+  }
+
   private static class ChannelFile implements File {
     final Path path;
     private final FileChannel channel;
@@ -374,7 +383,7 @@ public final class FileDisk implements Disk, Closeable {
       long shift = position - from.position();
       while (from.hasRemaining()) {
         try {
-          int written = room.persist(() -> channel.write(nextPiece(from), shift + from.position()));
+          int written = room.persist(new Write(channel, nextPiece(from), shift + from.position()));
           from.position(from.position() + written);
         } catch (IOException e) {
           throw naming(path, e);

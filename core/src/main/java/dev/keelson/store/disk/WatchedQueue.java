@@ -22,12 +22,15 @@ final class WatchedQueue implements DiskQueue {
   @Override
   public void submit(Job job, Executor completions) {
     submitted.incrementAndGet();
-    queue.submit(
-        job,
-        completion -> {
-          finished.incrementAndGet();
-          completions.execute(completion);
-        });
+    queue.submit(job, new Counting(finished, completions));
+  }
+
+  private record Counting(AtomicLong finished, Executor completions) implements Executor {
+    @Override
+    public void execute(Runnable completion) {
+      finished.incrementAndGet();
+      completions.execute(completion);
+    }
   }
 
   long jobs() {

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,13 @@ public final class Tail {
   private record Shared(long[] slots, int mask, long firstIndex) {
     long get(long index, int field) {
       return slots[at(index, mask) + field];
+    }
+  }
+
+  private record StartsBy(Shared entries, long offset) implements IntPredicate {
+    @Override
+    public boolean test(int i) {
+      return entries.get(entries.firstIndex + i, OFFSET) <= offset;
     }
   }
 
@@ -272,8 +280,7 @@ public final class Tail {
     Shared now = Objects.requireNonNull(shared);
 
     int committed = (int) Math.max(0, lastIndex - now.firstIndex + 1);
-    int found =
-        BinarySearch.lastNearEnd(committed, i -> now.get(now.firstIndex + i, OFFSET) <= offset);
+    int found = BinarySearch.lastNearEnd(committed, new StartsBy(now, offset));
     WalMemory.View view = memory.view();
     for (int i = found; i >= 0 && i < committed; i++) {
       long index = now.firstIndex + i;

@@ -81,7 +81,9 @@ final class WalSectors {
       int piece = Math.min(end - next, contentsEnd - into.position());
       stored.copy(next, piece, into);
       next += piece;
-      into.put(zeros, 0, contentsEnd - into.position());
+      if (next == end) {
+        into.put(zeros, 0, contentsEnd - into.position());
+      }
       into.putInt(checksum(into, start)).putLong(mark);
     }
   }

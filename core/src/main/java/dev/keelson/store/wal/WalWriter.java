@@ -114,9 +114,7 @@ final class WalWriter {
     ByteBuffer packed = packer.pack(view, position, length);
     WalSectors.Stored stored =
         packed == null
-            ? (from, bytes, to) -> view.copy(position + from, bytes, to)
-            : (from, bytes, to) ->
-                to.put(to.position(), packed, from, bytes).position(to.position() + bytes);
+            ? new PlainRecords(view, position) : new PackedRecords(packed);
     int storedBytes = packed == null ? length : packed.limit();
     int size = sectors.size(storedBytes);
 
@@ -133,6 +131,20 @@ final class WalWriter {
       into.write(buffer.flip(), offset);
     }
     return frame;
+  }
+
+  private record PlainRecords(WalMemory.View view, long position) implements WalSectors.Stored {
+    @Override
+    public void copy(int from, int length, ByteBuffer into) {
+      view.copy(position + from, length, into);
+    }
+  }
+
+  private record PackedRecords(ByteBuffer packed) implements WalSectors.Stored {
+    @Override
+    public void copy(int from, int length, ByteBuffer into) {
+      into.put(into.position(), packed, from, length).position(into.position() + length);
+    }
   }
 
   /**

@@ -15,6 +15,7 @@ import io.netty.util.AttributeKey;
 import java.security.Signature;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -26,6 +27,7 @@ public final class FetchApi implements Api<FetchRequest> {
 
   private final Partitions partitions;
   private final PerLoop<FetchContext> contexts;
+  private final Function<ClientContext, FetchSession> openSession = this::openSession;
 
   /** What each user's sessions weigh, on all loops. A user with none has no entry. */
   private final Map<String, Long> weightsByUser = new ConcurrentHashMap<>();
@@ -72,13 +74,10 @@ public final class FetchApi implements Api<FetchRequest> {
       call.disconnect("this node is cut off");
       return;
     }
-    ClientContext client = call.client();
-    client
-        .state(
-            SESSION,
-            _ ->
-                FetchSession.open(
-                    contexts.get(), client, client.isSignedIn() ? weightsByUser : null))
-        .fetch(call, request);
+    call.client().state(SESSION, openSession).fetch(call, request);
+  }
+
+  private FetchSession openSession(ClientContext client) {
+    return FetchSession.open(contexts.get(), client, client.isSignedIn() ? weightsByUser : null);
   }
 }

@@ -14,6 +14,7 @@ import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
@@ -513,7 +514,15 @@ final class FetchCursor {
       awaitedBy = isAwaited ? ticket : UNCONFIRMED;
       askedFor = ticket;
       roundDueNanos = dueNanos;
-      serving.confirm(ticket, confirmed -> onRoundEnded(serving, ticket, beganNanos, confirmed));
+      serving.confirm(ticket, new Round(this, serving, ticket, beganNanos));
+    }
+  }
+
+  private record Round(FetchCursor cursor, PartitionReader serving, long ticket, long beganNanos)
+      implements Consumer<Boolean> {
+    @Override
+    public void accept(Boolean confirmed) {
+      cursor.onRoundEnded(serving, ticket, beganNanos, confirmed);
     }
   }
 

@@ -363,12 +363,14 @@ final class LongPoll {
     fetch = null;
     urgent = false;
     List<FetchCursor> listed = current.listed() == null ? toReport : current.listed();
-    toReport.forEach(cursor -> cursor.unstageIfWithdrawn(current.call()));
+    for (int i = 0; i < toReport.size(); i++) {
+      toReport.get(i).unstageIfWithdrawn(current.call());
+    }
     if (near.isHere() && current.listed() != null && context.partitions().isCutOff()) {
       listed.forEach(FetchCursor::sendToLeader); // This node is about to hang up.
     }
     keepForReport(cursor -> cursor.hasAnswer() || cursor.hasStaged());
-    if (current.mayOmit() && !listed.stream().allMatch(FetchCursor::hasAnswer)) {
+    if (current.mayOmit() && !allHaveAnswers(listed)) {
       listed = listed.stream().filter(FetchCursor::hasAnswer).toList();
     }
     boolean replays =
@@ -384,7 +386,9 @@ final class LongPoll {
         new FetchResponseWriter(context, current.call(), listed).write(current.sessionId());
     listed.forEach(FetchCursor::answered);
     keepForReport(FetchCursor::hasStaged);
-    toReport.forEach(this::revisit);
+    for (int i = 0; i < toReport.size(); i++) {
+      revisit(toReport.get(i));
+    }
     keepBorrowed();
     if (mayReadAhead()) {
       visitCursors(current);
@@ -392,6 +396,16 @@ final class LongPoll {
     }
     reply(current.call(), frame);
     expectFetch();
+  }
+
+  /** Each answer asks, and a stream costs several times as much: see bin/keelson. */
+  private static boolean allHaveAnswers(List<FetchCursor> cursors) {
+    for (int i = 0; i < cursors.size(); i++) {
+      if (!cursors.get(i).hasAnswer()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
