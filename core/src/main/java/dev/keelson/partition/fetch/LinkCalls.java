@@ -78,8 +78,7 @@ final class LinkCalls {
         link.putNote(
             links
                 .rpc()
-                .composeCall(
-                    node, Service.ROUNDS, Note.BYTES, TIMEOUT_NANOS, Note::decode, this));
+                .composeCall(node, Service.ROUNDS, Note.BYTES, TIMEOUT_NANOS, Note::decode, this));
       }
     }
 

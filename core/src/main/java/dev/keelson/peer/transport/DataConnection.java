@@ -36,7 +36,6 @@ final class DataConnection {
     void beforeSend(FrameBuilder frame);
   }
 
-
   private static final int PARCEL_BYTES = Parcels.BLOCK_BYTES / 2;
 
   private final ShardLoop reader;

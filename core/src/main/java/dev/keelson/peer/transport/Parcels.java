@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The memory in which one link's messages go to other threads. The shard that reads the link fills
  * one block after another, and a block comes back once all that is in it has been handled. Only a
- * few blocks are made, so a stuck loop cannot hold one for each short message. A message
- * that finds no place in them has a buffer to itself.
+ * few blocks are made, so a stuck loop cannot hold one for each short message. A message that finds
+ * no place in them has a buffer to itself.
  */
 final class Parcels {
   static final int BLOCK_BYTES = 64 << 10;

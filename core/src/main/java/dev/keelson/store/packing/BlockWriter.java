@@ -83,7 +83,8 @@ public final class BlockWriter {
     int mostBytes = mustHalve ? bytes / 2 : Compressor.mostWorthStoring(bytes) - 1;
     ByteBuffer packed =
         mustFit || tries.tries(() -> content, position, bytes)
-            ? Compressor.ofThisThread().pack(content.array(), content.arrayOffset(), bytes, mostBytes)
+            ? Compressor.ofThisThread()
+                .pack(content.array(), content.arrayOffset(), bytes, mostBytes)
             : null;
     if (packed == null) {
       return content;

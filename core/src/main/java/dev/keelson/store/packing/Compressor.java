@@ -44,16 +44,15 @@ public final class Compressor implements AutoCloseable {
   }
 
   /**
-   * The bytes in packed form, which is valid until the next call; null if that is longer than {@code mostBytes}. The
-   * result has been unpacked and compared, since the original will be given up for it.
+   * The bytes in packed form, which is valid until the next call; null if that is longer than
+   * {@code mostBytes}. The result has been unpacked and compared, since the original will be given
+   * up for it.
    *
    * @param length up to {@link #MAX_BYTES}
    */
   public @Nullable ByteBuffer pack(byte[] bytes, int from, int length, int mostBytes) {
     int packedBytes = compress(LEVEL, bytes, from, length);
-    return packedBytes <= mostBytes
-        ? checked(packedBytes, bytes, from, length)
-        : null;
+    return packedBytes <= mostBytes ? checked(packedBytes, bytes, from, length) : null;
   }
 
   /**

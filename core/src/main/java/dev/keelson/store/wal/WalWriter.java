@@ -113,8 +113,7 @@ final class WalWriter {
     long position = place.position();
     ByteBuffer packed = packer.pack(view, position, length);
     WalSectors.Stored stored =
-        packed == null
-            ? new PlainRecords(view, position) : new PackedRecords(packed);
+        packed == null ? new PlainRecords(view, position) : new PackedRecords(packed);
     int storedBytes = packed == null ? length : packed.limit();
     int size = sectors.size(storedBytes);
 
