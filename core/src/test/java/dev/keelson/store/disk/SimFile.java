@@ -65,7 +65,11 @@ public final class SimFile {
 
   private final List<Write> cached = new ArrayList<>();
   private Bytes medium = new Bytes();
-  private Bytes visible = new Bytes();
+
+  /** The medium with the cached writes. It doubles the heap, so it is made only when needed. */
+  private @Nullable Bytes overlaid;
+
+  private int size;
 
   /** Where each page begins that has a bad sector. None of them is ever in the page cache. */
   final NavigableSet<Long> badPages = new TreeSet<>();
@@ -81,13 +85,40 @@ public final class SimFile {
   }
 
   int size() {
-    return visible.size;
+    return size;
+  }
+
+  private Bytes visible() {
+    if (overlaid == null && !cached.isEmpty()) {
+      overlaid = medium.copy(medium.size);
+      cached.forEach(overlaid::put);
+    }
+    return overlaid == null ? medium : overlaid;
+  }
+
+  private void cache(Write write) {
+    cached.add(write);
+    show(write);
+  }
+
+  private void show(Write write) {
+    size = write.truncates ? Math.min(size, write.position) : Math.max(size, write.position + write.bytes.length);
+    if (overlaid != null) {
+      overlaid.put(write);
+    }
+  }
+
+  /** The medium or the cache has changed in some other way than by a write. */
+  private void showAnew() {
+    overlaid = null;
+    size = medium.size;
+    cached.forEach(this::show);
   }
 
   void read(ByteBuffer into, long position) {
-    if (position < visible.size) {
-      int length = (int) Math.min(into.remaining(), visible.size - position);
-      into.put(visible.array, (int) position, length);
+    if (position < size) {
+      int length = (int) Math.min(into.remaining(), size - position);
+      into.put(visible().array, (int) position, length);
     }
   }
 
@@ -112,16 +143,14 @@ public final class SimFile {
     badPages.subSet(position, position + from.remaining()).clear();
     Write write = new Write(atNanos, Math.toIntExact(position), new byte[from.remaining()]);
     from.get(write.bytes);
-    cached.add(write);
-    visible.put(write);
+    cache(write);
   }
 
-  void truncate(long size, long atNanos) {
-    Write cut = new Write(atNanos, Math.toIntExact(size), new byte[0]);
+  void truncate(long newSize, long atNanos) {
+    Write cut = new Write(atNanos, Math.toIntExact(newSize), new byte[0]);
     cut.truncates = true;
-    badPages.tailSet(size).clear();
-    cached.add(cut);
-    visible.put(cut);
+    badPages.tailSet(newSize).clear();
+    cache(cut);
   }
 
   /** A write that needs no sync. Only a crash before {@code atNanos} undoes it. */
@@ -159,19 +188,19 @@ public final class SimFile {
       }
     }
     cached.subList(0, settled).clear();
+    overlaid = cached.isEmpty() ? null : overlaid;
   }
 
   /** Undoes what the process had not yet done. The page cache stays. */
   void crash(long nowNanos) {
     settle(nowNanos);
     cached.removeIf(write -> write.atNanos > nowNanos);
-    visible = medium.copy(medium.size);
     for (Write write : cached) {
       if (write.durableAtNanos > nowNanos) {
         write.durableAtNanos = Long.MAX_VALUE;
       }
-      visible.put(write);
     }
+    showAnew();
   }
 
   /** After a {@link #crash}, makes it one that struck at any byte of the last unsynced write. */
@@ -182,8 +211,7 @@ public final class SimFile {
       Write whole = cached.removeLast();
       byte[] prefix = Arrays.copyOf(whole.bytes, random.nextInt(whole.bytes.length + 1));
       cached.add(new Write(whole.atNanos, whole.position, prefix));
-      visible = medium.copy(medium.size);
-      cached.forEach(visible::put);
+      showAnew();
     }
   }
 
@@ -205,7 +233,7 @@ public final class SimFile {
       }
     }
     cached.clear();
-    visible = medium.copy(medium.size);
+    showAnew();
   }
 
   /** What a read sees now, all durable. */
@@ -217,7 +245,7 @@ public final class SimFile {
     SimFile copy = new SimFile(stamp);
     copy.medium = medium.copy(medium.size);
     cached.stream().filter(write -> write.durableAtNanos <= nowNanos).forEach(copy.medium::put);
-    copy.visible = copy.medium;
+    copy.showAnew();
     return copy;
   }
 
@@ -235,14 +263,15 @@ public final class SimFile {
     if (lastSynced != null) {
       int at = lastSynced.position + random.nextInt(lastSynced.bytes.length);
       at -= at % SECTOR_BYTES;
+      visible().put(at, new byte[SECTOR_BYTES], 0, SECTOR_BYTES);
       medium.put(at, new byte[SECTOR_BYTES], 0, SECTOR_BYTES);
-      visible.put(at, new byte[SECTOR_BYTES], 0, SECTOR_BYTES);
+      size = visible().size;
     }
   }
 
   void flip(int position, int bit) {
-    visible.array[position] ^= (byte) (1 << bit);
-    if (position < medium.size) {
+    visible().array[position] ^= (byte) (1 << bit);
+    if (overlaid != null && position < medium.size) {
       medium.array[position] ^= (byte) (1 << bit);
     }
     for (Write write : cached) {
@@ -252,11 +281,11 @@ public final class SimFile {
     }
   }
 
-  /** Becomes the first {@code size} bytes that a read of {@code other} sees, all durable. */
-  SimFile become(SimFile other, int size) {
-    medium = other.visible.copy(size);
-    visible = medium.copy(size);
+  /** Becomes the first {@code newSize} bytes that a read of {@code other} sees, all durable. */
+  SimFile become(SimFile other, int newSize) {
+    medium = other.visible().copy(newSize);
     cached.clear();
+    showAnew();
     lastSynced = null;
     return this;
   }
