@@ -92,6 +92,9 @@ public interface Disk {
   /** Syncs several files at once, so that their waits overlap. Missing ones are skipped. */
   void syncTogether(List<String> names) throws IOException;
 
+  /** As {@link #syncTogether} and {@link #syncFolder}, whose waits overlap too. */
+  void syncWithFolder(List<String> names) throws IOException;
+
   /** Syncs any number of files, as many at once as it may. */
   default void syncAll(List<String> names) throws IOException {
     for (int i = 0; i < names.size(); i += MAX_SYNCS_TOGETHER) {

@@ -50,6 +50,9 @@ public final class DiskWorkers {
   /** These write and sync the write-ahead log, and nothing else. */
   public final List<Worker> wal;
 
+  /** Makes files for the log while the disk has stalled, and then writes what waited for them. */
+  public final Worker walFiles;
+
   /**
    * These copy entries from memory to segments. They never sync, so memory is freed at the page
    * cache's speed. All but the first are used only while flushing is behind.
@@ -105,6 +108,7 @@ public final class DiskWorkers {
     this.onFatal = onFatal;
     this.completions = completions;
     wal = IntStream.range(0, WAL_THREADS).mapToObj(i -> new Worker("wal" + i)).toList();
+    walFiles = new Worker("wal" + WAL_THREADS);
     flush = IntStream.range(0, FLUSH_THREADS).mapToObj(i -> new Worker("flush" + i)).toList();
     maintenance = new Worker("maintenance");
     memory = new Worker("memory");

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,6 +153,12 @@ public final class FaultyDisk implements Disk {
   public void syncTogether(List<String> names) throws IOException {
     beforeSync(names);
     disk.syncTogether(names);
+  }
+
+  @Override
+  public void syncWithFolder(List<String> names) throws IOException {
+    beforeSync(Stream.concat(names.stream(), Stream.of(".")).toList());
+    disk.syncWithFolder(names);
   }
 
   @Override

@@ -191,6 +191,18 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public void syncWithFolder(List<String> names) throws IOException {
+    List<Callable<Boolean>> syncs = new ArrayList<>();
+    names.forEach(name -> syncs.add(() -> syncIfPresent(name)));
+    syncs.add(
+        () -> {
+          syncFolder();
+          return true;
+        });
+    runTogether(syncs);
+  }
+
+  @Override
   public void syncOpenFiles(List<File> files) throws IOException {
     List<Callable<Boolean>> syncs = new ArrayList<>();
     for (File file : files) {

@@ -1,5 +1,6 @@
 package dev.keelson.store.wal;
 
+import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
@@ -64,6 +65,9 @@ public final class Wal {
 
   /** On a disk that is slower than this, a third sync would only queue behind the other two. */
   private static final long QUICK_SYNC_NANOS = Nanos.millis(10);
+
+  /** A disk that has stalled gets files for what the log grows by in this time. */
+  private static final long FILES_AHEAD_NANOS = Nanos.seconds(8);
 
   /** One window is on its way to the device, and the rest keeps it full. */
   private static final int BACKLOG_WINDOWS = 3;
@@ -137,6 +141,7 @@ public final class Wal {
 
   private final Loop control;
   private final List<DiskWorkers.Worker> workers;
+  private final DiskWorkers.Worker filesWorker;
   private final WalMemory memory;
   private final WalFiles files;
   private final FramePacker packer;
@@ -162,6 +167,7 @@ public final class Wal {
 
   // Only for the thread that has just set syncQueued.
   private volatile long nextSyncNanos;
+  private volatile long lastQueuedAtNanos;
 
   // Written by the log's disk threads, under this object's lock.
   private long usualSyncNanos;
@@ -192,11 +198,12 @@ public final class Wal {
     DiskWorkers onTheirOwn = workers.reportingTo(Runnable::run);
     this.control = control;
     this.workers = onTheirOwn.wal;
+    this.filesWorker = onTheirOwn.walFiles;
     this.salt = salt;
     durable = start;
     takenPosition = start.position();
     memory = new WalMemory(disk, settings, onTheirOwn.memory, start.position());
-    files = new WalFiles(control, disk, settings, workers.maintenance, window, start.file());
+    files = new WalFiles(control, disk, settings, workers.maintenance, filesWorker, window, start.file());
     packer = new FramePacker(settings.chunkBytes(), control::nanos);
     writer = new WalWriter(disk, settings, memory, files, packer, salt, start, mark);
     appenders = control.loops().each(Appender::new);
@@ -324,12 +331,32 @@ public final class Wal {
 
   /** Only for the thread that has just set {@link #syncQueued}. */
   private void queueSync(int thread, long nowNanos) {
-    var sync = new PendingSync(thread, nowNanos);
+    boolean awaitsFiles =
+        files.needsThoseBeingMade(end() - takenPosition - writer.bytesLeftInFile());
+    var sync = new PendingSync(awaitsFiles ? workers.size() : thread, nowNanos);
+    lastQueuedAtNanos = nowNanos;
     // A start that is a little late does not put off the next, or every gap would be too long.
     long gap = gapNanos;
     nextSyncNanos = gap + (nowNanos - nextSyncNanos < gap / 2 ? nextSyncNanos : nowNanos);
     pendingSyncs.add(sync);
-    workers.get(sync.thread).time(sync, sync);
+    (awaitsFiles ? filesWorker : workers.get(thread)).time(sync, sync);
+  }
+
+  /**
+   * When a disk stalls, its two syncs begin together, and would stay in step. A record would then
+   * wait up to a whole sync for the next to begin, and not half of one.
+   */
+  private boolean wouldBunch(long nowNanos) {
+    return nowNanos - lastQueuedAtNanos < window.stallNanos() / 2 && !pendingSyncs.isEmpty();
+  }
+
+  private void makeFilesIfStalled(long nowNanos) {
+    PendingSync oldest = pendingSyncs.peek();
+    long ageNanos = oldest == null ? 0 : nowNanos - oldest.queuedAtNanos;
+    if (ageNanos > WalWindow.STALL_NANOS) {
+      long times = Math.max(2, FILES_AHEAD_NANOS / ageNanos);
+      files.makeAhead(times * (end() - durable.position()), nowNanos);
+    }
   }
 
   private int freeThread() {
@@ -357,8 +384,9 @@ public final class Wal {
     if (memory.end() > takenPosition
         && (hasLeftOver || nextSyncNanos - nowNanos < gapNanos / 4)
         && pendingSyncs.size() < maxPendingSyncs
+        && !wouldBunch(nowNanos)
         && !syncQueued.getAndSet(true)) {
-      queueSync(thread, nowNanos);
+      queueSync(thread < workers.size() ? thread : freeThread(), nowNanos);
     }
   }
 
@@ -440,6 +468,7 @@ public final class Wal {
     private final Runnable advance = this::advance;
     private final Runnable startSync = this::startSync;
     private final Runnable startSyncAtTurnEnd;
+    private final CoalescedTask lookAgain;
     private boolean syncDue;
     private long advancedTo;
 
@@ -457,6 +486,7 @@ public final class Wal {
     private Appender(Loop loop) {
       this.loop = loop;
       startSyncAtTurnEnd = () -> loop.atTurnEnd(startSync);
+      lookAgain = new CoalescedTask(loop, BETWEEN_REPORTS_NANOS, this::askForSync);
     }
 
     public WalMemory memory() {
@@ -547,6 +577,10 @@ public final class Wal {
       awaitsFreeThread = true;
       boolean isCovered = syncQueued.get() || memory.end() <= takenPosition;
       if (!isCovered && pendingSyncs.size() >= maxPendingSyncs) {
+        makeFilesIfStalled(loop.nanos());
+        return;
+      } else if (!isCovered && wouldBunch(loop.nanos())) {
+        lookAgain.ask();
         return;
       }
       awaitsFreeThread = false;

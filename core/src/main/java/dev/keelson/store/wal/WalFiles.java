@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,6 +26,7 @@ public final class WalFiles {
   private static final Pattern NAME = Pattern.compile("([0-9]{1,9})\\.wal");
   private static final int WANTED_SPARES = 2;
   private static final int MAX_SPARSE_AT_ONCE = 8;
+  private static final int MAX_AHEAD_AT_ONCE = 32;
   private static final int NO_ROOM = -1;
 
   /** A spare file leaves the last inodes to checkpoints and to the next start. */
@@ -43,12 +45,16 @@ public final class WalFiles {
   private final Disk disk;
   private final StoreSettings settings;
   private final DiskWorkers.Worker maintenance;
+  private final DiskWorkers.Worker aheadMaker;
+  private final AtomicBoolean isMakingAhead = new AtomicBoolean();
   private final WalWindow window;
   private final Queue<Integer> spares = new ConcurrentLinkedQueue<>();
   private final Deque<Integer> inUse = new ArrayDeque<>();
 
   /** One more each time that no spare is ready, and 0 again at each checkpoint. */
   private volatile int sparseAtOnce;
+
+  private volatile long makeAheadAgainAtNanos;
 
   private int nextNumber;
   private boolean preparing;
@@ -62,6 +68,7 @@ public final class WalFiles {
       Disk disk,
       StoreSettings settings,
       DiskWorkers.Worker maintenance,
+      DiskWorkers.Worker aheadMaker,
       WalWindow window,
       int first) {
     this.window = window;
@@ -70,6 +77,7 @@ public final class WalFiles {
     this.disk = disk;
     this.settings = settings;
     this.maintenance = maintenance;
+    this.aheadMaker = aheadMaker;
     this.nextNumber = first + 1;
     inUse.add(first);
   }
@@ -102,27 +110,61 @@ public final class WalFiles {
    * Returns the number of the file in which the log goes on. Called by one of the log's own
    * threads. With no spare file ready, it makes a sparse file itself. Letting the present file grow
    * would be quicker, but recovery could then mistake a truncated file for a torn write. The whole
-   * log waits for the two syncs that this takes, so the more often it happens, and the longer the
-   * backlog, the more files share them.
+   * log waits for the sync that this takes, so the more often it happens, and the longer the
+   * backlog, the more files share it.
    */
   int take(long backlogBytes) throws IOException {
     Integer spare = spares.poll();
     if (spare != null) {
       return spare;
     }
-    List<Integer> numbers = new ArrayList<>();
     int count =
         Math.clamp(
             sparseAtOnce + 1 + backlogBytes / settings.walFileBytes(), 1, MAX_SPARSE_AT_ONCE);
     sparseAtOnce = count;
+    List<Integer> numbers = makeSparse(count);
+    spares.addAll(numbers.subList(1, numbers.size()));
+    return numbers.getFirst();
+  }
+
+  private List<Integer> makeSparse(int count) throws IOException {
+    List<Integer> numbers = new ArrayList<>();
     while (numbers.size() < count) {
       numbers.add(newNumber());
       fill(disk, numbers.getLast(), settings.walFileBytes() - 1, settings.walFileBytes(), 1);
     }
-    disk.syncTogether(numbers.stream().map(WalFiles::name).toList());
-    disk.syncFolder();
-    spares.addAll(numbers.subList(1, numbers.size()));
-    return numbers.getFirst();
+    disk.syncWithFolder(numbers.stream().map(WalFiles::name).toList());
+    return numbers;
+  }
+
+  /**
+   * Makes sparse files for this much, beside the syncs that are under way. On a disk that has
+   * stalled no checkpoint frees any in time, and {@link #take} would double a sync's wait. Any loop
+   * may call.
+   */
+  void makeAhead(long bytes, long nowNanos) {
+    long wanted = Math.min(bytes, settings.memoryBytes()) / settings.walFileBytes() + 1;
+    if (nowNanos < makeAheadAgainAtNanos || spares.size() >= wanted || isMakingAhead.getAndSet(true)) {
+      return;
+    }
+    makeAheadAgainAtNanos = nowNanos + WalWindow.STALL_NANOS;
+    int count = Math.clamp(wanted - spares.size(), 1, MAX_AHEAD_AT_ONCE);
+    aheadMaker.call(
+        () ->
+            disk.freeBytes() < settings.reserveBytes() + 2 * count * settings.walFileBytes()
+                    || disk.freeFiles() < FreeSpace.KEPT_FILES + count
+                ? List.<Integer>of()
+                : makeSparse(count),
+        numbers -> {
+          spares.addAll(numbers);
+          isMakingAhead.set(false);
+        });
+  }
+
+  /** Whether so much more would need the files that {@link #makeAhead} is making. */
+  boolean needsThoseBeingMade(long bytes) {
+    // Files are left a little early, and each sector has a header.
+    return isMakingAhead.get() && bytes > spares.size() * (settings.walFileBytes() / 8 * 7);
   }
 
   /** Only disk threads call this, so the loop never waits for its lock. */
@@ -159,10 +201,7 @@ public final class WalFiles {
   private void prepare(int number, long from) {
     if (from >= settings.walFileBytes()) {
       maintenance.run(
-          () -> {
-            disk.syncTogether(List.of(name(number)));
-            disk.syncFolder();
-          },
+          () -> disk.syncWithFolder(List.of(name(number))),
           () -> {
             spares.add(number);
             preparing = false;

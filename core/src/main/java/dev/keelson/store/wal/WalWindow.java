@@ -19,7 +19,7 @@ public final class WalWindow {
   /**
    * A disk that takes this long for a small write gets the widest window, and not by slow steps.
    */
-  private static final long STALL_NANOS = Nanos.millis(200);
+  static final long STALL_NANOS = Nanos.millis(200);
 
   /** On a volume at its cap, a write that is twice as large, or behind a piece, takes less. */
   private static final int STALL_FACTOR = 4;
@@ -45,6 +45,7 @@ public final class WalWindow {
   private volatile boolean isProbing;
   private volatile boolean isSlow;
   private volatile long bytes = WIDEST_BYTES;
+  private volatile long stallNanos;
   private volatile long sentBytes;
   private volatile long lastTookNanos;
   private volatile long saturatedUntilNanos;
@@ -53,6 +54,11 @@ public final class WalWindow {
 
   long bytes() {
     return bytes;
+  }
+
+  /** How long a small write takes, if the disk has stalled even for that. Otherwise 0. */
+  long stallNanos() {
+    return stallNanos;
   }
 
   boolean isProbing() {
@@ -102,6 +108,7 @@ public final class WalWindow {
         latencyNanos = quickestProbeNanos;
         isSlow = latencyNanos > QUEUE_NANOS;
         isStalling = latencyNanos > STALL_NANOS && sent <= NARROWEST_BYTES;
+        stallNanos = 0;
         probeDueNanos = nowNanos + QUEUES_BETWEEN_PROBES * queueNanos();
         isProbing = --probesLeft > 0;
       }
@@ -132,6 +139,7 @@ public final class WalWindow {
         isStalling && queues < STALLED_QUEUES
             ? WIDEST_BYTES
             : Math.max(leastBytes, (long) ((double) sent / queues));
+    stallNanos = isStalling ? latencyNanos : 0;
     boolean mayHaveSlowed = tookNanos > STALL_NANOS && queues > STALLED_QUEUES;
     if (isSaturated(nowNanos)
         && (nowNanos >= probeDueNanos || mayHaveSlowed)

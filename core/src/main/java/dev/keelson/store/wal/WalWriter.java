@@ -39,7 +39,7 @@ final class WalWriter {
   private final List<Handle> handles = new ArrayList<>();
 
   private volatile long confirmed;
-  private Place place;
+  private volatile Place place;
 
   WalWriter(
       Disk disk,
@@ -64,7 +64,7 @@ final class WalWriter {
 
     this.confirmed = start.position();
     this.place = start;
-    while (handles.size() < DiskWorkers.WAL_THREADS) {
+    while (handles.size() <= DiskWorkers.WAL_THREADS) {
       handles.add(new Handle());
     }
   }
@@ -72,6 +72,11 @@ final class WalWriter {
   /** Called once this position and all before it are known to be durable. */
   void confirm(long position) {
     confirmed = position;
+  }
+
+  /** About how much more fits in the present file. */
+  long bytesLeftInFile() {
+    return Math.max(0, rollOffset - place.offset());
   }
 
   /**
@@ -98,8 +103,9 @@ final class WalWriter {
       Disk.File file = handle.forWriting(place.file());
       handle.unsynced = true;
       int length = (int) (view.endOfRecords(place.position(), end, frameBytes) - place.position());
+      Place at = place;
       WalFrame frame = writeFrame(file, view, length, end);
-      place = frame.placeOfNext(place, length, sectors.size(frame.length()));
+      place = frame.placeOfNext(at, length, sectors.size(frame.length()));
       if (frame.nextFile() != WalFrame.SAME_FILE) {
         entered.add(place.file());
       }

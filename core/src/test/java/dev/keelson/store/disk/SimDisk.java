@@ -488,6 +488,14 @@ public final class SimDisk implements Disk {
   }
 
   @Override
+  public void syncWithFolder(List<String> names) throws IOException {
+    long startNanos = call();
+    syncTogether(names);
+    folder.sync(startNanos, queues.spend(0));
+    folder.settle(queues.nowNanos());
+  }
+
+  @Override
   public void send(String name, long fromBytes, long bytes) {
     call();
     awaitVolume(volume -> volume.sendNanos(name, bytes));
