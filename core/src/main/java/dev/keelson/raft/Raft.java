@@ -253,15 +253,24 @@ public final class Raft {
    * changes by different leaders could leave majorities that do not overlap (safety rule 9).
    */
   public boolean canChangeMembership() {
-    return canChangeVoters() && membership().index() <= log.commitIndex();
+    return leadsCommittedVoters() && isEstablished() && membership().index() <= log.commitIndex();
+  }
+
+  /** Whether this replica takes entries, and knows that the last change of voters has committed. */
+  public boolean leadsCommittedVoters() {
+    return isAccepting() && membership().hasVotersOf(committedMembership());
   }
 
   /**
-   * As {@link #canChangeMembership}, but changes that left the voters alone need not have
-   * committed. Beside two slow disks, each commit takes seconds.
+   * As {@link #canChangeMembership}, but with only the waits that this change needs, since beside
+   * two slow disks each commit takes seconds. Changes that left the voters alone need not have
+   * committed. And a new leader may at once add a learner or begin a swap: every majority is then
+   * still one of the present voters, and so overlaps with any that an earlier leader has proposed.
    */
-  public boolean canChangeVoters() {
-    return isAccepting() && isEstablished() && membership().hasVotersOf(committedMembership());
+  public boolean canChangeTo(Membership next) {
+    return leadsCommittedVoters()
+        && (isEstablished()
+            || (!membership().swapping() && (next.swapping() || next.hasVotersOf(membership()))));
   }
 
   /**
@@ -295,7 +304,7 @@ public final class Raft {
    * the only voter two more: see {@link #sendableIndex}.
    */
   public void changeMembership(Membership next, long version) {
-    check(canChangeVoters(), "one change of voters at a time");
+    check(canChangeTo(next), "one change of voters at a time");
     check(keepsHistory(next), "what a spare lacks is on a majority of the voters");
     check(next.voters().contains(self), "a leader hands over before it is removed");
     var payload = ByteBuffer.allocate(next.encodedBytes());

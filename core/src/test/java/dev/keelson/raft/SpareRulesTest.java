@@ -114,6 +114,29 @@ class SpareRulesTest {
   }
 
   @Test
+  void newLeaderBeginsASwapBeforeItsFirstCommitAndMovesNoMajority() {
+    addSpare(D);
+    group.runMillis(200);
+    leader.frozen = true;
+    group.member(C).frozen = true;
+    raft.transferTo(leader.progressOf(B));
+    group.deliver();
+    Raft next = group.member(B).raft;
+    assertThat(next.isAccepting() && !next.isEstablished()).isTrue();
+
+    assertThat(next.canChangeTo(next.membership().withVoter(D))).isFalse();
+    assertThat(next.canChangeTo(next.membership().without(C))).isFalse();
+    next.changeMembership(next.membership().withSwap(C, D), 0);
+    group.deliver();
+    assertThat(next.isEstablished()).as("the spare is no majority with the leader").isFalse();
+    assertThat(next.canChangeTo(next.membership().withoutVoteOf(C))).isFalse();
+
+    group.member(C).frozen = false;
+    group.deliver();
+    assertThat(next.canChangeTo(next.membership().withoutVoteOf(C))).isTrue();
+  }
+
+  @Test
   void leaderHandsOverToNoSpare() {
     addSpare(D);
     swap(C, D);

@@ -61,7 +61,7 @@ final class Lineup {
     this.racks = racks;
   }
 
-  /** Only while the leader {@linkplain Raft#canChangeVoters can change the voters}. */
+  /** Only while the leader {@linkplain Raft#leadsCommittedVoters leads committed voters}. */
   @Nullable Membership nextStep(LongPredicate mayJoin, LongPredicate mayLeave) {
     if (now.swapping()) {
       return endSwap();

@@ -74,7 +74,7 @@ public final class Reconfiguration {
     Assignment assignment = replica.assignment();
     // A leader whose metadata is behind must not undo the changes that an earlier leader made.
     return assignment != null
-        && replica.raft().canChangeVoters()
+        && replica.raft().leadsCommittedVoters()
         && assignment.version() >= replica.raft().membership().version()
         && new Reconfiguration(replica, assignment, links, rackOf)
             .advance(room, introductions, areLogsArchived);
@@ -196,7 +196,7 @@ public final class Reconfiguration {
     if (next == null && arrived && now.version() < assignment.version()) {
       next = now; // The version must be in the log before anyone deletes a replica.
     }
-    if (next != null && introductions.allow(replica, next)) {
+    if (next != null && raft.canChangeTo(next) && introductions.allow(replica, next)) {
       raft.changeMembership(next, assignment.version());
     }
     return next == null && arrived;

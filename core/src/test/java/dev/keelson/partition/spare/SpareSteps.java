@@ -15,10 +15,12 @@ record SpareSteps(Scope scope, @Nullable Rule leftOut) {
   void from(Partition p, Step step) {
     for (int m = 0; m < p.size(); m++) {
       Member member = p.get(m);
-      if (member.leads() && isEstablished(member) && !member.isSpare()) {
+      if (member.leads() && !member.isSpare()) {
         makeSpare(p, m, step);
         changeVoters(p, m, step);
-        deleteLogs(p, m, step);
+        if (isEstablished(member)) {
+          deleteLogs(p, m, step);
+        }
       }
       if (member.takesPart()) {
         dropEntries(p, m, step);
@@ -34,11 +36,16 @@ record SpareSteps(Scope scope, @Nullable Rule leftOut) {
     return Logs.termAt(leader.log(), leader.commit()) == leader.term();
   }
 
+  /** A new leader may have heard of any earlier commit. */
+  private static int knownCommit(Partition p, Member leader) {
+    return isEstablished(leader) ? leader.commit() : Logs.shared(leader.log(), p.saved());
+  }
+
   private void makeSpare(Partition p, int l, Step step) {
     int s = Integer.numberOfTrailingZeros(p.those(m -> p.get(m).status() == Status.UNMADE));
     Member leader = p.get(l);
     int voters = Logs.voters(leader.log()).all();
-    for (int i = leader.start() + 1; s < p.size() && i <= leader.commit(); i++) {
+    for (int i = leader.start() + 1; s < p.size() && i <= knownCommit(p, leader); i++) {
       int start = i;
       if (leftOut != Rule.HISTORY_IS_CHECKED_AT_THE_VOTE
           || (RaftSteps.acknowledging(p, l, start) & voters) == voters) {
@@ -57,8 +64,10 @@ record SpareSteps(Scope scope, @Nullable Rule leftOut) {
   private void changeVoters(Partition p, int l, Step step) {
     Member leader = p.get(l);
     Voters now = Logs.voters(leader.log());
+    boolean mayOnlyBeginASwap = !isEstablished(leader);
     if (Logs.length(leader.log()) == scope.entries()
-        || Logs.lastChangeIndex(leader.log()) > leader.commit()
+        || Logs.lastChangeIndex(leader.log()) > knownCommit(p, leader)
+        || (mayOnlyBeginASwap && now.isSwapping())
         || !now.contains(l)) {
       return;
     }
@@ -80,6 +89,8 @@ record SpareSteps(Scope scope, @Nullable Rule leftOut) {
       }
       if (areThree && Integer.bitCount(joining) == 1 && Integer.bitCount(leaving) == 1) {
         propose(p, l, swap, voters, step);
+      } else if (mayOnlyBeginASwap) {
+        continue;
       } else if (areThree
           ? joining == 0 && leaving != 0 && leaving == (now.all() & lost(p))
           : leaving == 0 && Integer.bitCount(joining) == 1) {

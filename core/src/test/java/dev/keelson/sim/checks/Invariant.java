@@ -30,7 +30,8 @@ public enum Invariant {
   SPARE_TAKES_NO_LOGS_PLACE,
   /**
    * Membership changes by one voter, or by one step of a joint swap, at a time, and only after the
-   * previous change of voters and an entry of the leader's term have committed.
+   * previous change of voters has committed. A change that lets any other majority decide also
+   * waits until an entry of the leader's term has.
    */
   MEMBERSHIP_CHANGES_SINGLY,
   /** What a store calls durable is found by recovery from the synced bytes alone. */

@@ -437,12 +437,17 @@ public final class PartitionHistory {
       lastCommittedHere = lastCommittedHere.previous();
     }
     if ((!before.isEmpty() && !isOneStep(electoratesAt(previous), electoratesAt(change)))
-        || lastCommittedHere.term != change.term
+        || (lastCommittedHere.term != change.term && !needsTheSameMajority(previous, change))
         || hasChangedVotersSince(lastCommittedHere, previous)) {
       throw MEMBERSHIP_CHANGES_SINGLY.broken(
           "%s of %s follows %s, with %s committed"
               .formatted(change, this, MemberIds.describe(before), lastCommittedHere));
     }
+  }
+
+  private boolean needsTheSameMajority(WrittenEntry previous, WrittenEntry change) {
+    return electoratesAt(previous).size() == 1
+        && electoratesAt(change).stream().map(Set::copyOf).anyMatch(Set.copyOf(votersAt(previous))::equals);
   }
 
   /** A change that leaves the voters alone moves no majority, so it need not have committed. */
