@@ -42,6 +42,12 @@ public final class LeaderGossip {
   private static final long FLOOD_GAP_NANOS = Nanos.millis(4);
 
   /**
+   * No client waits for a roster, and the making of spares changes thousands. Each message costs
+   * every node a turn for each of its links, so they share fewer.
+   */
+  private static final long ROSTER_GAP_NANOS = Nanos.millis(40);
+
+  /**
    * A leader may be announced before this node's metadata has the partition, so unknown ids are
    * accepted. This bounds how many.
    */
@@ -68,6 +74,7 @@ public final class LeaderGossip {
   private final GossipPeers gossipPeers;
   private final MetadataCache cache;
   private final CoalescedTask flood;
+  private final CoalescedTask floodRosters;
   private final PartitionTable<LeaderAndEpoch> leaders = new PartitionTable<>();
   private final PartitionTable<Behind> behind = new PartitionTable<>();
   private final Set<Long> withReplicasBehind = new LinkedHashSet<>();
@@ -90,6 +97,7 @@ public final class LeaderGossip {
     this.gossipPeers = gossipPeers;
     this.cache = cache;
     flood = new CoalescedTask(loop, FLOOD_GAP_NANOS, this::flood);
+    floodRosters = new CoalescedTask(loop, ROSTER_GAP_NANOS, flood::ask);
     gossipPeers.onJoin(
         node ->
             gossipPeers.send(
@@ -164,6 +172,7 @@ public final class LeaderGossip {
             : known.epoch() < heard.epoch;
     if (isNewLeader) {
       put(source, heard);
+      flood.ask();
       // By index, because a listener may add another.
       for (int i = 0; i < listeners.size(); i++) {
         listeners.get(i).accept(partitionId);
@@ -213,7 +222,7 @@ public final class LeaderGossip {
     } else {
       unsent.add(partitionId);
     }
-    flood.ask();
+    floodRosters.ask();
   }
 
   void compare(int from, long theirDigest) {
@@ -328,6 +337,9 @@ public final class LeaderGossip {
   }
 
   private void flood() {
+    if (unsent.isEmpty()) {
+      return;
+    }
     var some = new ArrayList<Long>();
     while (!unsent.isEmpty() && some.size() < PARTITIONS_PER_MESSAGE) {
       some.add(unsent.removeFirst());
