@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.Test;
 /** The status in the first moments of a fault. */
 class EarlyStatusTest {
   @Test
-  @KnownBug(id = "K13", failsWith = "a publish after the second fault")
   void aSpareThatIsShownAsAVoterHidesASecondFault() {
     Simulation cluster = Simulation.ofNodes(6).withStream("scans");
     SimNode leader = cluster.leaderOf("scans");

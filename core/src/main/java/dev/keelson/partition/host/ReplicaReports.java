@@ -76,10 +76,16 @@ final class ReplicaReports {
     return List.of(described);
   }
 
+  /** Until the end of its swap has committed, the successor's vote needs its predecessor's. */
+  private static boolean votesAlone(Replica leader, Progress follower) {
+    Membership committed = leader.raft().committedMembership();
+    return committed.voters().contains(follower.member()) && !(committed.swapping() && committed.successor() == follower.member());
+  }
+
   private static ReplicaStatus.Follower describe(Replica replica, Progress follower) {
     return new ReplicaStatus.Follower(
         ReplicaSlot.nodeOf(follower.member()),
-        follower.isVoter(),
+        votesAlone(replica, follower),
         replica.raft().isInTouch(follower) && !replica.hasLostItsDisk(follower.member()),
         Math.max(0, replica.log().commitIndex() - follower.durableIndex()),
         follower.isLagging()
