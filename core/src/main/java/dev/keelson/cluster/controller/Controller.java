@@ -156,7 +156,6 @@ public final class Controller {
     log = new ControllerLog(loop, leadership, cache);
     placer = new Placer(node -> health.canTakeReplicas(node) && rollCall.isPresent(node));
     mover = new ReplicaMover(loop, health, placer, leaders, gossip::rosterOf, settings);
-    spares = new SparePolicy(loop, health, gossip, mover::sizes);
     makesSpares = settings.makesSpares();
     balancer =
         new TrafficBalancer(loop, cache::metadata, survey::ask, health::canBePreferred, mover);
@@ -164,6 +163,7 @@ public final class Controller {
     creations =
         new CreationThrottle(loop, partitionId -> announcedEpoch.applyAsInt(partitionId) >= 0);
     step = new CoalescedTask(loop, DELTA_GAP_NANOS, this::step);
+    spares = new SparePolicy(loop, health, gossip, mover::sizes, step::ask);
     archiver = new AuditArchiver(loop, partitions, step::ask);
     uploads = new SnapshotUploads(loop);
     leadership.watch(step::ask);

@@ -3,6 +3,7 @@ package dev.keelson.cluster.controller;
 import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport.Fitness;
@@ -46,6 +47,7 @@ final class NodeTroubles {
   private final class Watch {
     final HoldDown holdDown;
     long faultySinceNanos = NEVER;
+    boolean hasLasted;
     boolean isBad;
     Trouble worst = Trouble.NONE;
     long worstUntilNanos;
@@ -63,10 +65,14 @@ final class NodeTroubles {
       isInherited = false;
     }
 
-    void observe(Trouble trouble, long elapsedNanos) {
+    void observe(Trouble trouble, boolean holdsUpCommits, long elapsedNanos) {
       faultySinceNanos = trouble == Trouble.NONE ? NEVER : Math.min(faultySinceNanos, loop.nanos());
       long patienceNanos = trouble == Trouble.DEAD ? DOWN_PATIENCE_NANOS : UNWELL_PATIENCE_NANOS;
-      isBad = isFaulty() && (isBad || loop.nanos() - faultySinceNanos >= patienceNanos);
+      boolean wasBad = isBad;
+      boolean hadLasted = hasLasted;
+      hasLasted = isFaulty() && (hadLasted || loop.nanos() - faultySinceNanos >= patienceNanos);
+      isBad = hasLasted || (isFaulty() && (wasBad || holdsUpCommits));
+      hasAnyWorsened |= (isBad && !wasBad) || (hasLasted && !hadLasted);
       remember(isBad ? trouble : Trouble.NONE);
       if (isBad) {
         holdDown();
@@ -96,6 +102,7 @@ final class NodeTroubles {
   private int mostCovered;
   private long mostAreUnwellUntilNanos;
   private boolean areManyLagging;
+  private boolean hasAnyWorsened;
 
   NodeTroubles(Loop loop, NodeHealth health) {
     this.loop = loop;
@@ -109,11 +116,14 @@ final class NodeTroubles {
     covered.clear();
     covered.addAll(metadata.coveredNodes());
     watches.keySet().removeIf(id -> metadata.node(id) == null);
+    Set<Integer> holdingUp = nodesThatHoldUpCommits(metadata);
+    hasAnyWorsened = false;
     int up = 0;
     int unwell = 0;
     for (Node node : metadata.nodes()) {
       Trouble trouble = troubleOf(node.id());
-      watchOf(node.id()).observe(trouble, loop.nanos() - observedAtNanos);
+      watchOf(node.id())
+          .observe(trouble, holdingUp.contains(node.id()), loop.nanos() - observedAtNanos);
       if (health.isUp(node.id())) {
         up++;
         unwell += trouble != Trouble.NONE || health.hasJustStarted(node.id()) ? 1 : 0;
@@ -126,6 +136,34 @@ final class NodeTroubles {
     }
     long uncovered = lagging.stream().filter(id -> !covered.contains(id)).count();
     areManyLagging = uncovered > mostCovered || 2 * uncovered >= up;
+  }
+
+  /**
+   * The nodes that get no patience, since some partition has no quick majority without them. A disk
+   * counts only if it has stalled beside two quick ones, which is no overload of all. Dead nodes
+   * alone leave no majority that could take a spare.
+   */
+  private Set<Integer> nodesThatHoldUpCommits(Metadata metadata) {
+    List<Integer> failing =
+        metadata.nodes().stream()
+            .map(Node::id)
+            .filter(
+                id ->
+                    !health.isUp(id)
+                        || (health.fitnessOf(id) == Fitness.SLOW && health.hasStalled(id)))
+            .toList();
+    var holdingUp = new TreeSet<Integer>();
+    if (failing.size() > 1) {
+      for (Placement shape : metadata.shapes().keySet()) {
+        List<Integer> own = shape.replicas().stream().filter(failing::contains).toList();
+        if (shape.spares().isEmpty()
+            && 2 * own.size() >= shape.slots().size()
+            && own.stream().anyMatch(health::isUp)) {
+          holdingUp.addAll(own);
+        }
+      }
+    }
+    return holdingUp;
   }
 
   private Trouble troubleOf(int node) {
@@ -146,9 +184,17 @@ final class NodeTroubles {
     return watchOf(node).isFaulty();
   }
 
-  /** Whether it has been faulty for long enough to be covered. */
+  /** Whether it has been faulty for long enough to be covered, or commits wait for it. */
   boolean isBad(int node) {
     return watchOf(node).isBad;
+  }
+
+  /**
+   * Whether it is bad only since commits wait. Its other partitions have time, and their spares
+   * would meet its hand-offs.
+   */
+  boolean isBadOnlyForWaiting(int node) {
+    return isBad(node) && !watchOf(node).hasLasted;
   }
 
   /**
@@ -159,6 +205,11 @@ final class NodeTroubles {
     Watch watch = watchOf(node);
     return !watch.isFaulty()
         && (!watch.holdDown.holds() || (watch.isInherited && health.canBePreferred(node)));
+  }
+
+  /** Whether the last {@link #observe} has given more partitions a reason for a spare. */
+  boolean hasAnyWorsened() {
+    return hasAnyWorsened;
   }
 
   boolean isAnyBad() {

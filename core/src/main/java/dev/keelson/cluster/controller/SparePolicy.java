@@ -48,9 +48,15 @@ final class SparePolicy {
 
   // Each change makes a replica and several Raft commits, beside the publishes. So a round's
   // changes are spread over some seconds, apart from those of partitions whose publishes wait.
+  // Where that takes more than the most at each check, the checks come closer together.
   private static final int CHECKS_PER_ROUND = 14;
   private static final int FEWEST_CHANGES_PER_CHECK = 2;
   private static final int MOST_CHANGES_PER_CHECK = 96;
+  private static final long ROUND_NANOS = CHECKS_PER_ROUND * NodeHealth.CHECK_NANOS;
+  private static final long SHORTEST_GAP_NANOS = Nanos.millis(25);
+
+  /** The controller's own commits may be slow too, so partitions that wait share few of them. */
+  private static final int MOST_URGENT_CHANGES_PER_CHECK = 1_024;
 
   private static final int FEWEST_REPLICAS = 3;
 
@@ -63,17 +69,28 @@ final class SparePolicy {
   private final Supplier<ReplicaSizes> sizes;
   private final NodeTroubles troubles;
   private final Lags lags;
+  private final Runnable askForDelta;
 
   /** The partitions that this round has yet to visit. */
   private Iterator<Long> round = Collections.emptyIterator();
 
   private int changesPerCheck;
+
+  /** The time after a check that has made all the changes that it may. */
+  private long busyGapNanos;
+
   private Set<Integer> laggingNodes = new TreeSet<>();
   private Set<Integer> laggingInLastRound = Set.of();
   private long checkAtNanos;
   private int knownSpares;
 
-  SparePolicy(Loop loop, NodeHealth health, LeaderGossip leaders, Supplier<ReplicaSizes> sizes) {
+  SparePolicy(
+      Loop loop,
+      NodeHealth health,
+      LeaderGossip leaders,
+      Supplier<ReplicaSizes> sizes,
+      Runnable askForDelta) {
+    this.askForDelta = askForDelta;
     this.sizes = sizes;
     this.loop = loop;
     this.health = health;
@@ -100,24 +117,38 @@ final class SparePolicy {
     }
     troubles.observe(metadata, laggingInLastRound);
     if (!round.hasNext()) {
-      beginRound(metadata);
+      laggingNodes = new TreeSet<>();
+      lags.beginRound();
+    }
+    if (!round.hasNext() || troubles.hasAnyWorsened()) {
+      planRound(metadata);
     }
     return (round.hasNext() && visitSome(delta) > 0) || haveChanged;
   }
 
-  private void beginRound(Metadata metadata) {
-    laggingNodes = new TreeSet<>();
-    lags.beginRound();
+  private void planRound(Metadata metadata) {
     var partitionIds = new LinkedHashSet<Long>();
+    int uncovered = 0;
     if (troubles.isAnyBad() || metadata.hasSpares()) {
-      partitionIds.addAll(metadata.partitionsShaped(shape -> badSlotsOf(shape) > 1));
+      partitionIds.addAll(metadata.partitionsShaped(this::isUrgent));
       partitionIds.addAll(
-          metadata.partitionsShaped(shape -> badSlotsOf(shape) > 0 || !shape.spares().isEmpty()));
+          metadata.partitionsShaped(shape -> badSlotsOf(shape) > 0 && shape.spares().isEmpty()));
+      uncovered = partitionIds.size();
+      partitionIds.addAll(metadata.partitionsShaped(shape -> !shape.spares().isEmpty()));
     }
     partitionIds.addAll(leaders.partitionsWithReplicasBehind());
     round = partitionIds.iterator();
     changesPerCheck =
-        Math.max(FEWEST_CHANGES_PER_CHECK, Math.ceilDiv(partitionIds.size(), CHECKS_PER_ROUND));
+        Math.clamp(
+            Math.ceilDiv(partitionIds.size(), CHECKS_PER_ROUND),
+            FEWEST_CHANGES_PER_CHECK,
+            MOST_CHANGES_PER_CHECK);
+    busyGapNanos = ROUND_NANOS * changesPerCheck / Math.max(1, uncovered);
+  }
+
+  /** Whether every majority has a bad replica. */
+  private boolean isUrgent(Placement placement) {
+    return 2 * badSlotsOf(placement) >= placement.slots().size() && placement.spares().isEmpty();
   }
 
   private long badSlotsOf(Placement placement) {
@@ -130,7 +161,7 @@ final class SparePolicy {
     int unhurried = 0;
     for (int i = 0;
         i < VISITS_PER_CHECK
-            && changes < MOST_CHANGES_PER_CHECK
+            && changes < MOST_URGENT_CHANGES_PER_CHECK
             && unhurried < changesPerCheck
             && round.hasNext();
         i++) {
@@ -140,11 +171,21 @@ final class SparePolicy {
         if (!spares.equals(placement.spares())) {
           delta.add(new Change.Placed(placement.withSpares(spares, delta.version())));
           changes++;
-          unhurried += badSlotsOf(placement) > 1 && placement.spares().isEmpty() ? 0 : 1;
+          unhurried += isUrgent(placement) ? 0 : 1;
         }
       }
     }
+    if (changes == MOST_URGENT_CHANGES_PER_CHECK) {
+      checkAgainAfter(SHORTEST_GAP_NANOS);
+    } else if (unhurried == MOST_CHANGES_PER_CHECK && busyGapNanos < NodeHealth.CHECK_NANOS) {
+      checkAgainAfter(Math.max(SHORTEST_GAP_NANOS, busyGapNanos));
+    }
     return changes;
+  }
+
+  private void checkAgainAfter(long nanos) {
+    checkAtNanos = loop.nanos() + nanos;
+    loop.schedule(nanos, askForDelta);
   }
 
   /** The decision for one partition. */
@@ -258,7 +299,9 @@ final class SparePolicy {
     }
 
     private Optional<Spare> newSpareFor(List<Integer> needy) {
-      if (!needy.isEmpty() && placement.spares().size() < MOST_SPARES && mayCommit()) {
+      boolean isDue =
+          isUrgent(placement) || !needy.stream().allMatch(troubles::isBadOnlyForWaiting);
+      if (!needy.isEmpty() && isDue && placement.spares().size() < MOST_SPARES && mayCommit()) {
         for (int node : needy) {
           Optional<Integer> chosen = placer.choose(placement, node, voters);
           if (chosen.isPresent()) {

@@ -79,7 +79,8 @@ final class ReplicaReports {
   /** Until the end of its swap has committed, the successor's vote needs its predecessor's. */
   private static boolean votesAlone(Replica leader, Progress follower) {
     Membership committed = leader.raft().committedMembership();
-    return committed.voters().contains(follower.member()) && !(committed.swapping() && committed.successor() == follower.member());
+    return committed.voters().contains(follower.member())
+        && !(committed.swapping() && committed.successor() == follower.member());
   }
 
   private static ReplicaStatus.Follower describe(Replica replica, Progress follower) {

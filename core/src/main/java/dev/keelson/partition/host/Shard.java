@@ -755,7 +755,7 @@ final class Shard {
           reportRoster();
           mayNeedBalancing = balancer.mayAct(replica);
         }
-        if (active.hasPeriodEnded(this, TICKS_PER_RECONFIGURATION)) {
+        if (active.hasPeriodEnded(this, TICKS_PER_RECONFIGURATION) || awaitsItsSpare()) {
           boolean reportDue = active.hasPeriodEnded(this, TICKS_PER_SETTLED_REPORT);
           if (reportDue || !Reconfiguration.isAtRest(replica, links)) {
             reconfigure(reportDue);
@@ -765,6 +765,14 @@ final class Shard {
           toBalance.add(replica);
         }
       }
+    }
+
+    /** While commits wait, so do publishes, and each step of a swap is taken at the next tick. */
+    private boolean awaitsItsSpare() {
+      Assignment assignment = replica.assignment();
+      return assignment != null
+          && !assignment.spares().isEmpty()
+          && (replica.raft().isStalled() || !quorum.mayCommitSoon(replica));
     }
 
     /**

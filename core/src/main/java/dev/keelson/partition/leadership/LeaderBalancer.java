@@ -92,7 +92,9 @@ public final class LeaderBalancer {
   private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
 
   /** However late the publishes are, a slow disk's hand-offs take no longer. */
-  private static final long HAND_OFF_AT_LATEST_NANOS = Nanos.seconds(12);
+  private static final long HAND_OFF_AT_LATEST_NANOS = Nanos.seconds(5);
+
+  private static final long STAY_FOR_SPARES_NANOS = Nanos.seconds(5);
 
   /** At its slowest, {@link Headroom#handOffs} then allows 80 a second. */
   private static final long BYTES_PER_HAND_OFF = 100_000;
@@ -237,7 +239,7 @@ public final class LeaderBalancer {
         events.accept(new NodeEvent(Kind.LOST_QUORUM, replica.partitionId(), -1));
         replica.raft().stepDownAndAbstain();
       } else if (loop.nanos() >= handOffAfterNanos.getOrDefault(replica.partitionId(), 0L)
-          && (!own.canLead() || belongsElsewhere(replica))) {
+          && (own.canLead() ? belongsElsewhere(replica) : !wouldDelaySpares(replica))) {
         movable.add(replica);
       }
     }
@@ -266,6 +268,22 @@ public final class LeaderBalancer {
     return links.health().fitness() == Fitness.SLOW
         && links.sickness() == null
         && !links.health().isMemoryShort();
+  }
+
+  /**
+   * A successor must commit an entry of its own before it ends a swap, or as the controller orders
+   * any spare. While every majority has a slow disk, that is one more slow fsync to wait for.
+   */
+  private boolean wouldDelaySpares(Replica replica) {
+    Raft raft = replica.raft();
+    Membership members = raft.membership();
+    boolean isMakingSpares =
+        replica.isController()
+            ? hasTimeToHandOff() && !new QuorumHealth(links).mayCommitSoon(replica)
+            : members.swapping() && members.predecessor() != raft.self() && raft.isStalled();
+    return isMakingSpares
+        && links.health().fitness() == Fitness.SLOW
+        && raft.stuckNanos() < STAY_FOR_SPARES_NANOS;
   }
 
   /** How many must go in this tick, whatever that costs the publishes. */

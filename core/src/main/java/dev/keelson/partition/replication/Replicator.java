@@ -148,9 +148,10 @@ final class Replicator {
       return follower.nextIndex() <= replica.log().commitIndex();
     }
 
-    /** Whether a commit is waiting for this follower. */
+    /** Whether a commit is waiting for this follower, or for the vote that it is to get. */
     private boolean isUrgent() {
-      return follower.isVoter() && replica.raft().isStalled();
+      return replica.raft().isStalled()
+          && (follower.isVoter() || replica.raft().membership().isSpare(follower.member()));
     }
   }
 

@@ -203,7 +203,9 @@ public final class Wal {
     durable = start;
     takenPosition = start.position();
     memory = new WalMemory(disk, settings, onTheirOwn.memory, start.position());
-    files = new WalFiles(control, disk, settings, workers.maintenance, filesWorker, window, start.file());
+    files =
+        new WalFiles(
+            control, disk, settings, workers.maintenance, filesWorker, window, start.file());
     packer = new FramePacker(settings.chunkBytes(), control::nanos);
     writer = new WalWriter(disk, settings, memory, files, packer, salt, start, mark);
     appenders = control.loops().each(Appender::new);

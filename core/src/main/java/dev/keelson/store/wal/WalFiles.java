@@ -144,7 +144,9 @@ public final class WalFiles {
    */
   void makeAhead(long bytes, long nowNanos) {
     long wanted = Math.min(bytes, settings.memoryBytes()) / settings.walFileBytes() + 1;
-    if (nowNanos < makeAheadAgainAtNanos || spares.size() >= wanted || isMakingAhead.getAndSet(true)) {
+    if (nowNanos < makeAheadAgainAtNanos
+        || spares.size() >= wanted
+        || isMakingAhead.getAndSet(true)) {
       return;
     }
     makeAheadAgainAtNanos = nowNanos + WalWindow.STALL_NANOS;

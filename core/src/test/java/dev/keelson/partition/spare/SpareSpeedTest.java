@@ -11,11 +11,13 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.OpenLoad;
 import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.store.disk.SimDisk;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,7 +27,7 @@ class SpareSpeedTest {
   private static final long VOLUME_BYTES_PER_SECOND = 125_000_000;
 
   @ParameterizedTest
-  @CsvSource({"false,60,10", "true,60,10", "false,5000,20", "true,5000,20"})
+  @CsvSource({"false,60,10", "true,60,10", "false,5000,8", "true,5000,8"})
   void badNodeLosesAllItsVotesInTime(boolean dies, int streams, int limitSeconds) {
     Simulation cluster =
         Simulation.setup(6)
@@ -57,6 +59,41 @@ class SpareSpeedTest {
       assertThat(producers.stream().flatMap(producer -> producer.timings().stream()))
           .allMatch(timing -> timing.waitNanos() < millis(20));
     }
+  }
+
+  /**
+   * The syncs that began with the fault end after 2 s, and the swaps share the next. Meanwhile the
+   * disks have a backlog of several files. On four nodes the controller needs one more fsync.
+   */
+  @ParameterizedTest
+  @CsvSource({"6,1000,4000,4500", "6,300,12000,4500", "4,300,3000,7500"})
+  void twoSlowDisksUnderABacklogAreHiddenInTime(int nodes, int streams, int rate, int millis) {
+    OpenLoad load = OpenLoad.on(Simulation.setup(nodes).unansweredBytes(8 << 20), streams, rate);
+    load.runFor(seconds(3));
+
+    load.cluster.node(1).disk().setSyncNanos(seconds(2));
+    load.cluster.node(2).disk().setSyncNanos(seconds(2));
+    OpenLoad.Span untilHidden = load.runFor(millis(millis));
+    OpenLoad.Span afterwards = load.runFor(seconds(2));
+
+    assertThat(afterwards.acks(load.partitions).maxNanos()).isLessThan(millis(20));
+    assertThat(untilHidden.acks(load.partitions).maxNanos()).isBetween(seconds(2), millis(millis));
+    assertThat(load.producerErrors()).isZero();
+    load.finish();
+  }
+
+  /** The leaders that are elected beside the slow disk have yet to commit as their swaps begin. */
+  @Test
+  void deadNodeBesideASlowDiskIsHiddenInTime() {
+    OpenLoad load = OpenLoad.on(Simulation.setup(6), 100, 1_000);
+    load.runFor(seconds(3));
+
+    load.cluster.node(1).disk().setSyncNanos(seconds(2));
+    load.cluster.node(2).crash();
+    load.runFor(millis(5_500));
+
+    assertThat(load.runFor(seconds(2)).acks(load.partitions).maxNanos()).isLessThan(millis(20));
+    load.finish();
   }
 
   /** The move is ordered at the very moment of the fault, which no policy could do. */

@@ -447,7 +447,9 @@ public final class PartitionHistory {
 
   private boolean needsTheSameMajority(WrittenEntry previous, WrittenEntry change) {
     return electoratesAt(previous).size() == 1
-        && electoratesAt(change).stream().map(Set::copyOf).anyMatch(Set.copyOf(votersAt(previous))::equals);
+        && electoratesAt(change).stream()
+            .map(Set::copyOf)
+            .anyMatch(Set.copyOf(votersAt(previous))::equals);
   }
 
   /** A change that leaves the voters alone moves no majority, so it need not have committed. */

@@ -102,7 +102,10 @@ public final class SimFile {
   }
 
   private void show(Write write) {
-    size = write.truncates ? Math.min(size, write.position) : Math.max(size, write.position + write.bytes.length);
+    size =
+        write.truncates
+            ? Math.min(size, write.position)
+            : Math.max(size, write.position + write.bytes.length);
     if (overlaid != null) {
       overlaid.put(write);
     }
