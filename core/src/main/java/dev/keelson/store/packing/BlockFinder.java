@@ -2,6 +2,7 @@ package dev.keelson.store.packing;
 
 import dev.keelson.store.packing.Stretch.Gap;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -16,6 +17,17 @@ final class BlockFinder {
   private final long fileBytes;
   private final FileStamp stamp;
   private final Set<Gap> unreadableGaps = new LinkedHashSet<>();
+
+  /** A read ahead, behind a block that the last one has cut. */
+  private static final int REUSED_BYTES = Block.MAX_BYTES + 2 * SEARCH_BYTES;
+
+  /**
+   * To clear a new window costs about as much as to read into it. The reference is weak, so a
+   * thread that has stopped reading holds no memory.
+   */
+  private static final ThreadLocal<WeakReference<ByteBuffer>> UNUSED_WINDOW =
+      ThreadLocal.withInitial(() -> new WeakReference<>(null));
+
   private Source file;
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowPosition;
@@ -214,6 +226,24 @@ final class BlockFinder {
     return window.slice(at + Block.HEADER_BYTES, block.storedBytes());
   }
 
+  private static ByteBuffer windowOf(int leastBytes) {
+    if (leastBytes < SEARCH_BYTES || leastBytes > REUSED_BYTES) {
+      return ByteBuffer.allocate(leastBytes);
+    }
+    ByteBuffer unused = UNUSED_WINDOW.get().get();
+    UNUSED_WINDOW.remove();
+    return unused == null ? ByteBuffer.allocate(REUSED_BYTES) : unused;
+  }
+
+  /** Leaves the window to this thread's next finder. */
+  void giveUpWindow() {
+    if (window.capacity() == REUSED_BYTES) {
+      UNUSED_WINDOW.set(new WeakReference<>(window));
+    }
+    window = ByteBuffer.allocate(0);
+    inWindow = null;
+  }
+
   /** Makes the window cover some bytes of the file. It reads nothing that it has already. */
   private boolean load(long at, int bytes) {
     lastReadFailed = false;
@@ -229,7 +259,7 @@ final class BlockFinder {
         (int)
             Math.min(
                 fileBytes - at, Math.max(bytes + Block.HEADER_BYTES, keptBytes + readAheadBytes));
-    window = wanted > window.capacity() ? ByteBuffer.allocate(wanted) : window;
+    window = wanted > window.capacity() ? windowOf(wanted) : window;
     windowPosition = at;
     inWindow = null;
     try {

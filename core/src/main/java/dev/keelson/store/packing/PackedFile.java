@@ -209,6 +209,13 @@ public final class PackedFile implements Source {
     return List.copyOf(finder.unreadableGaps());
   }
 
+  /** Says that reading has ended, so that its memory can be used again. */
+  public void release() {
+    current = null;
+    content = null;
+    finder.giveUpWindow();
+  }
+
   /** Of the blocks that have been read. */
   public BlockPlaces places() {
     return places;

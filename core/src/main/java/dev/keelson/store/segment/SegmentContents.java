@@ -55,6 +55,9 @@ final class SegmentContents implements Source, Closeable {
 
   @Override
   public void close() throws IOException {
+    if (packed != null) {
+      packed.release();
+    }
     try (patch) {
       file.close();
     }

@@ -107,7 +107,7 @@ public final class SegmentFiles {
     long readAhead = Math.min(chunkBytes / 2, (long) strideBytes + Math.max(0, maxBytes));
     Point from = index.seek(target::isAtOrAfter);
     try (var scanner = new SegmentScanner(disk, segment, from, index.hint(), (int) readAhead)) {
-      scanner.expectAbout(strideBytes + settings.blockBytes() + Math.max(0, maxBytes) * 9L / 8);
+      scanner.expectAbout(likelyBytes(segment, Math.max(0, maxBytes)) + settings.blockBytes());
       while (entries.isEmpty()
           || (bytes < maxBytes
               && bytes + scanner.peekLength() - EntryBody.HEADER_BYTES <= maxBytes)) {
@@ -140,6 +140,15 @@ public final class SegmentFiles {
       }
       return new Found(firstOffset, entries, damage, index.isDamaged());
     }
+  }
+
+  /** Where entries are long, the index leads straight to the first, and only whole ones count. */
+  private long likelyBytes(Segment segment, int maxBytes) {
+    long entries = Math.max(1, segment.end().index() - segment.start().index());
+    long meanBytes = (segment.bytes() - segment.start().position()) / entries;
+    return meanBytes > strideBytes
+        ? Math.max(1, maxBytes / meanBytes) * meanBytes * 33 / 32
+        : strideBytes + maxBytes * 9L / 8;
   }
 
   /**
