@@ -21,4 +21,6 @@ Older tests that flipped one bit to force a repair from a peer now flip two.
 
 **Cost.** None on a sound disk. A read that meets other damage checks one block again.
 
+**The first fix [stopped real nodes](k4b-mending-a-bit-stops-the-node.md).** It wrote through a handle that was open only for reading.
+
 **What is left.** Two bits in one block, or a bad sector, still need another copy. So does one bit in each of two blocks that an entry spans, or that follow each other with no slot of the index between them.

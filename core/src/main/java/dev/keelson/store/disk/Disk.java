@@ -48,6 +48,9 @@ public interface Disk {
     return openOrCreate(name);
   }
 
+  /** As {@link #openHints}, but a file that has been deleted is not made again. */
+  File openToMend(String name) throws IOException;
+
   /** Whether a write is waiting for room. It does not block, so any loop may ask. */
   default boolean waitsForRoom() {
     return false;

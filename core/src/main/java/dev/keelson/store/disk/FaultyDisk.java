@@ -105,6 +105,12 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public File openToMend(String name) throws IOException {
+    beforeCall();
+    return new FaultyFile(name, disk.openToMend(name));
+  }
+
+  @Override
   public File open(String name) throws IOException {
     beforeCall();
     return new FaultyFile(name, disk.open(name));

@@ -131,6 +131,12 @@ public final class FileDisk implements Disk, Closeable {
     return new ChannelFile(folder.resolve(name), openToWrite(name), room);
   }
 
+  @Override
+  public File openToMend(String name) throws IOException {
+    Path path = folder.resolve(name);
+    return new ChannelFile(path, FileChannel.open(path, READ, WRITE), room);
+  }
+
   private FileChannel openToWrite(String name) throws IOException {
     return room.persist(() -> FileChannel.open(folder.resolve(name), CREATE, READ, WRITE));
   }

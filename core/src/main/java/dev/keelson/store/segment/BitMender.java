@@ -25,7 +25,7 @@ record BitMender(Disk disk, Segment segment, SegmentIndex index, int readAheadBy
       return false;
     }
     // Opened before the check, so that a later file of the same name cannot get the write.
-    try (Disk.File file = disk.open(segment.fileName())) {
+    try (Disk.File file = disk.openToMend(segment.fileName())) {
       if (!makesEntriesSound(bit)) {
         return false;
       }

@@ -58,7 +58,7 @@ class RepairOnAFullDiskTest {
   }
 
   private static void cutShort(long partitionId, SimDisk disk) {
-    try (Disk.File file = disk.open(segmentOf(partitionId, disk))) {
+    try (Disk.File file = disk.openToMend(segmentOf(partitionId, disk))) {
       file.truncate(500_000);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

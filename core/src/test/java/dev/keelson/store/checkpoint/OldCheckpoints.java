@@ -29,7 +29,7 @@ public final class OldCheckpoints {
   /** The logs' ages are left out. */
   public static void rewriteIn(Disk disk) throws IOException {
     for (String name : CheckpointFiles.copiesAmong(disk.list())) {
-      try (Disk.File file = disk.open(name)) {
+      try (Disk.File file = disk.openToMend(name)) {
         ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
         file.read(bytes, 0);
         bytes.putInt(Long.BYTES, VERSION_OF_LEVEL_FOUR);

@@ -8,6 +8,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.NonWritableChannelException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -438,11 +439,30 @@ public final class SimDisk implements Disk {
 
   @Override
   public File open(String name) throws IOException {
+    return new OpenFile(existing(name), name) {
+      @Override
+      public void write(ByteBuffer from, long position) {
+        throw new NonWritableChannelException();
+      }
+
+      @Override
+      public void truncate(long size) {
+        throw new NonWritableChannelException();
+      }
+    };
+  }
+
+  @Override
+  public File openToMend(String name) throws IOException {
+    return new OpenFile(existing(name), name);
+  }
+
+  private SimFile existing(String name) throws NoSuchFileException {
     call();
     if (!visible.containsKey(name)) {
       throw new NoSuchFileException(name);
     }
-    return new OpenFile(file(name), name);
+    return file(name);
   }
 
   @Override

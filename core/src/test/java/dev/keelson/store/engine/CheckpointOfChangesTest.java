@@ -171,7 +171,7 @@ class CheckpointOfChangesTest {
     rig.disk.cutPower();
     for (String name : rig.disk.files(Kind.CHECKPOINT)) {
       if (isCutOff) {
-        rig.disk.open(name).truncate(end);
+        rig.disk.openToMend(name).truncate(end);
       } else {
         rig.disk.flipBit(name, end + 30);
       }

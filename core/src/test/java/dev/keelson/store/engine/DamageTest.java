@@ -258,7 +258,7 @@ class DamageTest {
     int incarnation = rig.store.incarnation();
     rig.disk.cutPower();
 
-    rig.disk.open(firstFile).write(ByteBuffer.allocate(SimFile.SECTOR_BYTES), 3 << 20);
+    rig.disk.openToMend(firstFile).write(ByteBuffer.allocate(SimFile.SECTOR_BYTES), 3 << 20);
     rig.start();
 
     assertThat(rig.store.incarnation()).isNotEqualTo(incarnation);

@@ -95,7 +95,7 @@ class LastWriteTest {
 
   private Outcome startWith(byte[] contents) throws IOException {
     rig.disk.revertTo(folder);
-    rig.disk.open(name).write(ByteBuffer.wrap(contents), 0);
+    rig.disk.openToMend(name).write(ByteBuffer.wrap(contents), 0);
     rig.start();
     if (rig.store.incarnation() != incarnation) {
       return Outcome.KNOWN_AS_DAMAGE;

@@ -219,7 +219,7 @@ class PackedSegmentTest {
   void damageHidesNoSoundBlockEvenWithNoIndex() throws IOException {
     StoredLog log = packedLog();
     rig.disk.remove("stream1-0.index");
-    try (Disk.File file = rig.disk.open(FILE)) {
+    try (Disk.File file = rig.disk.openToMend(FILE)) {
       file.write(ByteBuffer.allocate(512), 0);
     }
 
@@ -311,7 +311,7 @@ class PackedSegmentTest {
       rig.save(log, 1);
       rig.runMillis(1_000);
     }
-    try (Disk.File file = rig.disk.open(FILE)) {
+    try (Disk.File file = rig.disk.openToMend(FILE)) {
       file.write(ByteBuffer.allocate((int) file.size()), 0);
     }
     var isRepaired = new AtomicBoolean();
@@ -361,7 +361,7 @@ class PackedSegmentTest {
       rig.runMillis(1_000);
     }
     log = restart();
-    try (Disk.File file = rig.disk.open(FILE)) {
+    try (Disk.File file = rig.disk.openToMend(FILE)) {
       file.write(ByteBuffer.allocate(2_048), 0);
     }
     rig.disk.setCapacityBytes(rig.disk.usedBytes());

@@ -179,7 +179,7 @@ public class RecoveryFuzzTest {
 
   /** Overwrites 1 to 8 bytes. */
   private static void edit(SimDisk disk, String name, ByteBuffer edits) throws IOException {
-    try (Disk.File file = disk.open(name)) {
+    try (Disk.File file = disk.openToMend(name)) {
       long position = edits.getChar() % Math.max(1, file.size());
       int length = 1 + (edits.get() & 7);
       file.write(
@@ -189,7 +189,7 @@ public class RecoveryFuzzTest {
 
   static void fixChecksums(SimDisk disk, boolean hasSections) throws IOException {
     for (String name : disk.list()) {
-      try (Disk.File file = disk.open(name)) {
+      try (Disk.File file = disk.openToMend(name)) {
         ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
         file.read(bytes, 0);
         if (hasSections && disk.files(Kind.CHECKPOINT).contains(name)) {

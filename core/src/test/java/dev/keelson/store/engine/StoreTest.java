@@ -171,7 +171,7 @@ class StoreTest {
   @Test
   void folderOfAnOlderFormatIsRefused() throws IOException {
     rig.disk.crash();
-    try (Disk.File file = rig.disk.open("a.checkpoint")) {
+    try (Disk.File file = rig.disk.openToMend("a.checkpoint")) {
       ByteBuffer header = ByteBuffer.allocate(20);
       file.read(header, 0);
       header.putInt(8, 1).putInt(16, Checksum.of(header, 0, 16));

@@ -43,7 +43,7 @@ class TooNewFolderTest {
     mark(LATER_LEVEL);
     rig.close();
     for (String name : rig.disk.files(SimDisk.Kind.CHECKPOINT)) {
-      try (Disk.File file = rig.disk.open(name)) {
+      try (Disk.File file = rig.disk.openToMend(name)) {
         file.write(ISO_8859_1.encode("another layout altogether"), 20);
       }
     }
@@ -133,7 +133,7 @@ class TooNewFolderTest {
     for (String name : rig.disk.files(SimDisk.Kind.WAL)) {
       int at = ISO_8859_1.decode(rig.contents(name)).toString().indexOf(MARKER);
       if (at >= 0) {
-        try (Disk.File file = rig.disk.open(name)) {
+        try (Disk.File file = rig.disk.openToMend(name)) {
           file.write(ByteBuffer.wrap(new byte[] {99}), at - distance);
         }
       }

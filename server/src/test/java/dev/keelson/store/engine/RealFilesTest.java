@@ -17,6 +17,7 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskThreads;
 import dev.keelson.store.disk.FaultyDisk;
 import dev.keelson.store.disk.FileDisk;
+import dev.keelson.store.segment.Packing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
@@ -166,6 +167,42 @@ class RealFilesTest {
     }
     assertThat(setAside).hasBinaryContent(before);
     assertThat(folder.resolve("stream1-1.segment")).exists();
+  }
+
+  @Test
+  void flippedBitOfAPackedSegmentIsSetRight() throws Exception {
+    try (Run run = new Run()) {
+      run.store.putNote(Packing.NOTE, new byte[] {1}, () -> {});
+      run.store.create(1, 1);
+      run.shutDown();
+    }
+    try (Run run = new Run()) {
+      saveOneMore(run);
+    }
+    Path segment = folder.resolve("stream1-0.segment");
+    byte[] sound = Files.readAllBytes(segment);
+    byte[] flipped = sound.clone();
+    flipped[flipped.length / 2] ^= 4;
+    Files.write(segment, flipped);
+
+    try (Run run = new Run()) {
+      StoredLog log = run.store.logs().iterator().next();
+      List<Read> answer = new ArrayList<>();
+      run.driver.onShard(
+          () -> {
+            log.attach(new StatelessOwner(log, new ArrayList<>()));
+            log.readFromIndex(
+                1,
+                1 << 20,
+                Priority.BACKGROUND,
+                read -> run.driver.loop().execute(() -> answer.add(read)));
+          });
+      run.driver.runUntil(() -> !answer.isEmpty());
+
+      assertThat(((Read.Entries) answer.getFirst()).entries()).containsExactly(entry(1, 1));
+      run.shutDown();
+    }
+    assertThat(segment).hasBinaryContent(sound);
   }
 
   private long segmentBytes() {
