@@ -205,7 +205,10 @@ public interface ReplicaManager {
   /** What this node tells its peers of its disk. */
   DiskReport disk();
 
-  /** Whether this node has been slow or sick, and must wait for its fsyncs to be calm. */
+  /** See {@link DiskReport#isLoaded}. */
+  void setLoaded(boolean isLoaded);
+
+  /** Whether this node has been slow or sick, and is well, but stays out while there is noise. */
   boolean isKeptOutByNoise();
 
   /** Null unless this node is sick. */

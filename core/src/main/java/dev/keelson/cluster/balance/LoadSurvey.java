@@ -57,6 +57,7 @@ public final class LoadSurvey {
   private final int capacity;
   private final ClusterQuery query;
   private final Consumer<Consumer<DiskUse>> measureDisk;
+  private final Consumer<Boolean> setLoaded;
   private final Map<Long, Led> led = new LinkedHashMap<>();
   private List<Served> unreported = new ArrayList<>();
   private long reportedAtNanos;
@@ -69,7 +70,9 @@ public final class LoadSurvey {
       Peers peers,
       Supplier<List<Integer>> neighbours,
       int capacity,
-      Consumer<Consumer<DiskUse>> measureDisk) {
+      Consumer<Consumer<DiskUse>> measureDisk,
+      Consumer<Boolean> setLoaded) {
+    this.setLoaded = setLoaded;
     this.measureDisk = measureDisk;
     this.loop = loop;
     this.self = peers.self();
@@ -154,6 +157,9 @@ public final class LoadSurvey {
     List<Served> served = unreported;
     unreported = new ArrayList<>();
     reportedAtNanos = loop.nanos();
+    double work = served.stream().mapToDouble(Served::leaderWork).sum();
+    double load = work * (double) Nanos.seconds(1) / (double) periodNanos;
+    setLoaded.accept(load > TrafficBalancer.BUSY * capacity);
     if (served.size() > maxPartitions) {
       served.sort(Comparator.comparingDouble(Served::leaderWork).reversed());
       served = served.subList(0, maxPartitions);

@@ -48,7 +48,7 @@ public final class TrafficBalancer {
   private static final double LIGHT = 0.05;
 
   /** A node above this utilization is relieved soon. */
-  private static final double BUSY = 0.5;
+  static final double BUSY = 0.5;
 
   // As multiples of a node's fair load: where moves begin, and where they end.
   private static final double LEADERS_ABOVE = 1.1;

@@ -142,7 +142,8 @@ public final class ClusterMember implements Cluster {
             settings.capacity(),
             done ->
                 replicaManager.describeReplicas(
-                    all -> done.accept(DiskUse.ofReplicas(all.replicas(), store.freeBytes()))));
+                    all -> done.accept(DiskUse.ofReplicas(all.replicas(), store.freeBytes()))),
+ replicaManager::setLoaded);
     client = new ControllerClient(loop, peers, cache, gossip.leaders());
     barrier = new MetadataBarrier(loop, client);
     var marker =

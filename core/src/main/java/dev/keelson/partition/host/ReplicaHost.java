@@ -505,6 +505,11 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
+  public void setLoaded(boolean isLoaded) {
+    links.setLoaded(isLoaded);
+  }
+
+  @Override
   public boolean isKeptOutByNoise() {
     return links.health().isKeptOutByNoise();
   }

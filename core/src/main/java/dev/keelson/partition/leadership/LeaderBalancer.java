@@ -16,6 +16,7 @@ import dev.keelson.partition.NodeEvent.Kind;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.peer.health.D;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
@@ -525,6 +526,7 @@ public final class LeaderBalancer {
                 .thenComparing(this::isTurningSlow)
                 .thenComparing(f -> !assigned.contains(nodeOf(f.member())))
                 .thenComparing(f -> assigned.indexOf(nodeOf(f.member())) != 0)
+                .thenComparing(this::noiseOf)
                 .thenComparing(f -> handedTo.getOrDefault(nodeOf(f.member()), 0)))
         .orElse(null);
   }
@@ -537,6 +539,9 @@ public final class LeaderBalancer {
   private boolean isFitterThan(Fitness own, Progress follower) {
     Fitness theirs = fitnessOf(follower);
     DiskReport disk = links.diskOf(nodeOf(follower.member()));
+    if (D.is("better") && theirs == Fitness.RECOVERING && links.health().report().latencyNanos() < Nanos.millis(200)) {
+      return false;
+    }
     if (own == Fitness.SICK) {
       return disk != null && mayRelieveSickNode(nodeOf(follower.member()));
     }
@@ -555,6 +560,11 @@ public final class LeaderBalancer {
   private boolean isTurningSlow(Progress follower) {
     DiskReport disk = links.diskOf(nodeOf(follower.member()));
     return disk != null && links.health().isFarBehindPeers(disk.latencyNanos());
+  }
+
+  private long noiseOf(Progress follower) {
+    DiskReport disk = links.diskOf(nodeOf(follower.member()));
+    return disk == null ? 0 : D.is("quick") ? disk.typicalSyncNanos() : D.is("calm") ? disk.latePerMille() : 0;
   }
 
   private Fitness fitnessOf(Progress follower) {

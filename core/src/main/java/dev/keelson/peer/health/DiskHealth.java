@@ -28,6 +28,9 @@ public final class DiskHealth {
   /** A disk that is far behind this is slow, however slow all the others are. */
   private static final long SLOWEST_STANDARD_NANOS = Nanos.millis(50);
 
+  /** Neither a starved host nor a high load makes a sound disk's fsyncs average this. */
+  private static final long PLAINLY_SLOW_NANOS = Nanos.millis(200);
+
   private final Loop loop;
   private final Store store;
   private final long tickNanos;
@@ -39,6 +42,7 @@ public final class DiskHealth {
   private final SlowDiskDetector inItself = new SlowDiskDetector(true);
 
   private final SlowReads reads = new SlowReads();
+  private final StandBy standBy = new StandBy();
   private final LateShare lateShare;
   private final SickNodeDetector sickNode;
   private Fitness announced;
@@ -46,6 +50,11 @@ public final class DiskHealth {
   private boolean leaving;
   private boolean awaitsCalm;
   private boolean isCalm = true;
+  private boolean isLoaded;
+
+  /** The worst average since the disk was found slow, or 0 if it is not slow. */
+  private long worstWhileSlowNanos;
+
   private long lastSyncNanos;
   private long syncedAtNanos;
   private long ticksWithoutRoom;
@@ -87,7 +96,8 @@ public final class DiskHealth {
         inItself.fitness() == Fitness.SLOW,
         diskFitness() == Fitness.FIT && fitness().canLead() ? sickNode.trial() : null,
         reads.endedNanos(),
-        lateShare.perMille());
+        lateShare.perMille(),
+        isLoaded);
   }
 
   /** The whole node's: the worse of what its disk shows and what {@link SickNodeDetector} finds. */
@@ -123,13 +133,14 @@ public final class DiskHealth {
     leaving = true;
   }
 
-  /**
-   * Called each tick. Returns whether the fitness has changed.
-   *
-   * @param isNeeded whether one peer would be left to lead everything without this node. It then
-   *     stands back only for a plain fault, and not for noise. See journal/needed-nodes.md.
-   */
-  public boolean assess(List<DiskReport> peers, boolean isNeeded) {
+  /** See {@link DiskReport#isLoaded}. */
+  public void setLoaded(boolean isLoaded) {
+    this.isLoaded = isLoaded;
+  }
+
+  /** Called each tick. Returns whether the fitness has changed. */
+  public boolean assess(List<DiskReport> peers, CoReplicas coReplicas) {
+    boolean isNeeded = coReplicas.needThisNode();
     // A frozen disk completes nothing, so the write still outstanding counts too.
     long pendingNanos = store.oldestPendingWriteNanos();
     long latencyNanos = Math.max(lastSyncNanos, pendingNanos);
@@ -158,9 +169,13 @@ public final class DiskHealth {
     long excusedNanos = outOfMemoryNanos > 0 ? 0 : sharedLatencyNanos;
     boolean behind = now().isFarBehindPeers(waitNanos);
     long standardNanos = Math.max(secondQuickestPeerNanos, excusedNanos);
+    if (D.is("median")) {
+      standardNanos = Math.max(standardNanos, Math.min(peersNanos, Nanos.millis(20)));
+    }
     detector.observe(tickNanos * (behind ? speedUp : 1), waitNanos, standardNanos);
     lateShare.onTick(SlowDiskDetector.isFarBehind(waitNanos, standardNanos));
-    isCalm = isNeeded || lateShare.isCalmBeside(peers);
+    reviewStandBy(coReplicas);
+    isCalm = !standBy.holds() && (isNeeded || lateShare.isCalmBeside(peers));
     awaitsCalm =
         detector.fitness() == Fitness.SLOW
             || (awaitsCalm && !(isCalm && detector.fitness() == Fitness.FIT));
@@ -181,6 +196,18 @@ public final class DiskHealth {
     }
     loop.loops().headroom().tick(loop.nanos(), isBehind(pendingNanos));
     return announce(waitNanos);
+  }
+
+  private void reviewStandBy(CoReplicas coReplicas) {
+    boolean isSlow = detector.fitness() == Fitness.SLOW;
+    boolean wasMildlySlow =
+        !isSlow && worstWhileSlowNanos > 0 && worstWhileSlowNanos < PLAINLY_SLOW_NANOS;
+    worstWhileSlowNanos = isSlow ? Math.max(worstWhileSlowNanos, typicalNanos) : 0;
+    if (wasMildlySlow || sickNode.sickness() != null) {
+      standBy.onStarved(loop.nanos());
+    } else {
+      standBy.review(loop.nanos(), sickNode.areHostsNoisy(), coReplicas);
+    }
   }
 
   /** Whether the disk has more work than it keeps up with, long before it would be called slow. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param trial null unless the node is recovering only because it has yet to pass a trial
  * @param slowReadNanos how long a read has lately held up the others, if that was for seconds
  * @param latePerMille how much of the time the disk has lately been far behind its peers'
+ * @param isLoaded whether what the node leads takes over half of its capacity
  */
 public record DiskReport(
     long typicalSyncNanos,
@@ -30,7 +31,8 @@ public record DiskReport(
     boolean isSlow,
     @Nullable Trial trial,
     long slowReadNanos,
-    int latePerMille) {
+    int latePerMille,
+    boolean isLoaded) {
   public static final long NO_LIMIT = Long.MAX_VALUE;
 
   /** The ordinal is sent. */
@@ -65,7 +67,8 @@ public record DiskReport(
     // heartbeats all have one length.
     out.ignorable(5, Trial.pack(trial), null, out::bits);
     out.ignorable(6, slowReadNanos, null, out::bits);
-    out.ignorable(7, (long) latePerMille, null, out::bits).end();
+    out.ignorable(7, (long) latePerMille, null, out::bits);
+    out.ignorable(8, isLoaded, false, out::flag).end();
   }
 
   public static DiskReport read(Decoder in) {
@@ -80,7 +83,8 @@ public record DiskReport(
             in.tagged(4, in::flag, false),
             Trial.unpack(in.tagged(5, in::bits, Trial.NONE)),
             in.tagged(6, in::bits, 0L),
-            Math.clamp(in.tagged(7, in::bits, 0L), 0, 1000)));
+            Math.clamp(in.tagged(7, in::bits, 0L), 0, 1000),
+            in.tagged(8, in::flag, false)));
   }
 
   /** What an operator is told. {@link #fitness} decides only whether partitions should move. */

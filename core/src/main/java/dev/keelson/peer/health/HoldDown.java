@@ -9,7 +9,7 @@ import dev.keelson.loop.Nanos;
  */
 public final class HoldDown {
   private static final long FIRST_NANOS = Nanos.seconds(10);
-  private static final long LONGEST_NANOS = Nanos.seconds(1_280);
+  static final long LONGEST_NANOS = Nanos.seconds(1_280);
   private static final long RESET_AFTER_NANOS = Nanos.seconds(3_600);
 
   private long lengthNanos;

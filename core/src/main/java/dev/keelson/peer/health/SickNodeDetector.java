@@ -70,6 +70,7 @@ public final class SickNodeDetector {
   private Symptoms noise = Symptoms.NONE;
   private @Nullable Sickness sickness;
   private boolean isNoiseShared;
+  private boolean areHostsNoisy;
   private boolean relapsed;
   private boolean hasMargin;
   private boolean isDiskCalm = true;
@@ -113,6 +114,10 @@ public final class SickNodeDetector {
     isNoiseShared =
         2 * links.stream().filter(link -> breaksLinks(link.noise())).count()
             > Math.max(2, links.size());
+    areHostsNoisy =
+        isOfABusyHost(noise)
+            || 2 * links.stream().filter(link -> isOfABusyHost(link.noise())).count()
+                > links.size();
     // Links that are down lose no time, which is no sign of recovery.
     boolean mostAreDown = 2 * wanted.stream().filter(LinkWatch::isDown).count() > wanted.size();
     wellForNanos = found != null || mostAreDown ? 0 : wellForNanos + periodNanos;
@@ -180,7 +185,7 @@ public final class SickNodeDetector {
     isDiskCalm = isCalm;
   }
 
-  /** See {@link DiskHealth#assess}. */
+  /** See {@link CoReplicas#needThisNode}. */
   void setNeeded(boolean isNeeded) {
     this.isNeeded = isNeeded;
   }
@@ -307,6 +312,16 @@ public final class SickNodeDetector {
   private static long ofAMajority(List<LinkWatch> links, ToLongFunction<LinkWatch> figure) {
     long[] leastFirst = links.stream().mapToLong(figure).sorted().toArray();
     return leastFirst[(links.size() + 1) / 2];
+  }
+
+  private static boolean isOfABusyHost(Symptoms noise) {
+    return noise.stalledNanos() > LIMITS.stalledNanos() / 4
+        || noise.lateNanos() > LIMITS.lateNanos() / 4;
+  }
+
+  /** Whether this node, or most of its peers, have lately stalled or been late. */
+  boolean areHostsNoisy() {
+    return areHostsNoisy;
   }
 
   private static boolean breaksLinks(Symptoms noise) {

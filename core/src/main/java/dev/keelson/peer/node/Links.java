@@ -11,6 +11,7 @@ import dev.keelson.peer.Introduction;
 import dev.keelson.peer.LinkRounds;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.PeerSettings;
+import dev.keelson.peer.health.CoReplicas;
 import dev.keelson.peer.health.DiskHealth;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.LoopWatch;
@@ -151,7 +152,7 @@ public final class Links implements Peers {
       sickNode.onStandstill(nowNanos, table.linkWatches());
     }
     boolean fitnessChanged =
-        health.assess(table.up().stream().map(this::diskOf).toList(), !hasTwoFitCoReplicas());
+        health.assess(table.up().stream().map(this::diskOf).toList(), coReplicas());
     long awakeNanos = TICK_NANOS + Math.min(lateNanos, TICK_NANOS);
     identity.restartWait().tick(awakeNanos, table.up(), table.nodes());
     publish(true);
@@ -168,16 +169,13 @@ public final class Links implements Peers {
     }
   }
 
-  /** Other peers, such as a node that has been drained, could take over nothing. */
-  private boolean hasTwoFitCoReplicas() {
-    int fit = 0;
+  private CoReplicas coReplicas() {
+    CoReplicas all = CoReplicas.NONE;
     for (int node : orderlyStop.coReplicas()) {
       DiskReport disk = diskOf(node);
-      if (disk != null && disk.shownFitness() == DiskReport.Fitness.FIT && ++fit == 2) {
-        return true;
-      }
+      all = disk == null ? all : all.plus(disk);
     }
-    return false;
+    return all;
   }
 
   /** For a read that has just arrived: see {@link LinkRounds}. Any loop may call. */
@@ -350,6 +348,11 @@ public final class Links implements Peers {
   /** The more replicas this node holds, the longer its peers may be silent. */
   public void setReplicas(int count) {
     sickNode.setReplicas(count);
+  }
+
+  /** See {@link DiskReport#isLoaded}. */
+  public void setLoaded(boolean isLoaded) {
+    health.setLoaded(isLoaded);
   }
 
   /** Says that the node has one-off work, for which it should not be found sick. */
