@@ -55,6 +55,7 @@ final class Leader implements Role {
   private long committedHere;
 
   private boolean stalled;
+  private long stalledSinceNanos;
   private boolean commitRefused;
   private boolean readIndexRefused;
   private long durableAtLastCheck;
@@ -368,6 +369,10 @@ final class Leader implements Role {
     return stalled;
   }
 
+  long stalledNanos() {
+    return stalled ? host.nanos() - stalledSinceNanos : 0;
+  }
+
   @Override
   public void onLinkChanged(long member) {
     Progress follower = progressOf(member);
@@ -384,6 +389,7 @@ final class Leader implements Role {
 
   @Override
   public void tick(long nowNanos) {
+    stalledSinceNanos = stalled ? stalledSinceNanos : host.nanos();
     stalled = log.commitIndex() == commitAtTick && commitAtTick < lastIndexAtTick;
     commitAtTick = log.commitIndex();
     lastIndexAtTick = log.lastIndex();

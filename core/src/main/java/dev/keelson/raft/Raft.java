@@ -415,6 +415,11 @@ public final class Raft {
     return role instanceof Leader leader && leader.isStalled();
   }
 
+  /** For how long {@link #isStalled} has been true. */
+  public long stalledNanos() {
+    return role instanceof Leader leader ? leader.stalledNanos() : 0;
+  }
+
   /** How long this leader has had entries to commit and has come no nearer to committing them. */
   public long stuckNanos() {
     return role instanceof Leader leader ? leader.stuckNanos() : 0;

@@ -47,6 +47,8 @@ final class Replicator {
   /** Credit may come in another shard's frame, so a shard that waits for it must look. */
   private static final long LOOK_FOR_CREDIT_NANOS = Nanos.millis(1);
 
+  private static final long LONGEST_HICCUP_NANOS = Nanos.millis(250);
+
   private static final long WAIT_FOR_REPAIR_NANOS = Nanos.millis(200);
 
   /** One follower of one partition, and where it stands in this replicator's queues. */
@@ -151,7 +153,19 @@ final class Replicator {
     /** Whether a commit is waiting for this follower, or for the vote that it is to get. */
     private boolean isUrgent() {
       return replica.raft().isStalled()
-          && (follower.isVoter() || replica.raft().membership().isSpare(follower.member()));
+          && (follower.isVoter() || replica.raft().membership().isSpare(follower.member()))
+          && !isOutrunByOthers();
+    }
+
+    /**
+     * A follower that is far behind cannot end a short stall, and a flood to it would hold up the
+     * follower that can. That would be the next stall: see journal/capped-machines.md.
+     */
+    private boolean isOutrunByOthers() {
+      return replica.raft().stalledNanos() < LONGEST_HICCUP_NANOS
+          && isBehind()
+          && (peerFitness == Fitness.SLOW || replica.log().cached(follower.nextIndex()) == null)
+          && quorum.mayCommitSoon(replica);
     }
   }
 

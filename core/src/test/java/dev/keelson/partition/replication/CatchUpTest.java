@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
@@ -47,7 +46,6 @@ class CatchUpTest {
   }
 
   @Test
-  @KnownBug(id = "CM2", failsWith = "the longest wait")
   void aHiccupOfTheSoundFollowerStartsNoFloodToOneThatIsFarBehind() {
     var cluster = Simulation.setup(3).store(CatchUpTest::store).start().withStreams("scans", 12);
     SimNode behind = cluster.node(3);
