@@ -172,7 +172,8 @@ public final class DiskHealth {
     if (D.is("median")) {
       standardNanos = Math.max(standardNanos, Math.min(peersNanos, Nanos.millis(20)));
     }
-    detector.observe(tickNanos * (behind ? speedUp : 1), waitNanos, standardNanos);
+    boolean isBorne = sickNode.leavesOnlyForPlainFaults() && waitNanos < PLAINLY_SLOW_NANOS && !isMemoryShort();
+    detector.observe(tickNanos * (behind ? speedUp : 1), isBorne ? 0 : waitNanos, standardNanos);
     lateShare.onTick(SlowDiskDetector.isFarBehind(waitNanos, standardNanos));
     reviewStandBy(coReplicas);
     isCalm = !standBy.holds() && (isNeeded || lateShare.isCalmBeside(peers));

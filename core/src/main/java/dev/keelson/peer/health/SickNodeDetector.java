@@ -190,6 +190,11 @@ public final class SickNodeDetector {
     this.isNeeded = isNeeded;
   }
 
+  /** A load that is nearly too much for this node would swamp a peer that had its own as well. */
+  boolean leavesOnlyForPlainFaults() {
+    return isNeeded && periodsSinceBusy < Window.PERIODS;
+  }
+
   /** The links carry so much that the load may be what makes them late. */
   public void onBusyLinks() {
     periodsSinceBusy = 0;
@@ -235,8 +240,7 @@ public final class SickNodeDetector {
     noise = sickness == null ? noise.onePeriodLater().atLeast(latest) : latest;
     lostNowPerMillion = Math.max(latest.lostPerMillion(), lostInAll(links, SEVERE_PERIODS));
 
-    // A load that is nearly too much for this node would swamp a peer that had its own as well.
-    int tolerance = isNeeded && periodsSinceBusy < Window.PERIODS ? PLAINLY_SICK : 1;
+    int tolerance = leavesOnlyForPlainFaults() ? PLAINLY_SICK : 1;
     for (Sickness kind : Sickness.values()) {
       long usual = ofAMajority(links, link -> link.noise().of(kind));
       long limit =

@@ -73,6 +73,23 @@ class NeededNodeTest {
     assertThat(load.partitionsLedBy(second)).isEmpty();
   }
 
+  /** As on a starved host, while the first disk is well again and its node catches up. */
+  @Test
+  void busyNodeWhoseDiskIsALittleSlowKeepsLeadingUntilAPeerIsFitAgain() {
+    load.runFor(seconds(16));
+    slowDownOneDisk();
+    fillLinks();
+    List<Long> led = load.partitionsLedBy(second);
+
+    slow.disk().setSyncNanos(millis(2));
+    second.disk().setSyncNanos(millis(40));
+    load.runFor(seconds(12));
+    assertThat(load.partitionsLedBy(second)).isEqualTo(led);
+
+    load.runFor(seconds(10));
+    assertThat(load.partitionsLedBy(second)).as("beside two fit peers").isEmpty();
+  }
+
   @Test
   void nodeWithLittleTrafficLeavesForAMildFaultThoughOnePeerIsSlow() {
     load.runFor(seconds(16));

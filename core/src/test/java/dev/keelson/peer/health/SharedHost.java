@@ -17,7 +17,7 @@ final class SharedHost {
 
   // Standard deviations of the share's logarithm: among hosts, and of one host over time.
   private static final double AMONG_HOSTS = 0.7;
-  private static final double OVER_TIME = 0.5;
+  private static final double OVER_TIME = Double.parseDouble(System.getProperty("ot", "0.5"));
   private static final double DRIFT_SECONDS = 30;
 
   /** An fsync passes through so many of the host's threads, and each may have to wait. */
@@ -71,8 +71,9 @@ final class SharedHost {
   }
 
   private void stop() {
-    long nanos = stopNanos();
+    double k = Double.parseDouble(System.getProperty("k", "1"));
+    long nanos = (long) (k * stopNanos());
     node.loop().standStill(nanos);
-    cluster.after(nanos + (long) ((double) stopNanos() * (1 / share() - 1)), this::stop);
+    cluster.after(nanos + (long) (k * stopNanos() * (1 / share() - 1)), this::stop);
   }
 }
