@@ -6,12 +6,13 @@ import dev.keelson.peer.health.DiskReport.Fitness;
  * The state of the nodes that share partitions with this one, and so lead in its place. Other
  * peers, such as a node that has been drained, could take over nothing.
  */
-public record CoReplicas(int fit, boolean isAnyLoaded) {
-  public static final CoReplicas NONE = new CoReplicas(0, false);
+public record CoReplicas(int fit, boolean isAnyLoaded, boolean isAnyStrained) {
+  public static final CoReplicas NONE = new CoReplicas(0, false, false);
 
   public CoReplicas plus(DiskReport peer) {
+    boolean isFit = peer.shownFitness() == Fitness.FIT && !peer.isStrained();
     return new CoReplicas(
-        fit + (peer.shownFitness() == Fitness.FIT ? 1 : 0), isAnyLoaded || peer.isLoaded());
+        fit + (isFit ? 1 : 0), isAnyLoaded || peer.isLoaded(), isAnyStrained || peer.isStrained());
   }
 
   /**

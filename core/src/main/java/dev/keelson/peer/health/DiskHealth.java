@@ -97,7 +97,8 @@ public final class DiskHealth {
         diskFitness() == Fitness.FIT && fitness().canLead() ? sickNode.trial() : null,
         reads.endedNanos(),
         lateShare.perMille(),
-        isLoaded);
+        isLoaded,
+ sickNode.isStrained());
   }
 
   /** The whole node's: the worse of what its disk shows and what {@link SickNodeDetector} finds. */
@@ -140,7 +141,6 @@ public final class DiskHealth {
 
   /** Called each tick. Returns whether the fitness has changed. */
   public boolean assess(List<DiskReport> peers, CoReplicas coReplicas) {
-    boolean isNeeded = coReplicas.needThisNode();
     // A frozen disk completes nothing, so the write still outstanding counts too.
     long pendingNanos = store.oldestPendingWriteNanos();
     long latencyNanos = Math.max(lastSyncNanos, pendingNanos);
@@ -176,12 +176,12 @@ public final class DiskHealth {
     detector.observe(tickNanos * (behind ? speedUp : 1), isBorne ? 0 : waitNanos, standardNanos);
     lateShare.onTick(SlowDiskDetector.isFarBehind(waitNanos, standardNanos));
     reviewStandBy(coReplicas);
-    isCalm = !standBy.holds() && (isNeeded || lateShare.isCalmBeside(peers));
+    isCalm = !standBy.holds() && (coReplicas.needThisNode() || lateShare.isCalmBeside(peers));
     awaitsCalm =
         detector.fitness() == Fitness.SLOW
             || (awaitsCalm && !(isCalm && detector.fitness() == Fitness.FIT));
     sickNode.setDiskCalm(isCalm);
-    sickNode.setNeeded(isNeeded);
+    sickNode.setCoReplicas(coReplicas);
     long quickestNanos = theirs.length == 0 ? SLOWEST_STANDARD_NANOS : theirs[0];
     inItself.observe(tickNanos, waitNanos, Math.min(quickestNanos, SLOWEST_STANDARD_NANOS));
 
@@ -242,8 +242,9 @@ public final class DiskHealth {
     Sickness sickness = sickNode.sickness();
     if (sickness != null && logged == Fitness.SICK) {
       LOG.warn(
-          "This node is far later than its peers. It {}, and gives up its partitions.",
-          sickness.words());
+          "This node is far later than its peers. It {}, and gives up its partitions: {}.",
+          sickness.words(),
+          sickNode.evidence());
     } else {
       LOG.info(
           "this node is now {}: the disk takes {} ms here and {} ms on its peers",

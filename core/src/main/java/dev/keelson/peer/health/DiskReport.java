@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowReadNanos how long a read has lately held up the others, if that was for seconds
  * @param latePerMille how much of the time the disk has lately been far behind its peers'
  * @param isLoaded whether what the node leads takes over half of its capacity
+ * @param isStrained whether the node would be sick, were it not needed
  */
 public record DiskReport(
     long typicalSyncNanos,
@@ -32,7 +33,8 @@ public record DiskReport(
     @Nullable Trial trial,
     long slowReadNanos,
     int latePerMille,
-    boolean isLoaded) {
+    boolean isLoaded,
+    boolean isStrained) {
   public static final long NO_LIMIT = Long.MAX_VALUE;
 
   /** The ordinal is sent. */
@@ -68,7 +70,8 @@ public record DiskReport(
     out.ignorable(5, Trial.pack(trial), null, out::bits);
     out.ignorable(6, slowReadNanos, null, out::bits);
     out.ignorable(7, (long) latePerMille, null, out::bits);
-    out.ignorable(8, isLoaded, false, out::flag).end();
+    out.ignorable(8, isLoaded, false, out::flag);
+    out.ignorable(9, isStrained, false, out::flag).end();
   }
 
   public static DiskReport read(Decoder in) {
@@ -84,7 +87,8 @@ public record DiskReport(
             Trial.unpack(in.tagged(5, in::bits, Trial.NONE)),
             in.tagged(6, in::bits, 0L),
             Math.clamp(in.tagged(7, in::bits, 0L), 0, 1000),
-            in.tagged(8, in::flag, false)));
+            in.tagged(8, in::flag, false),
+ in.tagged(9, in::flag, false)));
   }
 
   /** What an operator is told. {@link #fitness} decides only whether partitions should move. */

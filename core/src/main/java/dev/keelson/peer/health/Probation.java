@@ -45,6 +45,10 @@ final class Probation {
     failsUntilNanos = Long.MIN_VALUE;
   }
 
+  void endWait() {
+    beginAtNanos = Long.MIN_VALUE;
+  }
+
   /**
    * Called for each period after the hold-down.
    *

@@ -74,7 +74,9 @@ public final class SickNodeDetector {
   private boolean relapsed;
   private boolean hasMargin;
   private boolean isDiskCalm = true;
-  private boolean isNeeded;
+  private boolean isStrained;
+  private CoReplicas coReplicas = CoReplicas.NONE;
+  private Symptoms own = Symptoms.NONE;
   private int periodsSinceBusy = Window.PERIODS;
   private long lostNowPerMillion;
   private int mostPeers;
@@ -147,6 +149,7 @@ public final class SickNodeDetector {
   /** Returns what it finds, even if that is excused. */
   private @Nullable Sickness judge(long nowNanos, List<LinkWatch> links) {
     hasMargin = true;
+    isStrained = false;
     Sickness found = links.size() < 2 ? null : diagnose(links);
     if (found != null && sickness == null && !isExcused(found, nowNanos)) {
       sickness = found;
@@ -185,14 +188,29 @@ public final class SickNodeDetector {
     isDiskCalm = isCalm;
   }
 
-  /** See {@link CoReplicas#needThisNode}. */
-  void setNeeded(boolean isNeeded) {
-    this.isNeeded = isNeeded;
+  /** A peer that bears a fault for want of this node cannot wait minutes for a trial. */
+  void setCoReplicas(CoReplicas coReplicas) {
+    this.coReplicas = coReplicas;
+    if (coReplicas.isAnyStrained()) {
+      probation.endWait();
+    }
+  }
+
+  /** See {@link DiskReport#isStrained}. */
+  boolean isStrained() {
+    return isStrained && sickness == null;
+  }
+
+  /** The size of the symptoms, for the log. */
+  String evidence() {
+    return "in five seconds it stalled for %d ms, was late for %d ms, and lost %d packets in a million"
+        .formatted(
+            Nanos.toMillis(own.stalledNanos()), Nanos.toMillis(own.lateNanos()), own.lostPerMillion());
   }
 
   /** A load that is nearly too much for this node would swamp a peer that had its own as well. */
   boolean leavesOnlyForPlainFaults() {
-    return isNeeded && periodsSinceBusy < Window.PERIODS;
+    return coReplicas.needThisNode() && periodsSinceBusy < Window.PERIODS;
   }
 
   /** The links carry so much that the load may be what makes them late. */
@@ -224,7 +242,7 @@ public final class SickNodeDetector {
     // Rare stalls count for so little that they make a node sick only among quiet peers.
     long rareNanos =
         loops.longStallsRecur() && replicas <= FEW_REPLICAS ? 2 * LIMITS.stalledNanos() : 0;
-    var own =
+    own =
         new Symptoms(
             Math.max(rareNanos, stalledNanos - pausesOfReplicasNanos()),
             lostBeyondChance(links, Window.PERIODS),
@@ -247,6 +265,7 @@ public final class SickNodeDetector {
           usual < HOPELESS * LIMITS.of(kind)
               ? tolerance * LIMITS.of(kind) + FAR_WORSE * usual
               : Long.MAX_VALUE;
+      isStrained |= tolerance > 1 && own.of(kind) > limit - (tolerance - 1) * LIMITS.of(kind);
       hasMargin &= own.of(kind) <= limit / 2;
       if (own.of(kind) > limit) {
         return kind;

@@ -91,6 +91,26 @@ class NeededNodeTest {
   }
 
   @Test
+  void peerThatWaitsForATrialRelievesABusyNodeThatIsALittleLate() {
+    SimNode waiting = load.cluster.node(1);
+    load.runFor(seconds(16));
+    for (int spell = 0; spell < 2; spell++) {
+      Fault.STUTTER.begin(waiting);
+      load.runFor(seconds(3));
+      Fault.end(waiting);
+      load.runFor(seconds(30));
+    }
+    assertThat(load.partitionsLedBy(waiting)).as("after a failed trial").isEmpty();
+    fillLinks();
+
+    Fault.DISTANCE.begin(second);
+    load.runFor(seconds(65));
+
+    assertThat(load.partitionsLedBy(second)).isEmpty();
+    assertThat(load.partitionsLedBy(waiting)).hasSizeBetween(4, 8);
+  }
+
+  @Test
   void nodeWithLittleTrafficLeavesForAMildFaultThoughOnePeerIsSlow() {
     load.runFor(seconds(16));
     slowDownOneDisk();
