@@ -52,8 +52,6 @@ final class MoveBudget {
   private final Int2IntCounterMap incoming = new Int2IntCounterMap(0);
   private final Int2IntCounterMap finished = new Int2IntCounterMap(0);
   private final Int2IntCounterMap starts = new Int2IntCounterMap(0);
-  static final int M = Integer.parseInt(System.getProperty("m", "0,0").split(",")[0]), F = Integer.parseInt(System.getProperty("m", "0,0").split(",")[1]);
-  private final Map<Integer, Double> lately = new HashMap<>();
   private ReplicaSizes sizes = ReplicaSizes.UNKNOWN;
 
   /** A node is <i>doubtful</i> if it has stalled, or lacks room for producers. */
@@ -73,8 +71,6 @@ final class MoveBudget {
     chargedBytes.clear();
     underWay.forEach(this::charge);
     incoming.forEach((node, moves) -> finished.addAndGet(node, -moves));
-    lately.replaceAll((_, n) -> n * (1 - 1.0 / M));
-    finished.forEach((node, n) -> lately.merge(node, (double) Math.max(0, n), Double::sum));
   }
 
   /** A move may overdraw the budget, or small ones could keep a large one waiting for ever. */
@@ -100,9 +96,6 @@ final class MoveBudget {
 
   private int allowedStarts(int node) {
     int times = node == WHOLE_CLUSTER ? CLUSTER_TIMES_NODE : 1;
-    if (M > 0 && node != WHOLE_CLUSTER && incoming.get(node) >= F + lately.getOrDefault(node, 0.0)) {
-      return 0;
-    }
     int earned = 2 * Math.max(0, finished.get(node));
     return Math.min(times * FEWEST_STARTS + earned, times * MOST_STARTS);
   }
