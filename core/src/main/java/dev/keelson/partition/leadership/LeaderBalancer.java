@@ -394,6 +394,9 @@ public final class LeaderBalancer {
     if (disk == null) {
       return directory.isUp(node);
     }
+    if (D.is("sickfit")) {
+      return disk.fitness() == Fitness.FIT;
+    }
     return links.hasRelapsed()
         ? disk.fitness() == Fitness.FIT || disk.trial() != null
         : disk.fitness().canLead();
@@ -539,7 +542,7 @@ public final class LeaderBalancer {
   private boolean isFitterThan(Fitness own, Progress follower) {
     Fitness theirs = fitnessOf(follower);
     DiskReport disk = links.diskOf(nodeOf(follower.member()));
-    if (D.is("better") && theirs == Fitness.RECOVERING && links.health().report().latencyNanos() < Nanos.millis(200)) {
+    if (D.is("slowfit") && own == Fitness.SLOW && theirs == Fitness.RECOVERING && links.health().report().latencyNanos() < Nanos.millis(200)) {
       return false;
     }
     if (own == Fitness.SICK) {
@@ -564,7 +567,7 @@ public final class LeaderBalancer {
 
   private long noiseOf(Progress follower) {
     DiskReport disk = links.diskOf(nodeOf(follower.member()));
-    return disk == null ? 0 : D.is("quick") ? disk.typicalSyncNanos() : D.is("calm") ? disk.latePerMille() : 0;
+    return disk == null ? 0 : D.is("quick") ? disk.typicalSyncNanos() : D.is("calm") ? disk.latePerMille() / 10 : 0;
   }
 
   private Fitness fitnessOf(Progress follower) {
