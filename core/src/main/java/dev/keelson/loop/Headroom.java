@@ -51,6 +51,15 @@ public final class Headroom {
     return isCatchingUp;
   }
 
+  /** How long publishes have lately waited. Only for the control loop. */
+  public double recentWaitNanos() {
+    return recentWaitNanos;
+  }
+
+  public static boolean isLate(double waitNanos, double usualNanos) {
+    return waitNanos > Math.max((double) ALWAYS_ALLOWED_NANOS, TIMES_USUAL_WAIT * usualNanos);
+  }
+
   /** Any loop may call. */
   public void onPublishSaved(long waitNanos) {
     long micros = Math.min(waitNanos, LONGEST_COUNTED_NANOS) / 1_000;
@@ -67,8 +76,7 @@ public final class Headroom {
     long count = publishes.sumThenReset();
     double waitNanos =
         count == 0 ? 0 : 1e3 * Math.sqrt(squaredMicros.sumThenReset() / (double) count);
-    boolean areLate =
-        waitNanos > Math.max((double) ALWAYS_ALLOWED_NANOS, TIMES_USUAL_WAIT * usualWaitNanos);
+    boolean areLate = isLate(waitNanos, usualWaitNanos);
     // A longer wait becomes the usual one only while all background work is at its slowest.
     quietTicks = paces.stream().allMatch(Pace::isQuiet) && !handOffs.isInUse() ? quietTicks + 1 : 0;
     boolean isQuiet = quietTicks > DRAINING_TICKS;

@@ -108,6 +108,8 @@ class ManyFailuresTest {
     assertThat(load.partitionsOn(rack)).isEmpty();
     assertThat(started.getFirst()).as("the first moves").isLessThanOrEqualTo(8);
     assertThat(started).as("moves begun together").allMatch(n -> n < load.partitions.size() / 5);
+    assertThat(moving.getMax()).as("moves at once").isLessThan(load.partitions.size() / 5);
+    assertThat(rebuild.acks(load.partitions).p99Nanos()).isLessThan(millis(100));
     assertThat(rebuild.mostLeaderChanges()).isLessThanOrEqualTo(2);
     assertThat(rebuild.acks(load.partitions).maxNanos()).isLessThan(seconds(1));
   }

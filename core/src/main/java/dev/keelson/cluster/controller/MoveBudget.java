@@ -73,6 +73,11 @@ final class MoveBudget {
     incoming.forEach((node, moves) -> finished.addAndGet(node, -moves));
   }
 
+  /** Lets this round start only the fewest moves, however many have ended. */
+  void slowDown() {
+    finished.clear();
+  }
+
   /** A move may overdraw the budget, or small ones could keep a large one waiting for ever. */
   boolean hasRoomFor(Placement move) {
     return receiversOf(move).stream().allMatch(node -> starts.get(node) < allowedStarts(node))

@@ -23,6 +23,7 @@ import dev.keelson.cluster.placement.Rebalance;
 import dev.keelson.cluster.placement.Rebalance.Move;
 import dev.keelson.cluster.placement.SpreadRepairs;
 import dev.keelson.cluster.placement.StalledRepairs;
+import dev.keelson.loop.Headroom;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Roster;
@@ -70,6 +71,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   private int featureLevel;
   private long planAtNanos;
   private long checkAtNanos;
+  private double waitWithoutMovesNanos;
   private ReplicaSizes sizes = ReplicaSizes.UNKNOWN;
 
   ReplicaMover(
@@ -342,6 +344,12 @@ final class ReplicaMover implements TrafficBalancer.Mover {
             .filter(this::canFinish)
             .toList();
     budget.beginRound(held.removeFrom(underWay), sizes);
+    // Every node applies every move, so this node's publishes stand for those of all.
+    double waitNanos = loop.loops().headroom().recentWaitNanos();
+    waitWithoutMovesNanos = underWay.isEmpty() ? waitNanos : waitWithoutMovesNanos;
+    if (Headroom.isLate(waitNanos, waitWithoutMovesNanos)) {
+      budget.slowDown();
+    }
     var racks = new Racks(delta.committed().nodes());
     var later = new ArrayList<Move>();
     var capacity = new Capacity(delta, health::keepsUp);
