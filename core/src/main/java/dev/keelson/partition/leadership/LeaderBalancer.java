@@ -16,7 +16,6 @@ import dev.keelson.partition.NodeEvent.Kind;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.Replica;
-import dev.keelson.peer.health.D;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
@@ -377,7 +376,7 @@ public final class LeaderBalancer {
             >= (isLosing ? PATIENCE_WHILE_LOSING_NANOS : PATIENCE_WHILE_LATE_NANOS)
         && (retryAtNanos != null || bestSuccessor(replica, Fitness.SICK) == null)
         && raft.followers().stream()
-            .anyMatch(f -> f.isVoter() && mayRelieveSickNode(nodeOf(f.member())))
+            .anyMatch(f -> f.isVoter() && !isNoBetter(f) && mayRelieveSickNode(nodeOf(f.member())))
         && raft.membership().isMajority(m -> m != raft.self() && mayElectSuccessor(nodeOf(m)));
   }
 
@@ -393,9 +392,6 @@ public final class LeaderBalancer {
     DiskReport disk = links.diskOf(node);
     if (disk == null) {
       return directory.isUp(node);
-    }
-    if (D.is("sickfit")) {
-      return disk.fitness() == Fitness.FIT;
     }
     return links.hasRelapsed()
         ? disk.fitness() == Fitness.FIT || disk.trial() != null
@@ -513,8 +509,8 @@ public final class LeaderBalancer {
   }
 
   /**
-   * The fittest follower that is caught up. Among equals, the preferred leader, and then the node
-   * that has been handed the fewest partitions. A follower that has failed to take over goes last,
+   * The fittest follower that is caught up. Among equals, the preferred leader, then the calmest,
+   * and then the node that has been handed the fewest partitions. A follower that has failed to take over goes last,
    * since it may be unable to reach a majority.
    */
   private @Nullable Progress bestSuccessor(Replica replica, Fitness own) {
@@ -529,7 +525,7 @@ public final class LeaderBalancer {
                 .thenComparing(this::isTurningSlow)
                 .thenComparing(f -> !assigned.contains(nodeOf(f.member())))
                 .thenComparing(f -> assigned.indexOf(nodeOf(f.member())) != 0)
-                .thenComparing(this::noiseOf)
+                .thenComparing(this::latePercentOf)
                 .thenComparing(f -> handedTo.getOrDefault(nodeOf(f.member()), 0)))
         .orElse(null);
   }
@@ -542,7 +538,7 @@ public final class LeaderBalancer {
   private boolean isFitterThan(Fitness own, Progress follower) {
     Fitness theirs = fitnessOf(follower);
     DiskReport disk = links.diskOf(nodeOf(follower.member()));
-    if (D.is("slowfit") && own == Fitness.SLOW && theirs == Fitness.RECOVERING && links.health().report().latencyNanos() < Nanos.millis(200)) {
+    if (isNoBetter(follower)) {
       return false;
     }
     if (own == Fitness.SICK) {
@@ -565,9 +561,19 @@ public final class LeaderBalancer {
     return disk != null && links.health().isFarBehindPeers(disk.latencyNanos());
   }
 
-  private long noiseOf(Progress follower) {
+  /** One starved node gains nothing by handing a partition to another. */
+  private boolean isNoBetter(Progress follower) {
     DiskReport disk = links.diskOf(nodeOf(follower.member()));
-    return disk == null ? 0 : D.is("quick") ? disk.typicalSyncNanos() : D.is("calm") ? disk.latePerMille() / 10 : 0;
+    return disk != null && disk.standsBy() && links.health().hasMildFault();
+  }
+
+  /**
+   * A node whose fsyncs are often late is likely to be the next that is starved. A heavy load must
+   * be shared evenly all the same.
+   */
+  private int latePercentOf(Progress follower) {
+    DiskReport disk = links.diskOf(nodeOf(follower.member()));
+    return disk == null || links.health().report().isLoaded() ? 0 : disk.latePerMille() / 10;
   }
 
   private Fitness fitnessOf(Progress follower) {

@@ -98,7 +98,8 @@ public final class DiskHealth {
         reads.endedNanos(),
         lateShare.perMille(),
         isLoaded,
- sickNode.isStrained());
+ sickNode.isStrained(),
+ standBy.holds());
   }
 
   /** The whole node's: the worse of what its disk shows and what {@link SickNodeDetector} finds. */
@@ -122,7 +123,14 @@ public final class DiskHealth {
   }
 
   public OwnHealth now() {
-    return new OwnHealth(report(), peersNanos, secondQuickestPeerNanos, isMemoryShort());
+    return new OwnHealth(report(), peersNanos, secondQuickestPeerNanos, isMemoryShort(), hasMildFault());
+  }
+
+  private boolean hasMildFault() {
+    return (fitness() == Fitness.SLOW || fitness() == Fitness.SICK)
+        && worstWhileSlowNanos < PLAINLY_SLOW_NANOS
+        && !isMemoryShort()
+        && !sickNode.isPlainlySick();
   }
 
   private boolean isMemoryShort() {
@@ -169,11 +177,7 @@ public final class DiskHealth {
     long excusedNanos = outOfMemoryNanos > 0 ? 0 : sharedLatencyNanos;
     boolean behind = now().isFarBehindPeers(waitNanos);
     long standardNanos = Math.max(secondQuickestPeerNanos, excusedNanos);
-    if (D.is("median")) {
-      standardNanos = Math.max(standardNanos, Math.min(peersNanos, Nanos.millis(20)));
-    }
-    boolean isBorne = sickNode.leavesOnlyForPlainFaults() && waitNanos < PLAINLY_SLOW_NANOS && !isMemoryShort();
-    detector.observe(tickNanos * (behind ? speedUp : 1), isBorne ? 0 : waitNanos, standardNanos);
+    detector.observe(tickNanos * (behind ? speedUp : 1), isBorne(waitNanos) ? 0 : waitNanos, standardNanos);
     lateShare.onTick(SlowDiskDetector.isFarBehind(waitNanos, standardNanos));
     reviewStandBy(coReplicas);
     isCalm = !standBy.holds() && (coReplicas.needThisNode() || lateShare.isCalmBeside(peers));
@@ -197,6 +201,16 @@ public final class DiskHealth {
     }
     loop.loops().headroom().tick(loop.nanos(), isBehind(pendingNanos));
     return announce(waitNanos);
+  }
+
+  /**
+   * Commits do not wait for a leader's disk. So a mildly slow one, which a heavy load can bring
+   * about, is no reason to add that load to the peers'.
+   */
+  private boolean isBorne(long waitNanos) {
+    return (isLoaded || sickNode.leavesOnlyForPlainFaults())
+        && waitNanos < PLAINLY_SLOW_NANOS
+        && !isMemoryShort();
   }
 
   private void reviewStandBy(CoReplicas coReplicas) {
@@ -229,12 +243,12 @@ public final class DiskHealth {
 
   private boolean announce(long latencyNanos) {
     Fitness shown = report().shownFitness();
-    if (shown != logged) {
+    boolean hasChanged = fitness() != announced;
+    announced = fitness();
+    if (shown != logged || hasChanged) {
       logged = shown;
       log(latencyNanos);
     }
-    boolean hasChanged = fitness() != announced;
-    announced = fitness();
     return hasChanged;
   }
 
@@ -247,10 +261,12 @@ public final class DiskHealth {
           sickNode.evidence());
     } else {
       LOG.info(
-          "this node is now {}: the disk takes {} ms here and {} ms on its peers",
+          "this node is now {}: the disk takes {} ms here and {} ms on its peers{}{}",
           logged,
           Nanos.toMillis(latencyNanos),
-          Nanos.toMillis(secondQuickestPeerNanos));
+          Nanos.toMillis(secondQuickestPeerNanos),
+          isMemoryShort() ? ", and its memory is short" : "",
+          logged == announced ? "" : ", but it may go on leading");
     }
   }
 }

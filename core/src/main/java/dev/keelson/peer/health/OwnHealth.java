@@ -5,9 +5,10 @@ package dev.keelson.peer.health;
  *
  * @param peersNanos the median write latency of the peers' disks
  * @param secondQuickestPeerNanos the standard that a disk is held to
+ * @param hasMildFault whether the node is slow or sick, but no more so than a busy host can make it
  */
 public record OwnHealth(
-    DiskReport report, long peersNanos, long secondQuickestPeerNanos, boolean isMemoryShort) {
+    DiskReport report, long peersNanos, long secondQuickestPeerNanos, boolean isMemoryShort, boolean hasMildFault) {
   public DiskReport.Fitness fitness() {
     return report.fitness();
   }

@@ -75,6 +75,7 @@ public final class SickNodeDetector {
   private boolean hasMargin;
   private boolean isDiskCalm = true;
   private boolean isStrained;
+  private boolean isPlainlySick;
   private CoReplicas coReplicas = CoReplicas.NONE;
   private Symptoms own = Symptoms.NONE;
   private int periodsSinceBusy = Window.PERIODS;
@@ -201,6 +202,10 @@ public final class SickNodeDetector {
     return isStrained && sickness == null;
   }
 
+  boolean isPlainlySick() {
+    return isPlainlySick;
+  }
+
   /** The size of the symptoms, for the log. */
   String evidence() {
     return "in five seconds it stalled for %d ms, was late for %d ms, and lost %d packets in a million"
@@ -258,21 +263,23 @@ public final class SickNodeDetector {
     noise = sickness == null ? noise.onePeriodLater().atLeast(latest) : latest;
     lostNowPerMillion = Math.max(latest.lostPerMillion(), lostInAll(links, SEVERE_PERIODS));
 
+    long severe = SEVERE_PER_MILLION + FAR_WORSE * ofAMajority(links, LinkWatch::lostNowPerMillion);
+    boolean isSevere = lostBeyondChance(links, SEVERE_PERIODS) > severe;
+    isPlainlySick = isSevere;
     int tolerance = leavesOnlyForPlainFaults() ? PLAINLY_SICK : 1;
+    Sickness found = null;
     for (Sickness kind : Sickness.values()) {
       long usual = ofAMajority(links, link -> link.noise().of(kind));
-      long limit =
-          usual < HOPELESS * LIMITS.of(kind)
-              ? tolerance * LIMITS.of(kind) + FAR_WORSE * usual
-              : Long.MAX_VALUE;
-      isStrained |= tolerance > 1 && own.of(kind) > limit - (tolerance - 1) * LIMITS.of(kind);
-      hasMargin &= own.of(kind) <= limit / 2;
-      if (own.of(kind) > limit) {
-        return kind;
+      if (usual < HOPELESS * LIMITS.of(kind)) {
+        long limit = tolerance * LIMITS.of(kind) + FAR_WORSE * usual;
+        long excess = own.of(kind) - FAR_WORSE * usual;
+        isStrained |= tolerance > 1 && excess > LIMITS.of(kind);
+        isPlainlySick |= excess > PLAINLY_SICK * LIMITS.of(kind);
+        hasMargin &= own.of(kind) <= limit / 2;
+        found = found == null && own.of(kind) > limit ? kind : found;
       }
     }
-    long severe = SEVERE_PER_MILLION + FAR_WORSE * ofAMajority(links, LinkWatch::lostNowPerMillion);
-    return lostBeyondChance(links, SEVERE_PERIODS) > severe ? Sickness.LOSING_PACKETS : null;
+    return found == null && isSevere ? Sickness.LOSING_PACKETS : found;
   }
 
   /** Each period is a sample, and stands for all of its length. */

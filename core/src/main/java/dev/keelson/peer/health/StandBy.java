@@ -1,6 +1,5 @@
 package dev.keelson.peer.health;
 
-import dev.keelson.loop.Nanos;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,15 +21,15 @@ final class StandBy {
 
   /** Called for as long as the node is sick, and as a mildly slow disk recovers. */
   void onStarved(long nowNanos) {
-    untilNanos = nowNanos + (D.is("never") ? Nanos.seconds(1_000_000) : HoldDown.LONGEST_NANOS);
+    untilNanos = nowNanos + HoldDown.LONGEST_NANOS;
   }
 
   /** Called at each other tick. */
   void review(long nowNanos, boolean areHostsNoisy, CoReplicas coReplicas) {
-    if (untilNanos == Long.MIN_VALUE || D.is("base")) {
+    if (untilNanos == Long.MIN_VALUE) {
       return;
     }
-    String reason = D.is("never") ? null : reasonToReturn(nowNanos, areHostsNoisy, coReplicas);
+    String reason = reasonToReturn(nowNanos, areHostsNoisy, coReplicas);
     if (reason == null && !holds) {
       LOG.info("This node stands by: hosts are noisy, and its peers can lead its partitions.");
     } else if (reason != null && holds) {
@@ -42,7 +41,7 @@ final class StandBy {
 
   private @Nullable String reasonToReturn(
       long nowNanos, boolean areHostsNoisy, CoReplicas coReplicas) {
-    if (coReplicas.needThisNode() && !D.is("noneed")) {
+    if (coReplicas.needThisNode()) {
       return "too few peers are fit";
     } else if (coReplicas.isAnyLoaded()) {
       return "a peer is loaded";

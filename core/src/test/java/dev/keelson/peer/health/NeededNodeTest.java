@@ -110,6 +110,19 @@ class NeededNodeTest {
     assertThat(load.partitionsLedBy(waiting)).hasSizeBetween(4, 8);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 4", "500, 0"})
+  void loadedNodeLeavesOnlyForAPlainlySlowDisk(int syncMillis, int stillLed) {
+    OpenLoad heavy = OpenLoad.on(Simulation.setup(3).capacity(100), 12, 200);
+    heavy.runFor(seconds(16));
+
+    heavy.cluster.node(2).disk().setSyncNanos(millis(syncMillis));
+    OpenLoad.Span span = heavy.runFor(seconds(10));
+
+    assertThat(heavy.partitionsLedBy(heavy.cluster.node(2))).hasSize(stillLed);
+    assertThat(span.acks(heavy.partitions).p99Nanos()).isLessThan(millis(20));
+  }
+
   @Test
   void nodeWithLittleTrafficLeavesForAMildFaultThoughOnePeerIsSlow() {
     load.runFor(seconds(16));

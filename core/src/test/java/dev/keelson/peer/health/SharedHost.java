@@ -17,11 +17,14 @@ final class SharedHost {
 
   // Standard deviations of the share's logarithm: among hosts, and of one host over time.
   private static final double AMONG_HOSTS = 0.7;
-  private static final double OVER_TIME = Double.parseDouble(System.getProperty("ot", "0.5"));
+  private static final double OVER_TIME = 0.6;
   private static final double DRIFT_SECONDS = 30;
 
   /** An fsync passes through so many of the host's threads, and each may have to wait. */
   private static final int WAITS_PER_SYNC = 4;
+
+  /** The process's stops are shorter than those waits. */
+  private static final double STOP_TO_WAIT = 0.6;
 
   private final Simulation cluster;
   private final SimNode node;
@@ -40,13 +43,12 @@ final class SharedHost {
     stops = random.split();
     usualShare = MEDIAN_SHARE * Math.exp(AMONG_HOSTS * drifts.nextGaussian());
     drift = drifts.nextGaussian();
-    cluster.world.every(seconds(1), this::driftOneSecond);
-    healDisk();
-    stop();
   }
 
-  void healDisk() {
+  void start() {
+    cluster.world.every(seconds(1), this::driftOneSecond);
     node.disk().setSyncNanos(this::syncNanos);
+    stop();
   }
 
   private void driftOneSecond() {
@@ -62,7 +64,7 @@ final class SharedHost {
     return (long) (millis(1) * (1 + 20 * share()) * stops.nextExponential());
   }
 
-  private long syncNanos() {
+  long syncNanos() {
     long nanos = millis(2);
     for (int i = 0; i < WAITS_PER_SYNC; i++) {
       nanos += stops.nextDouble() < share() ? stopNanos() : 0;
@@ -71,9 +73,8 @@ final class SharedHost {
   }
 
   private void stop() {
-    double k = Double.parseDouble(System.getProperty("k", "1"));
-    long nanos = (long) (k * stopNanos());
+    long nanos = (long) (STOP_TO_WAIT * stopNanos());
     node.loop().standStill(nanos);
-    cluster.after(nanos + (long) (k * stopNanos() * (1 / share() - 1)), this::stop);
+    cluster.after(nanos + (long) (STOP_TO_WAIT * stopNanos() * (1 / share() - 1)), this::stop);
   }
 }

@@ -7,26 +7,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Among noisy hosts, a starved node takes its partitions back only if that gains something. */
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("long")
 class StandByTest {
-  private final OpenLoad load = OpenLoad.on(Simulation.setup(3).shards(1).capacity(200), 12, 20);
-  private final SimNode starved = load.cluster.node(2);
   private boolean isNoisy = true;
+  private final OpenLoad load = onNoisyHosts(3);
+  private final SimNode starved = load.cluster.node(2);
 
-  @BeforeEach
-  void makeAllHostsNoisy() {
+  private OpenLoad onNoisyHosts(int nodes) {
+    OpenLoad load = OpenLoad.on(Simulation.setup(nodes).shards(1).capacity(200).withoutSpares(), 4 * nodes, 20);
     load.cluster.world.every(
         millis(1_710),
         () -> load.cluster.nodes().forEach(node -> node.loop().standStill(isNoisy ? millis(40) : 0)));
     load.runFor(seconds(16));
+    return load;
   }
 
   @Test
@@ -80,6 +84,42 @@ class StandByTest {
 
     starved.restart();
     leadsItsShareWithin(seconds(18));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"disk, 60, true", "disk, 500, false", "stalls, 60, true", "loss, 10, false"})
+  void onlyAPlainFaultSendsAPartitionToANodeThatStandsBy(String fault, int size, boolean stays) {
+    OpenLoad seven = onNoisyHosts(7);
+    SimNode leader = seven.cluster.leaderOf("s0");
+    for (SimNode follower : seven.cluster.followersOf("s0")) {
+      follower.disk().setSyncNanos(millis(60));
+      seven.runFor(seconds(5));
+      follower.disk().setSyncNanos(millis(2));
+      seven.runFor(seconds(20));
+    }
+
+    List<Long> led = seven.partitionsLedBy(leader);
+    switch (fault) {
+      case "disk" -> leader.disk().setSyncNanos(millis(size));
+      case "stalls" -> leader.cpu().stutter(millis(size));
+      default -> leader.host().setLossShare(size / 100.0);
+    }
+    seven.runFor(seconds(6));
+
+    assertThat(seven.partitionsLedBy(leader)).isEqualTo(stays ? led : List.of());
+  }
+
+  /** With a tenth stolen from the median host, 0.6.0 moves these leaders back and forth. */
+  @Test
+  void leadersLeaveStarvedHostsOnceAndStayAway() {
+    OpenLoad fleet = OpenLoad.on(Simulation.setup(9).shards(1).racks(3).cpuSlowness(1), 54, 100);
+    var random = new SplittableRandom(1);
+    fleet.cluster.nodes().forEach(node -> new SharedHost(fleet.cluster, node, random).start());
+
+    OpenLoad.Span span = fleet.runFor(seconds(180));
+
+    assertThat(span.leaderChanges(fleet.partitions)).isBetween(6, 30);
+    assertThat(span.mostLeaderChanges()).isLessThanOrEqualTo(2);
   }
 
   private void slowTheDisk(long syncNanos) {
