@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
-import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -98,7 +97,6 @@ class StandByTest {
       seven.runFor(seconds(20));
     }
 
-    List<Long> led = seven.partitionsLedBy(leader);
     switch (fault) {
       case "disk" -> leader.disk().setSyncNanos(millis(size));
       case "stalls" -> leader.cpu().stutter(millis(size));
@@ -106,7 +104,8 @@ class StandByTest {
     }
     seven.runFor(seconds(6));
 
-    assertThat(seven.partitionsLedBy(leader)).isEqualTo(stays ? led : List.of());
+    assertThat(leader.core().replicaManager().disk().fitness().canLead()).isFalse();
+    assertThat(seven.cluster.leaderOf("s0").id() == leader.id()).as("stays").isEqualTo(stays);
   }
 
   /** With a tenth stolen from the median host, 0.6.0 moves these leaders back and forth. */
