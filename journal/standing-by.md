@@ -1,0 +1,1 @@
+# A starved node stands by
