@@ -208,7 +208,7 @@ public interface ReplicaManager {
   /** See {@link DiskReport#isLoaded}. */
   void setLoaded(boolean isLoaded);
 
-  /** Whether this node has been slow or sick, and is well, but stays out while there is noise. */
+  /** Whether this node has been slow or sick, and must wait for its fsyncs to be calm. */
   boolean isKeptOutByNoise();
 
   /** Null unless this node is sick. */

@@ -270,8 +270,7 @@ public final class NodeMonitor {
                   .formatted(cluster.self())));
     }
     Trial trial = replicaManager.disk().trial();
-    boolean standsBy = replicaManager.disk().standsBy();
-    if (trial != null && !standsBy) {
+    if (trial != null && !replicaManager.disk().standsBy()) {
       String state =
           trial.handBacks() > 0
               ? "gets its partitions back a few at a time"
@@ -279,13 +278,11 @@ public final class NodeMonitor {
       all.add(new Notice(false, "node %d has been sick, and %s".formatted(cluster.self(), state)));
     }
     if (replicaManager.isKeptOutByNoise()) {
-      String when =
-          standsBy
-              ? "the hosts are quiet, or its peers need it"
-              : "its fsyncs stall no more often than its peers'";
       all.add(
           new Notice(
-              false, "node %d gets its partitions back once %s".formatted(cluster.self(), when)));
+              false,
+              "node %d gets its partitions back once its fsyncs stall no more often than its peers'"
+                  .formatted(cluster.self())));
     }
     for (int peer : replicaManager.unsteadyPeers()) {
       all.add(

@@ -119,7 +119,7 @@ public final class DiskHealth {
 
   /** Whether a node that has been slow or sick must wait for its fsyncs to be calm. */
   public boolean isKeptOutByNoise() {
-    return !isCalm && detector.fitness() == Fitness.FIT && fitness() == Fitness.RECOVERING;
+    return !isCalm && !standBy.holds() && detector.fitness() == Fitness.FIT && fitness() == Fitness.RECOVERING;
   }
 
   public OwnHealth now() {
