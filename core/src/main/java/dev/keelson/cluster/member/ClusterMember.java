@@ -143,7 +143,7 @@ public final class ClusterMember implements Cluster {
             done ->
                 replicaManager.describeReplicas(
                     all -> done.accept(DiskUse.ofReplicas(all.replicas(), store.freeBytes()))),
- replicaManager::setLoaded);
+            replicaManager::setLoaded);
     client = new ControllerClient(loop, peers, cache, gossip.leaders());
     barrier = new MetadataBarrier(loop, client);
     var marker =

@@ -510,8 +510,8 @@ public final class LeaderBalancer {
 
   /**
    * The fittest follower that is caught up. Among equals, the preferred leader, then the calmest,
-   * and then the node that has been handed the fewest partitions. A follower that has failed to take over goes last,
-   * since it may be unable to reach a majority.
+   * and then the node that has been handed the fewest partitions. A follower that has failed to
+   * take over goes last, since it may be unable to reach a majority.
    */
   private @Nullable Progress bestSuccessor(Replica replica, Fitness own) {
     List<Integer> assigned = preferenceOrder(replica);

@@ -5,6 +5,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.store.Store;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,12 +95,18 @@ public final class DiskHealth {
         isFull ? store.bytesForLastMessages() : DiskReport.NO_LIMIT,
         isFull ? store.bytesForState() : DiskReport.NO_LIMIT,
         inItself.fitness() == Fitness.SLOW,
-        diskFitness() == Fitness.FIT && fitness().canLead() ? sickNode.trial() : null,
+        fitness().canLead() ? trial() : null,
         reads.endedNanos(),
         lateShare.perMille(),
         isLoaded,
- sickNode.isStrained(),
- standBy.holds());
+        sickNode.isStrained());
+  }
+
+  private @Nullable Trial trial() {
+    if (standBy.holds()) {
+      return Trial.STANDING_BY;
+    }
+    return diskFitness() == Fitness.FIT ? sickNode.trial() : null;
   }
 
   /** The whole node's: the worse of what its disk shows and what {@link SickNodeDetector} finds. */
@@ -119,11 +126,15 @@ public final class DiskHealth {
 
   /** Whether a node that has been slow or sick must wait for its fsyncs to be calm. */
   public boolean isKeptOutByNoise() {
-    return !isCalm && !standBy.holds() && detector.fitness() == Fitness.FIT && fitness() == Fitness.RECOVERING;
+    return !isCalm
+        && !standBy.holds()
+        && detector.fitness() == Fitness.FIT
+        && fitness() == Fitness.RECOVERING;
   }
 
   public OwnHealth now() {
-    return new OwnHealth(report(), peersNanos, secondQuickestPeerNanos, isMemoryShort(), hasMildFault());
+    return new OwnHealth(
+        report(), peersNanos, secondQuickestPeerNanos, isMemoryShort(), hasMildFault());
   }
 
   private boolean hasMildFault() {
@@ -177,7 +188,8 @@ public final class DiskHealth {
     long excusedNanos = outOfMemoryNanos > 0 ? 0 : sharedLatencyNanos;
     boolean behind = now().isFarBehindPeers(waitNanos);
     long standardNanos = Math.max(secondQuickestPeerNanos, excusedNanos);
-    detector.observe(tickNanos * (behind ? speedUp : 1), isBorne(waitNanos) ? 0 : waitNanos, standardNanos);
+    detector.observe(
+        tickNanos * (behind ? speedUp : 1), isBorne(waitNanos) ? 0 : waitNanos, standardNanos);
     lateShare.onTick(SlowDiskDetector.isFarBehind(waitNanos, standardNanos));
     reviewStandBy(coReplicas);
     isCalm = !standBy.holds() && (coReplicas.needThisNode() || lateShare.isCalmBeside(peers));

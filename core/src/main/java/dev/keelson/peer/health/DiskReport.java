@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param bytesForState the same, for MQTT's and transactions' state
  * @param isSlow whether the disk is slow in itself, even if too few others are quick for it to give
  *     up its partitions
- * @param trial null unless the node is recovering only because it has yet to pass a trial
+ * @param trial null unless the node is recovering only because it has yet to pass a trial, or
+ *     stands by
  * @param slowReadNanos how long a read has lately held up the others, if that was for seconds
  * @param latePerMille how much of the time the disk has lately been far behind its peers'
  * @param isLoaded whether what the node leads takes over half of its capacity
  * @param isStrained whether the node would be sick, were it not needed
- * @param standsBy whether the node has been starved, and stays out: see {@link StandBy}
  */
 public record DiskReport(
     long typicalSyncNanos,
@@ -35,8 +35,7 @@ public record DiskReport(
     long slowReadNanos,
     int latePerMille,
     boolean isLoaded,
-    boolean isStrained,
-    boolean standsBy) {
+    boolean isStrained) {
   public static final long NO_LIMIT = Long.MAX_VALUE;
 
   /** The ordinal is sent. */
@@ -67,14 +66,13 @@ public record DiskReport(
     out.ignorable(2, bytesForLastMessages, NO_LIMIT, out::number);
     out.ignorable(3, bytesForState, NO_LIMIT, out::number);
     out.ignorable(4, isSlow, false, out::flag);
-    // These outlast their causes, some by minutes, so they are always sent: a quiet cluster's
+    // These three outlast their faults by minutes, so they are always sent: a quiet cluster's
     // heartbeats all have one length.
     out.ignorable(5, Trial.pack(trial), null, out::bits);
     out.ignorable(6, slowReadNanos, null, out::bits);
     out.ignorable(7, (long) latePerMille, null, out::bits);
-    out.ignorable(8, isLoaded, null, out::flag);
-    out.ignorable(9, isStrained, null, out::flag);
-    out.ignorable(10, standsBy, null, out::flag).end();
+    out.ignorable(8, isLoaded, false, out::flag);
+    out.ignorable(9, isStrained, false, out::flag).end();
   }
 
   public static DiskReport read(Decoder in) {
@@ -91,13 +89,17 @@ public record DiskReport(
             in.tagged(6, in::bits, 0L),
             Math.clamp(in.tagged(7, in::bits, 0L), 0, 1000),
             in.tagged(8, in::flag, false),
- in.tagged(9, in::flag, false),
- in.tagged(10, in::flag, false)));
+            in.tagged(9, in::flag, false)));
   }
 
   /** What an operator is told. {@link #fitness} decides only whether partitions should move. */
   public Fitness shownFitness() {
     return isSlow && fitness.canLead() ? Fitness.SLOW : fitness;
+  }
+
+  /** Whether the node has been starved, and stays out: see {@link StandBy}. */
+  public boolean standsBy() {
+    return Trial.STANDING_BY.equals(trial);
   }
 
   /** A node that is leaving says so in its fitness, full or not. */

@@ -8,7 +8,11 @@ package dev.keelson.peer.health;
  * @param hasMildFault whether the node is slow or sick, but no more so than a busy host can make it
  */
 public record OwnHealth(
-    DiskReport report, long peersNanos, long secondQuickestPeerNanos, boolean isMemoryShort, boolean hasMildFault) {
+    DiskReport report,
+    long peersNanos,
+    long secondQuickestPeerNanos,
+    boolean isMemoryShort,
+    boolean hasMildFault) {
   public DiskReport.Fitness fitness() {
     return report.fitness();
   }

@@ -210,7 +210,9 @@ public final class SickNodeDetector {
   String evidence() {
     return "in five seconds it stalled for %d ms, was late for %d ms, and lost %d packets in a million"
         .formatted(
-            Nanos.toMillis(own.stalledNanos()), Nanos.toMillis(own.lateNanos()), own.lostPerMillion());
+            Nanos.toMillis(own.stalledNanos()),
+            Nanos.toMillis(own.lateNanos()),
+            own.lostPerMillion());
   }
 
   /** A load that is nearly too much for this node would swamp a peer that had its own as well. */

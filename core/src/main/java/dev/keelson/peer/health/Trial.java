@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public record Trial(int step, int handBacks) {
   static final long NONE = -1;
 
+  /** Asks for nothing: see {@link StandBy}. */
+  static final Trial STANDING_BY = new Trial(-1, 0);
+
   static long pack(@Nullable Trial trial) {
     return trial == null ? NONE : (long) trial.step << Integer.SIZE | trial.handBacks;
   }

@@ -24,10 +24,12 @@ class StandByTest {
   private final SimNode starved = load.cluster.node(2);
 
   private OpenLoad onNoisyHosts(int nodes) {
-    OpenLoad load = OpenLoad.on(Simulation.setup(nodes).shards(1).capacity(200).withoutSpares(), 4 * nodes, 20);
+    OpenLoad load =
+        OpenLoad.on(Simulation.setup(nodes).shards(1).capacity(200).withoutSpares(), 4 * nodes, 20);
     load.cluster.world.every(
         millis(1_710),
-        () -> load.cluster.nodes().forEach(node -> node.loop().standStill(isNoisy ? millis(40) : 0)));
+        () ->
+            load.cluster.nodes().forEach(node -> node.loop().standStill(isNoisy ? millis(40) : 0)));
     load.runFor(seconds(16));
     return load;
   }
