@@ -63,6 +63,7 @@ final class SegmentFlusher implements ShardFlusher.Pace, Checkpointer.Flusher {
   private int intervalsForBlocks;
   private int writtenLogs;
   private long startedAtNanos;
+  private long releasedAtNanos;
   private long targetPosition;
 
   /** Whether a checkpoint waits for this flush, or the last flush has only just been made. */
@@ -318,7 +319,12 @@ final class SegmentFlusher implements ShardFlusher.Pace, Checkpointer.Flusher {
   private void release() {
     long capacity = settings.memoryBytes();
     long flushedBytes = Math.min(targetPosition - flushedPosition, settings.checkpointBytes());
-    long keptBytes = Math.clamp(flushedBytes, capacity / 16, capacity / 4);
+    long usualBytes = Math.clamp(flushedBytes, capacity / 16, capacity / 4);
+    long keptBytes =
+        turnsOverQuickly()
+            ? Math.max(usualBytes, Math.min(capacity * 3 / 8, settings.checkpointBytes()))
+            : usualBytes;
+    releasedAtNanos = loop.nanos();
     releaseAllBut(
         keptBytes,
         () -> {
@@ -328,6 +334,16 @@ final class SegmentFlusher implements ShardFlusher.Pace, Checkpointer.Flusher {
             onReleased();
           }
         });
+  }
+
+  /**
+   * Whether all the memory would fill in a quarter of an interval. It then cannot hide a slow disk
+   * anyway, and more is kept, since followers that are a few milliseconds behind would otherwise be
+   * served from segments. See journal/cpu-of-a-byte.md.
+   */
+  private boolean turnsOverQuickly() {
+    double share = (targetPosition - flushedPosition) / (double) settings.memoryBytes();
+    return loop.nanos() - releasedAtNanos < share * (double) settings.flushIntervalNanos() / 4;
   }
 
   private void onReleased() {

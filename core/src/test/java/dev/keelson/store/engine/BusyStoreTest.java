@@ -46,6 +46,23 @@ class BusyStoreTest {
   }
 
   @Test
+  void memoryThatTurnsOverQuicklyCachesMoreUntilTheLoadEnds() {
+    StoreRig rig = new StoreRig(1);
+    int memoryBytes = 256 << 10;
+    rig.settings =
+        new StoreSettings(
+            1, memoryBytes, 4 << 10, 1 << 20, 1 << 20, 4 << 10, 1 << 20, 0, Nanos.seconds(10));
+    rig.cutPowerAndStart();
+
+    fill(rig);
+    rig.scheduler.runFor(Nanos.millis(500));
+    assertThat(rig.store.roomBytes()).isLessThanOrEqualTo(memoryBytes * 5 / 8);
+
+    rig.scheduler.runFor(Nanos.seconds(21));
+    assertThat(rig.store.roomBytes()).isGreaterThan(memoryBytes * 7 / 8);
+  }
+
+  @Test
   void quickDiskIsSyncedAboutOnceEachMillisecond() {
     StoreRig rig = new StoreRig(1);
     rig.disk.setSyncNanos(Nanos.micros(50));
