@@ -181,7 +181,8 @@ final class ShardThreads implements Loops.Runner {
 
   @Override
   public boolean tryRunAs(ShardLoop shard, Runnable task) {
-    if (!(Thread.currentThread() instanceof Worker worker && worker.own.contains(shard))) {
+    if (!(Thread.currentThread() instanceof Worker worker && worker.own.contains(shard))
+        || worker.isFinishingTurn) {
       return false;
     }
     ShardLoop caller = worker.running;
@@ -250,6 +251,10 @@ final class ShardThreads implements Loops.Runner {
     private long nowNanos;
     private boolean hasWorked;
     private boolean hasMore;
+
+    /** A shard whose turn is over must not run, or its turn-end tasks would be left over. */
+    private boolean isFinishingTurn;
+
     private volatile Sleep sleep = Sleep.NONE;
     private volatile boolean woken;
     private volatile boolean wokenAtOnce;
@@ -353,6 +358,7 @@ final class ShardThreads implements Loops.Runner {
           advanceClock();
         }
       }
+      isFinishingTurn = true;
       for (int i = 0; i < own.size(); i++) {
         enter(own.get(i));
         if (own.get(i).finishTurn()) {
@@ -360,6 +366,7 @@ final class ShardThreads implements Loops.Runner {
         }
         reportTime(own.get(i).index());
       }
+      isFinishingTurn = false;
       running = null;
       // The first to run may use up the credit or the budget, so each has that place in turn.
       Collections.rotate(own, 1);

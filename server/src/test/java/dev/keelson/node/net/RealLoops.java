@@ -22,6 +22,10 @@ final class RealLoops {
     return new RealLoops(new EventLoop.Threads(shards, shards, shards, false));
   }
 
+  static RealLoops onOneThread(int shards) {
+    return new RealLoops(new EventLoop.Threads(shards, 1, 1, false));
+  }
+
   /** The shards keep changing threads. */
   static RealLoops shuffled(int shards) {
     return new RealLoops(new EventLoop.Threads(shards, shards, shards, true));

@@ -7,7 +7,9 @@ import dev.keelson.loop.ShardLoop;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 class ShardThreadsTest {
@@ -74,6 +76,45 @@ class ShardThreadsTest {
 
     real.runUntil(() -> finished == 3 && gate.hasQueuedThreads());
     gate.release();
+  }
+
+  /** A task that is left over could run on another thread, with the first thread's frame. */
+  @Test
+  void turnLeavesNoTaskOfAShardThatAnotherRanAtItsVeryEnd() {
+    RealLoops real = RealLoops.onOneThread(2);
+    int[] pending = {0};
+    var leftOver = new CopyOnWriteArrayList<Integer>();
+    Runnable inNextTurn =
+        () -> {
+          leftOver.add(pending[0]);
+          real.control.execute(() -> {});
+        };
+    BiConsumer<ShardLoop, ShardLoop> callAfterTurn =
+        (caller, other) ->
+            caller.afterTurn(
+                () ->
+                    other.tryRunNow(
+                        () -> {
+                          pending[0]++;
+                          other.atTurnEnd(() -> pending[0]--);
+                        }));
+
+    real.shard(1).execute(() -> real.control.execute(() -> finished++));
+    real.runUntil(() -> finished == 1);
+    real.shard(0)
+        .execute(
+            () -> {
+              callAfterTurn.accept(real.shard(0), real.shard(1));
+              real.shard(1)
+                  .execute(
+                      () -> {
+                        callAfterTurn.accept(real.shard(1), real.shard(0));
+                        real.shard(1).afterTurn(() -> real.shard(1).schedule(0, inNextTurn));
+                      });
+            });
+    real.runUntil(() -> !leftOver.isEmpty());
+
+    assertThat(leftOver).containsExactly(0);
   }
 
   @Test
