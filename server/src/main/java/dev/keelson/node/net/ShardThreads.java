@@ -278,7 +278,7 @@ final class ShardThreads implements Loops.Runner {
       Sleep now = sleep;
       if (now == Sleep.IDLE && poller != null) {
         poller.wake();
-      } else if (now == Sleep.IDLE || (now == Sleep.GATHERING && atOnce)) {
+      } else if (now == Sleep.IDLE || (now == Sleep.GATHERING && atOnce && dev.keelson.loop.Tune.cut == 1)) {
         LockSupport.unpark(this);
       }
     }
@@ -323,7 +323,7 @@ final class ShardThreads implements Loops.Runner {
       busyNanos.addAndGet(advanceClock() - startNanos);
       watchForBacklog();
       if (!hasMore && hasWorked) {
-        gatherUntil(startNanos + spacingNanos);
+        gatherUntil(startNanos + spacingNanos * (dev.keelson.loop.Tune.spacing / 1000) / 1000);
       }
       if (hasWorked && !own.isEmpty()) {
         own.getFirst().waitedSince(startNanos, Stage.TURN);
@@ -407,7 +407,7 @@ final class ShardThreads implements Loops.Runner {
         if (shard.dueNanos() <= startNanos) {
           enter(shard);
           anyRan = true;
-          hasMore |= !shard.runCycle(MAX_TASKS_PER_CYCLE);
+          hasMore |= !shard.runCycle((int) dev.keelson.loop.Tune.tasks);
           advanceClock();
         }
       }
@@ -416,7 +416,7 @@ final class ShardThreads implements Loops.Runner {
     }
 
     private boolean isBehind() {
-      return own.stream().anyMatch(shard -> shard.waitNanos() > MAX_BACKLOG_NANOS);
+      return own.stream().anyMatch(shard -> shard.waitNanos() > dev.keelson.loop.Tune.backlog);
     }
 
     /** Hands over the shards that belong elsewhere, and takes those that it has been handed. */
@@ -446,7 +446,7 @@ final class ShardThreads implements Loops.Runner {
 
     private void gatherUntil(long untilNanos) {
       sleep = Sleep.GATHERING;
-      while (!wokenAtOnce && advanceClock() < untilNanos) {
+      while (!(wokenAtOnce && dev.keelson.loop.Tune.cut == 1) && advanceClock() < untilNanos) {
         LockSupport.parkNanos(untilNanos - nowNanos);
       }
     }
