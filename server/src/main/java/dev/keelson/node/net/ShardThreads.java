@@ -66,6 +66,7 @@ final class ShardThreads implements Loops.Runner {
   private final boolean shuffles;
   private volatile List<Worker> homeOfShard;
   private volatile long spacingNanos;
+  private volatile boolean savesWakeUps;
   private volatile long backlogAfterNanos = BACKLOG_AFTER_NANOS;
   private boolean started;
   private long reviewedAtNanos;
@@ -109,7 +110,18 @@ final class ShardThreads implements Loops.Runner {
     long nowNanos = control.clock();
     double periodNanos = (double) Math.max(1, nowNanos - reviewedAtNanos);
     reviewedAtNanos = nowNanos;
-    double[] running = workers.stream().mapToDouble(this::takeShareRunning).toArray();
+    double[] running = new double[workers.size()];
+    long allInTurnsNanos = 0;
+    long allCpuNanos = 0;
+    for (Worker worker : workers) {
+      long inTurnsNanos = worker.busyNanos.getAndSet(0);
+      long cpuNanos = inTurnsNanos == 0 ? 0 : cpuSinceReview.takeNanos(worker);
+      running[worker.number] = shareRunning(cpuNanos, inTurnsNanos);
+      allInTurnsNanos += inTurnsNanos;
+      allCpuNanos += cpuNanos;
+    }
+    plan.reviewWaits((allInTurnsNanos - allCpuNanos) / Math.max(1.0, (double) allInTurnsNanos));
+    dev.keelson.loop.Tune.note(9, (long) (plan.waitingShare * 1e8));
     double[] loads = new double[workers.size()];
     for (int shard = 0; shard < loads.length; shard++) {
       double ranNanos =
@@ -124,11 +136,8 @@ final class ShardThreads implements Loops.Runner {
   }
 
   /** For how much of its turns a thread had a core. More threads would only wait longer for one. */
-  private double takeShareRunning(Worker worker) {
-    long inTurnsNanos = worker.busyNanos.getAndSet(0);
-    return inTurnsNanos == 0
-        ? 1
-        : Math.min(1, cpuSinceReview.takeNanos(worker) / (HAS_A_CORE * inTurnsNanos));
+  private static double shareRunning(long cpuNanos, long inTurnsNanos) {
+    return inTurnsNanos == 0 ? 1 : Math.min(1, cpuNanos / (HAS_A_CORE * inTurnsNanos));
   }
 
   /** Threads that fall behind together are one reason for more. */
@@ -140,7 +149,8 @@ final class ShardThreads implements Loops.Runner {
   }
 
   private void followPlan() {
-    spacingNanos = plan.spacingNanos();
+    savesWakeUps = plan.savesWakeUps() && dev.keelson.loop.Tune.x == 1;
+    spacingNanos = (savesWakeUps ? 2 : 1) * plan.spacingNanos();
     backlogAfterNanos = plan.threads() * BACKLOG_AFTER_NANOS;
     for (ShardLoop shard : loops.shards()) {
       shard.setLoad(plan.loadOfShard(shard.index()));
@@ -212,7 +222,7 @@ final class ShardThreads implements Loops.Runner {
     Worker worker = workerOfShard.get(shard.index());
     Thread caller = Thread.currentThread();
     if (!worker.equals(caller)) {
-      worker.wake(!(caller instanceof Worker) && !caller.equals(controlThread));
+      worker.wake(!savesWakeUps && !(caller instanceof Worker) && !caller.equals(controlThread));
     }
   }
 
