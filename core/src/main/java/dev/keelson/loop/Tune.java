@@ -18,10 +18,17 @@ public final class Tune {
   }
 
   public static void task(Object task, long nanos) {
+    if (nanos > 8_000_000) event(task.getClass().getSimpleName(), nanos, 8);
     if (on && nanos > 1_000_000) {
       long[] a = LONG.computeIfAbsent(task.getClass().getName(), _ -> new long[3]);
       a[0]++; a[1] += nanos / 1000; a[2] = Math.max(a[2], nanos / 1000);
     }
+  }
+
+  static final Queue<Object[]> EVENTS = new ConcurrentLinkedQueue<>();
+
+  public static void event(String name, long nanos, long leastMillis) {
+    if (on && nanos >= leastMillis * 1_000_000) EVENTS.add(new Object[] {System.currentTimeMillis(), name, nanos / 1_000_000});
   }
 
   static {
@@ -44,6 +51,7 @@ public final class Tune {
               var o = new StringBuilder();
               for (int i = 0; i < H.length(); i++) if (H.get(i) > 0) o.append("H ").append(i).append(' ').append(H.get(i)).append('\n');
               LONG.forEach((k, a) -> o.append("T ").append(k).append(' ').append(a[0]).append(' ').append(a[1]).append(' ').append(a[2]).append('\n'));
+              for (Object[] e : EVENTS) o.append("E ").append(e[0]).append(' ').append(e[1]).append(' ').append(e[2]).append('\n');
               Files.writeString(Path.of(dir, "stages" + ProcessHandle.current().pid()), o);
             }
           }

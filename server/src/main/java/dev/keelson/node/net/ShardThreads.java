@@ -331,6 +331,7 @@ final class ShardThreads implements Loops.Runner {
       long startNanos = advanceClock();
       turn(startNanos);
       busyNanos.addAndGet(advanceClock() - startNanos);
+      dev.keelson.loop.Tune.event("turn", nowNanos - startNanos, 15);
       watchForBacklog();
       if (!hasMore && hasWorked) {
         gatherUntil(startNanos + spacingNanos * (dev.keelson.loop.Tune.spacing / 1000) / 1000);
