@@ -109,7 +109,6 @@ public final class ShardLoop implements Loop {
 
   @Override
   public void waitedSince(long startNanos, Stage stage) {
-    Tune.note(stage.ordinal(), Math.max(0, nanos() - startNanos));
     loops.stageListener.waited(this, stage, Math.max(0, nanos() - startNanos));
   }
 
@@ -189,9 +188,7 @@ public final class ShardLoop implements Loop {
   private void run(Runnable task) {
     if (!stopped) {
       tasksRun++;
-      long t0 = System.nanoTime();
       task.run();
-      Tune.task(task, System.nanoTime() - t0);
     }
   }
 

@@ -597,7 +597,6 @@ public final class LoopSocket {
   boolean onEvent(int flags, ThreadPoller thread) {
     Socket socket = Objects.requireNonNull(direct);
     if ((flags & Native.EPOLLOUT) != 0 && blockedSinceNanos != NOT_BLOCKED) {
-      dev.keelson.loop.Tune.event(isShared ? "linkblocked" : "blocked", control.nanos() - blockedSinceNanos, 3);
       blockedSinceNanos = NOT_BLOCKED;
       writeDirectly(socket);
       watch();
@@ -623,10 +622,8 @@ public final class LoopSocket {
     if (!READERS.compareAndSet(this, 0, 1)) {
       return false;
     }
-    long t0 = System.nanoTime();
     boolean hasMore = read(Objects.requireNonNull(direct), thread);
     readers = 0;
-    dev.keelson.loop.Tune.event("linkread", System.nanoTime() - t0, 8);
     return hasMore;
   }
 

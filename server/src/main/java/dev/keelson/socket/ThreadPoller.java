@@ -77,7 +77,7 @@ public final class ThreadPoller {
   private @Nullable ByteBuf readBuffer;
   private boolean isCongested;
   private long publishersReadAtNanos;
-  private long timerDueNanos, drainedAt;
+  private long timerDueNanos;
 
   public ThreadPoller() {
     // With edges, neither ever has to be read.
@@ -183,13 +183,11 @@ public final class ThreadPoller {
       return urgent;
     }
     long nowNanos = reader.advanceClock();
-    if ((isBehind || urgent == Input.MORE) && nowNanos - publishersReadAtNanos < dev.keelson.loop.Tune.unread) {
+    if ((isBehind || urgent == Input.MORE) && nowNanos - publishersReadAtNanos < MAX_UNREAD_NANOS) {
       return Input.MORE;
     }
     publishersReadAtNanos = nowNanos;
     Input published = read(publishersLine, reader);
-    if (published != Input.NONE) dev.keelson.loop.Tune.note(8, nowNanos - drainedAt);
-    if (published != Input.MORE) drainedAt = nowNanos;
     return published.compareTo(urgent) > 0 ? published : urgent;
   }
 
@@ -211,7 +209,7 @@ public final class ThreadPoller {
       return Input.NONE;
     }
     boolean hasMore = false;
-    long untilNanos = reader.advanceClock() + dev.keelson.loop.Tune.reading;
+    long untilNanos = reader.advanceClock() + MAX_READING_NANOS;
     do {
       hasMore |= read(line.removeFirst(), reader, untilNanos);
     } while (reader.advanceClock() <= untilNanos && !line.isEmpty());

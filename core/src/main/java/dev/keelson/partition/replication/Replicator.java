@@ -310,7 +310,6 @@ final class Replicator {
     othersCreditBytes = 0;
     flow.askForAck();
     if (!live.isEmpty() || (mayHaveUrgent && !behind.isEmpty())) {
-      if (peerFitness == Fitness.FIT) dev.keelson.loop.Tune.event("credit", 0, 0);
       lookForCredit.ask();
     }
   }

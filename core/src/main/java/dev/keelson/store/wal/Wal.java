@@ -377,7 +377,6 @@ public final class Wal {
     if (control.loops().headroom().isCatchingUp()) {
       gapNanos = MAX_GAP_NANOS; // This leaves a volume's operations to the reads and the segments.
     }
-    gapNanos = Math.max(gapNanos, dev.keelson.loop.Tune.gap);
     maxPendingSyncs = tookNanos < QUICK_SYNC_NANOS ? Math.max(2, gaps) : 2;
   }
 

@@ -177,9 +177,7 @@ public final class WalMemory {
   private void grow(View old) {
     ByteBuffer chunk = free.poll();
     if (chunk == null) {
-      long t0 = System.nanoTime();
       chunk = disk.allocate(chunkBytes);
-      dev.keelson.loop.Tune.event("chunk", System.nanoTime() - t0, 0);
     } else {
       spareChunks.decrementAndGet();
     }

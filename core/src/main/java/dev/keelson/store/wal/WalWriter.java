@@ -85,12 +85,8 @@ final class WalWriter {
    */
   Synced writeAndSync(int thread, LongSupplier takeEnd) throws IOException {
     Handle handle = handles.get(thread);
-    long t0 = System.nanoTime();
     Synced synced = write(handle, takeEnd);
-    long t1 = System.nanoTime();
-    dev.keelson.loop.Tune.event("walwrite", t1 - t0, 8);
     handle.sync();
-    dev.keelson.loop.Tune.event("walsync", System.nanoTime() - t1, 15);
     long end = synced.next().position();
     long durable = confirmed;
     mark.synced(thread, end, durable >= handle.startPosition ? end : durable);

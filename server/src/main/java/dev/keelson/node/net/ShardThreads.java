@@ -66,7 +66,6 @@ final class ShardThreads implements Loops.Runner {
   private final boolean shuffles;
   private volatile List<Worker> homeOfShard;
   private volatile long spacingNanos;
-  private volatile boolean savesWakeUps;
   private volatile long backlogAfterNanos = BACKLOG_AFTER_NANOS;
   private boolean started;
   private long reviewedAtNanos;
@@ -110,18 +109,7 @@ final class ShardThreads implements Loops.Runner {
     long nowNanos = control.clock();
     double periodNanos = (double) Math.max(1, nowNanos - reviewedAtNanos);
     reviewedAtNanos = nowNanos;
-    double[] running = new double[workers.size()];
-    long allInTurnsNanos = 0;
-    long allCpuNanos = 0;
-    for (Worker worker : workers) {
-      long inTurnsNanos = worker.busyNanos.getAndSet(0);
-      long cpuNanos = inTurnsNanos == 0 ? 0 : cpuSinceReview.takeNanos(worker);
-      running[worker.number] = shareRunning(cpuNanos, inTurnsNanos);
-      allInTurnsNanos += inTurnsNanos;
-      allCpuNanos += cpuNanos;
-    }
-    plan.reviewWaits((allInTurnsNanos - allCpuNanos) / Math.max(1.0, (double) allInTurnsNanos));
-    dev.keelson.loop.Tune.note(9, (long) (plan.waitingShare * 1e8));
+    double[] running = workers.stream().mapToDouble(this::takeShareRunning).toArray();
     double[] loads = new double[workers.size()];
     for (int shard = 0; shard < loads.length; shard++) {
       double ranNanos =
@@ -136,8 +124,11 @@ final class ShardThreads implements Loops.Runner {
   }
 
   /** For how much of its turns a thread had a core. More threads would only wait longer for one. */
-  private static double shareRunning(long cpuNanos, long inTurnsNanos) {
-    return inTurnsNanos == 0 ? 1 : Math.min(1, cpuNanos / (HAS_A_CORE * inTurnsNanos));
+  private double takeShareRunning(Worker worker) {
+    long inTurnsNanos = worker.busyNanos.getAndSet(0);
+    return inTurnsNanos == 0
+        ? 1
+        : Math.min(1, cpuSinceReview.takeNanos(worker) / (HAS_A_CORE * inTurnsNanos));
   }
 
   /** Threads that fall behind together are one reason for more. */
@@ -149,8 +140,7 @@ final class ShardThreads implements Loops.Runner {
   }
 
   private void followPlan() {
-    savesWakeUps = plan.savesWakeUps() && dev.keelson.loop.Tune.x == 1;
-    spacingNanos = (savesWakeUps ? 2 : 1) * plan.spacingNanos();
+    spacingNanos = plan.spacingNanos();
     backlogAfterNanos = plan.threads() * BACKLOG_AFTER_NANOS;
     for (ShardLoop shard : loops.shards()) {
       shard.setLoad(plan.loadOfShard(shard.index()));
@@ -222,7 +212,7 @@ final class ShardThreads implements Loops.Runner {
     Worker worker = workerOfShard.get(shard.index());
     Thread caller = Thread.currentThread();
     if (!worker.equals(caller)) {
-      worker.wake(!savesWakeUps && !(caller instanceof Worker) && !caller.equals(controlThread));
+      worker.wake(!(caller instanceof Worker) && !caller.equals(controlThread));
     }
   }
 
@@ -288,7 +278,7 @@ final class ShardThreads implements Loops.Runner {
       Sleep now = sleep;
       if (now == Sleep.IDLE && poller != null) {
         poller.wake();
-      } else if (now == Sleep.IDLE || (now == Sleep.GATHERING && atOnce && dev.keelson.loop.Tune.cut == 1)) {
+      } else if (now == Sleep.IDLE || (now == Sleep.GATHERING && atOnce)) {
         LockSupport.unpark(this);
       }
     }
@@ -331,10 +321,9 @@ final class ShardThreads implements Loops.Runner {
       long startNanos = advanceClock();
       turn(startNanos);
       busyNanos.addAndGet(advanceClock() - startNanos);
-      dev.keelson.loop.Tune.event("turn", nowNanos - startNanos, 15);
       watchForBacklog();
       if (!hasMore && hasWorked) {
-        gatherUntil(startNanos + spacingNanos * (dev.keelson.loop.Tune.spacing / 1000) / 1000);
+        gatherUntil(startNanos + spacingNanos);
       }
       if (hasWorked && !own.isEmpty()) {
         own.getFirst().waitedSince(startNanos, Stage.TURN);
@@ -418,7 +407,7 @@ final class ShardThreads implements Loops.Runner {
         if (shard.dueNanos() <= startNanos) {
           enter(shard);
           anyRan = true;
-          hasMore |= !shard.runCycle((int) dev.keelson.loop.Tune.tasks);
+          hasMore |= !shard.runCycle(MAX_TASKS_PER_CYCLE);
           advanceClock();
         }
       }
@@ -427,7 +416,7 @@ final class ShardThreads implements Loops.Runner {
     }
 
     private boolean isBehind() {
-      return own.stream().anyMatch(shard -> shard.waitNanos() > dev.keelson.loop.Tune.backlog);
+      return own.stream().anyMatch(shard -> shard.waitNanos() > MAX_BACKLOG_NANOS);
     }
 
     /** Hands over the shards that belong elsewhere, and takes those that it has been handed. */
@@ -457,7 +446,7 @@ final class ShardThreads implements Loops.Runner {
 
     private void gatherUntil(long untilNanos) {
       sleep = Sleep.GATHERING;
-      while (!(wokenAtOnce && dev.keelson.loop.Tune.cut == 1) && advanceClock() < untilNanos) {
+      while (!wokenAtOnce && advanceClock() < untilNanos) {
         LockSupport.parkNanos(untilNanos - nowNanos);
       }
     }

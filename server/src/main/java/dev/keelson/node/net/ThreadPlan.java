@@ -37,11 +37,6 @@ final class ThreadPlan {
   private static final double SPACED_FULLY = SPACED_FROM + 0.4;
   private static final long MAX_SPACING_NANOS = Nanos.millis(1);
 
-  // A node is short of cores from when its threads wait for one for the first share of their
-  // turns, until they do so for less than the second.
-  private static final double SHORT_OF_CORES = 0.1;
-  private static final double HAS_CORES = 0.03;
-
   private final int min;
   private final int max;
   private final double[] loads;
@@ -49,8 +44,6 @@ final class ThreadPlan {
   private int threads;
   private int roomyReviews;
   private int risingReviews;
-  double waitingShare;
-  private boolean isShortOfCores;
 
   ThreadPlan(int shards, int min, int max) {
     this.min = min;
@@ -80,20 +73,6 @@ final class ThreadPlan {
   long spacingNanos() {
     double share = (Arrays.stream(loads).sum() - SPACED_FROM) / (SPACED_FULLY - SPACED_FROM);
     return Math.clamp((long) (MAX_SPACING_NANOS * share), 0, MAX_SPACING_NANOS);
-  }
-
-  /**
-   * Whether turns should be twice as far apart, even if a sync ends meanwhile. Each sleep of a busy
-   * thread then gives its core away, and it must queue for another.
-   */
-  boolean savesWakeUps() {
-    return isShortOfCores && threads > 1 && spacingNanos() == MAX_SPACING_NANOS;
-  }
-
-  /** Takes the share of the last period's turns for which the threads waited for a core. */
-  void reviewWaits(double latest) {
-    waitingShare += (Math.clamp(latest, 0, 3 * SHORT_OF_CORES) - waitingShare) / 4;
-    isShortOfCores = waitingShare > (isShortOfCores ? HAS_CORES : SHORT_OF_CORES);
   }
 
   /** Takes each shard's load in the last period. Time spent waiting for a core is no load. */
