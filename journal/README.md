@@ -46,7 +46,7 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Limits** | [overload](stream-overload.md) · [quotas](quotas.md) · [floods](floods.md) · [room for administrators](cluster-room.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [fifty thousand partitions](stream-many-partitions.md) · [what clients can cost](kafka-bounds.md) · [what a request may cost](request-cost.md) · [one bounded decoder](batch-decoder.md) · [Kafka clients and memory](kafka-memory.md) · [what a connection can hold](node-connection-memory.md) · [all budgets at once](node-heap-account.md) · [one account for state](one-account-for-state.md) · [large metadata](large-metadata.md) · [millions of offsets](groups-at-scale.md) |
 | **Upgrades** | [formats that can change](formats-and-levels.md) · [shedding the old releases](shedding-old-releases.md) |
 | **Kafka's features** | [topic settings](kafka-topic-settings.md) · [their defaults](stream-defaults.md) · [replicas placed by hand, and the other admin calls](kafka-admin-calls.md) · [reads from followers](follower-reads.md) · [transactions](transactions.md) |
-| **Cores** | [shards and a control loop](shards.md) · [what a turn costs](turns.md) · [an hour on noisy machines](an-hour-on-noisy-machines.md) · [lanes in rounds](lanes.md) · [TLS in lanes](tls-in-lanes.md) · [the peak on three nodes](peak-bottlenecks.md) · [runs before lanes](earlier-runs.md) · [runs with shards](runs-with-shards.md) · [the peak outside Raft](outside-raft.md) |
+| **Cores** | [shards and a control loop](shards.md) · [what a turn costs](turns.md) · [an hour on noisy machines](an-hour-on-noisy-machines.md) · [lanes in rounds](lanes.md) · [TLS in lanes](tls-in-lanes.md) · [the peak on three nodes](peak-bottlenecks.md) · [runs before lanes](earlier-runs.md) · [runs with shards](runs-with-shards.md) · [the peak outside Raft](outside-raft.md) · [the tail at the peak](tail-at-the-peak.md) |
 | **Storage** | [one log, sweeps and checkpoints](store-design.md) · [segments or a sorted log](store-segment-layout.md) · [the store at full speed](store-throughput.md) · [what flushing costs](store-flush-cost.md) · [packed segments](store-packing.md) · [large batches, once or twice](store-once-or-twice.md) · [volumes with caps](store-capped-volumes.md) · [compaction](store-compaction.md) · [deleting through the log](cleanup-through-the-log.md) · [repairs paced by publishes](store-paced-by-publishes.md) · [the log as the store](store-log-as-the-store.md) · [history in a bucket](archive-tiering.md) · [backup and restore](backup-and-restore.md) · [checkpoints of changes](store-checkpoints-of-changes.md) · [near the cap](store-near-the-cap.md) · [an hour of retention](an-hour-of-retention.md) |
 | **Cluster** | [the controller](cluster-controller.md) · [its five replicas](controller-five-replicas.md) · [how many moves at once](moves-at-once.md) · [using a name again](cluster-name-reuse.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) · [racks before load](cluster-racks.md) · [two replicas](cluster-two-replicas.md) · [balancing by traffic](cluster-balance.md) · [many failures at once](cluster-storms.md) · [three symptoms](three-symptoms.md) · [returning on trial](return-on-trial.md) · [needed nodes](needed-nodes.md) · [standing by](standing-by.md) · [true health, and safe to stop](true-health.md) · [the drill for a zone](zone-drill.md) |
 | **Real machines** | [the fleet of 0.6.0](fleet-of-0.6.0.md) · [where the time goes](where-the-time-goes.md) · [packing on real volumes](capped-machines.md) · [why the first runs missed](fleet-first-runs.md) · [chosen machines, power cuts and a thousand nodes](fleet-chosen-machines.md) · [machines as they come](fleet-as-they-come.md) · [at full load](fleet-at-full-load.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) · [where a publish waits](stages-on-machines.md) · [the floor](floor-on-machines.md) · [8,300 a second for each node](harder-load-on-machines.md) |
