@@ -41,11 +41,11 @@ So with no pause at all, three times too many would still be slow.
 | the generator | 7.0; 3.3 | 6.8; 3.4 | 7.1; 1.6 |
 | p99 of that second and its neighbours | 18 to 30 | 26 to 61 | 15 to 23 |
 
-- 24 shard threads and 16 of the generator keep about 25 cores busy, and each sleeps some 800 times a second. A sound node's busiest thread runs 70% of the time, and on average its threads wait for a core for another tenth. That leaves little to clear a backlog with.
+- 24 shard threads and 16 of the generator keep about 22 cores busy, and a shard thread has some 800 turns a second. A sound node's busiest thread runs 70% of the time, and on average its threads wait for a core for another tenth. That leaves little to clear a backlog with.
 - Most tasks that took over 1 ms only write to a socket: an answer, or a frame for a peer. We take it that the thread loses its core there to the one that it has woken. If that socket is a link, no other thread can write to it meanwhile.
 - In the worst spell the consumers are moving, the slow disk's first sync ends, and the generator is itself 19 to 25 late. Which of these matters most was not found.
 - Until its producers have moved, the slow node's shards take as much CPU as before the fault.
-- The compiler is not the cause. It takes 0.1 to 0.2 of a core in the hand-off, and on the busy machine a node discarded two to seven methods then.
+- The compiler is not the cause. It takes 0.1 to 0.2 of a core in the hand-off, and on the busy machine a node hit one to seven traps then.
 - Some spells of 80 to 110, with waits of up to 66, had no pause and a punctual generator. **They are not explained.** The traces that were to find them ran only on the busy machine.
 
 ## What was tried
