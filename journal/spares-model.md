@@ -40,7 +40,7 @@ In every state:
 | a spare | 5 | 1 | a rollback, an absence, deletions † | 5,422,174 |
 | a spare | 4 | 2 | a rollback, an absence † | 50,012,653 |
 
-None breaks a promise. Those with a † run only under `bin/search-models`, and take about 12 minutes on one core.
+The counts are from before a new leader could [begin a swap at once](time-to-hide.md#what-changed). None breaks a promise. Those with a † run only under `bin/search-models`, and take about 12 minutes on one core.
 
 ## The rules
 

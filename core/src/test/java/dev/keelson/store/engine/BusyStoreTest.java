@@ -8,6 +8,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.checkpoint.FolderFingerprint;
+import dev.keelson.store.disk.SimDisk;
 import dev.keelson.store.disk.SimDisk.Kind;
 import java.io.IOException;
 import java.util.Collections;
@@ -72,6 +73,30 @@ class BusyStoreTest {
     rig.save(log, ENTRIES);
 
     assertThat(Nanos.toMillis(rig.loop.nanos() - startNanos)).isBetween(99L, 120L);
+  }
+
+  /** Each sync fills several files, which no checkpoint frees in time. */
+  @Test
+  void entryOnAStalledDiskWaitsForOneSyncAndAHalf() {
+    StoreRig rig = new StoreRig(1);
+    rig.settings = SimDisk.settings(1, 4 << 20);
+    rig.cutPowerAndStart();
+    StoredLog log = rig.newLog(1);
+    rig.save(log, 1);
+    rig.disk.setSyncNanos(Nanos.seconds(2));
+
+    for (int index = 2; index < 3_000; index++) {
+      log.append(entry(index, 1));
+      log.commit(index);
+      rig.runMillis(5);
+      if (index > 900) { // The first syncs began together, and the next waited for files.
+        assertThat(5 * (index - log.durableIndex())).as("milliseconds").isLessThan(3_300);
+      }
+    }
+
+    long durableIndex = log.durableIndex();
+    rig.cutPowerAndStart();
+    assertThat(rig.log(1).lastIndex()).isGreaterThanOrEqualTo(durableIndex);
   }
 
   @Test

@@ -1,0 +1,13 @@
+# K13: A spare is shown as a voter before its swap has ended
+
+**Found by** a model, while it recorded 0.6.0.
+
+**How it showed.** `stream describe` called a spare a follower, and a second fault then stopped its partition.
+
+**Cause.** The status went by the newest membership, in which the spare shares the vote of the replica that it replaces.
+
+**Fix.** It goes by the committed membership, and a successor counts only once it votes alone.
+
+**Test.** `EarlyStatusTest.aSpareThatIsShownAsAVoterHidesASecondFault`.
+
+**Cost.** A new voter is `joining` for one or two commits longer. Kafka's Metadata still names it from the swap's beginning, before it carries a commit.
