@@ -114,7 +114,7 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
                 .findAny()
                 .ifPresentOrElse(
                     why -> exchange.fail(new Problem(Problem.Kind.CONFLICT, why)),
-                    () -> remove(exchange)));
+                    () -> exchange.attempt(() -> remove(exchange))));
   }
 
   private Optional<String> obstacleToRemovalOf(ClusterStatus.NodeView node) {
