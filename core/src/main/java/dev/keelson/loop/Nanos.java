@@ -2,7 +2,6 @@ package dev.keelson.loop;
 
 /** Durations, in the unit of {@link Loop#nanos()}. */
 public final class Nanos {
- public static final java.util.concurrent.atomic.AtomicLongArray X = new java.util.concurrent.atomic.AtomicLongArray(8);
   private Nanos() {}
 
   public static long micros(long micros) {

@@ -48,7 +48,6 @@ public final class LeaderAppender {
 
   private static final long PARK_NANOS = Nanos.millis(200);
   private static final long WAIT_FOR_SUCCESSOR_NANOS = Nanos.millis(300);
-  static final boolean YIELDS = Boolean.getBoolean("y");
   private static final int MAX_PARKED = 1024;
 
   /** What an appender needs from whoever hosts its replica. */
@@ -187,7 +186,7 @@ public final class LeaderAppender {
   }
 
   private boolean storeHasRoom() {
-    return store.roomBytes() > (YIELDS && listener.pendingWriteNanos() < 50_000_000 ? store.capacityBytes() * 3 / 8 : 0) && !listener.needsLeaderWithRoom();
+    return store.roomBytes() > 0 && !listener.needsLeaderWithRoom();
   }
 
   public boolean isOutOfSpace(int payloadBytes) {

@@ -171,7 +171,6 @@ public final class CatchUpFlow {
 
   /** Called each tick, with how much the partitions that are behind have grown since the last. */
   void tick(long grown, int largestEntryBytes) {
-    if (Boolean.getBoolean("d")) grown += grown / 2;
     long mostBytes = Math.max(2 * grown, UNPACED_ENTRIES * largestEntryBytes);
     unpacedBytes = Math.max(unpacedBytes, Math.min(unpacedBytes + grown, mostBytes));
     grownBytes += grown;

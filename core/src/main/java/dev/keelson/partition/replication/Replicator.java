@@ -126,7 +126,7 @@ final class Replicator {
      */
     private boolean keepsUp() {
       return !isBehind()
-          || ((!wasBehind || Boolean.getBoolean("a"))
+          || (!wasBehind
               && follower.isStreaming()
               && !needsSnapshot()
               && peerFitness == Fitness.FIT
@@ -365,7 +365,6 @@ final class Replicator {
             new NodeEvent(NodeEvent.Kind.CATCH_UP_ENDED, cursor.replica.partitionId(), peer));
       }
     } else if (!cursor.keepsUp()) {
-      if (!cursor.wasBehind) dev.keelson.loop.Nanos.X.incrementAndGet(peerFitness != Fitness.FIT ? 0 : cursor.follower.isStreaming() ? 1 : 2);
       cursor.wasBehind = true;
       cursor.queue = Queue.CATCH_UP;
       mayHaveUrgent |= cursor.isUrgent() && peerHasRoomFor(cursor);

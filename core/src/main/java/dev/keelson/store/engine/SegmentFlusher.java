@@ -124,8 +124,6 @@ final class SegmentFlusher implements ShardFlusher.Pace, Checkpointer.Flusher {
     long periodNanos = settings.flushIntervalNanos();
     loop.schedule(
         loop.random().nextLong(periodNanos), () -> loop.every(periodNanos, this::onInterval));
-    loop.every(5_000_000, () -> { var x = dev.keelson.loop.Nanos.X; x.incrementAndGet(roomBytes() <= 0 ? 3 : roomBytes() < settings.memoryBytes() / 4 ? 4 : 5); if (checkpointer.roomBytes() < settings.memoryBytes() / 4) x.incrementAndGet(6); });
-    loop.every(1_000_000_000, () -> System.err.println("XX " + dev.keelson.loop.Nanos.X));
     wal.onSync(_ -> flushIfNeeded());
     if (hasRecoveredLogs) {
       // Recovery has written segments that no snapshot covers, so take a checkpoint soon. By the
@@ -272,7 +270,7 @@ final class SegmentFlusher implements ShardFlusher.Pace, Checkpointer.Flusher {
   /** The second thread joins at a backlog of 1.25, and another at each quarter beyond that. */
   @Override
   public int threads() {
-    return Math.clamp(1 + (long) (4 * (backlog() - 1)), Integer.getInteger("f", 1), DiskWorkers.FLUSH_THREADS);
+    return Math.clamp(1 + (long) (4 * (backlog() - 1)), 1, DiskWorkers.FLUSH_THREADS);
   }
 
   @Override
