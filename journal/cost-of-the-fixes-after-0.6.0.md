@@ -2,7 +2,7 @@
 
 **The question.** A batch of bug fixes, 87 commits, lies between `c68e20491` (*before*) and `b4176439a` (*after*). Did it slow Keelson down?
 
-**The answer.** Every run of the referee passed. Messages for a CPU-second fell by about 5% with one slow disk and 3% with two, and the p99 on affected streams rose by about 0.5 ms. The cause was not looked for. Queues showed no cost.
+**The answer.** Every run of the referee passed. Messages for a CPU-second fell by about 5% with one slow disk and 3% with two, and the p99 on affected streams rose by about 0.5 ms. [A later profile](cpu-of-a-byte.md#the-fixes-at-light-load) looked for the cause. Queues showed no cost.
 
 ## Method
 
