@@ -45,7 +45,6 @@ public final class BufferPool {
   }
 
   public void giveBack(ByteBuffer buffer) {
-    Scratch.spoil(buffer, 0, buffer.limit());
     free.get(sizeFor(buffer.capacity() - 1)).addFirst(buffer);
   }
 

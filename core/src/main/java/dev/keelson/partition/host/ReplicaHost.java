@@ -278,6 +278,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
         budgets.get().charge(-chargedBytes);
         shardOf(partitionId).produce().publish(partitionId, taken, fence, this);
         if (isPooled) {
+          Scratch.spoil(taken, 0, taken.limit());
           loops.bufferPool().giveBack(taken);
         }
       }
