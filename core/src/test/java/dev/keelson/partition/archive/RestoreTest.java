@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.Sealed;
 import dev.keelson.archive.SimBucket;
@@ -625,6 +626,27 @@ class RestoreTest {
     assertThat(unexpire(stream)).isEqualTo(new RestoreResult.Untrimmed(List.of(0L)));
     stream.texts.subList(50, 60).clear();
     stream.assertWhole();
+  }
+
+  @Test
+  @KnownBug(id = "YT2", failsWith = "what the undoing has brought back")
+  void whatAnUndoingBringsBackStays() {
+    var stream = withLongGrace().withHistory(50);
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, 600_000);
+    stream.bucket.failures = 1;
+    for (String text : List.of("deleted", "kept", "kept too")) {
+      stream.publish(null, stream.cluster.wallMillis(), text);
+    }
+    stream.cluster.trimBefore(stream.partitionId, 51);
+    stream.cluster.runFor(seconds(5));
+    stream.bucket.heal();
+    unexpire(stream);
+    List<String> back = stream.cluster.readAll(NAME);
+
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, 100);
+    stream.withHistory(0);
+
+    assertThat(stream.cluster.readAll(NAME)).as("what the undoing has brought back").isEqualTo(back);
   }
 
   @Test
