@@ -87,7 +87,7 @@ public record ClusterStatus(
    * @param backlogEntries the committed entries that the node still lacks, as its partitions'
    *     leaders report
    * @param behind this and the next two are a {@link ReplicaTally}
-   * @param returning whether it has set-aside messages to return, which may be the only copies
+   * @param returning whether it may have given-up messages to return, which may be the only copies
    */
   public record NodeView(
       int id,
@@ -122,6 +122,7 @@ public record ClusterStatus(
       RackAudit racks,
       ExposedStreams exposed,
       Room room,
+      boolean wasRecovered,
       List<NodeReport> reports) {
     int partitions = shapes.values().stream().mapToInt(Integer::intValue).sum();
     var heard = new TreeMap<Integer, NodeStatus>();
@@ -157,7 +158,8 @@ public record ClusterStatus(
                         heard.get(member.id()),
                         backlog.getOrDefault(member.id(), 0L),
                         tallies.getOrDefault(member.id(), ReplicaTally.NONE),
-                        returning.contains(member.id())))
+                        returning.contains(member.id())
+                            || (wasRecovered && hasFormerReplicas(member, heard.get(member.id())))))
             .toList();
     Integer controller =
         heard.values().stream()
@@ -277,6 +279,14 @@ public record ClusterStatus(
   static boolean hasMajority(Placement placement, IntPredicate nodes) {
     long among = placement.allSlots().stream().filter(slot -> nodes.test(slot.node())).count();
     return 2 * among > placement.slots().size();
+  }
+
+  /** Their messages may have been given up, and the node sets those aside before it drops them. */
+  private static boolean hasFormerReplicas(NodeSummary member, @Nullable NodeStatus status) {
+    return member.state() == Node.State.DRAINING
+        && member.replicas() == 0
+        && status != null
+        && status.leads() + status.follows() > 0;
   }
 
   private static NodeView view(

@@ -82,6 +82,7 @@ public final class NodeMonitor {
 
   private ReplicaManager.Description description = ReplicaManager.Description.NONE;
   private ReplicaCounts counts;
+  private boolean hasCounted;
   private boolean isAsking;
   private @Nullable NodeReport report;
   private long staleAtNanos;
@@ -201,6 +202,7 @@ public final class NodeMonitor {
                 counted::add,
                 () -> {
                   counts = counted;
+                  hasCounted = true;
                   isAsking = false;
                   description = described;
                   runReaders();
@@ -233,6 +235,12 @@ public final class NodeMonitor {
 
   private List<Notice> allNotices() {
     var all = new ArrayList<>(notices.get());
+    if (isAsking && !hasCounted) {
+      // It would otherwise seem to hold nothing, and could be removed.
+      all.add(
+          new Notice(
+              false, "node %d has yet to count its replicas".formatted(cluster.self()), true));
+    }
     String migration = Migration.progress(cluster);
     if (migration != null) {
       all.add(new Notice(true, migration));

@@ -145,6 +145,7 @@ public final class StatusCollector {
           FeatureStatus features = FeatureStatus.of(cluster.metadata());
           Room room = monitor.room();
           var racks = new Racks(cluster.metadata().nodes());
+          boolean wasRecovered = cluster.metadata().lastRecoveryVersion() > 0;
           done.accept(
               () ->
                   ClusterStatus.of(
@@ -155,6 +156,7 @@ public final class StatusCollector {
                       RackAudit.of(racks, all),
                       exposed.get(),
                       room,
+                      wasRecovered,
                       reportsIn(answers)));
         });
   }

@@ -22,6 +22,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.NodeStatus;
+import dev.keelson.status.ReturnedNotices;
 import dev.keelson.transaction.Coordinator;
 import dev.keelson.transaction.TransactionReply;
 import java.util.ArrayList;
@@ -52,6 +53,9 @@ public final class SimHttp {
 
   /** Every node reports these. */
   public final List<NodeStatus.Notice> notices = new ArrayList<>();
+
+  /** Whether each node also tells of the set-aside messages that it really has. */
+  public boolean reportsReturns;
 
   private final Simulation cluster;
   private final Map<Integer, HttpListener> listeners = new HashMap<>();
@@ -157,7 +161,16 @@ public final class SimHttp {
     var queueMetrics = new QueueMetrics(node.loop(), core.cluster(), host);
     queueMetrics.register(metrics);
     monitor.reportNotices(
-        () -> Stream.concat(notices.stream(), queueMetrics.notices().stream()).toList());
+        () ->
+            Stream.of(
+                    notices,
+                    queueMetrics.notices(),
+                    reportsReturns
+                        ? ReturnedNotices.of(
+                            node.id(), core.cluster().metadata(), node.returned().waiting())
+                        : List.<NodeStatus.Notice>of())
+                .flatMap(List::stream)
+                .toList());
     var parts =
         new HttpListener.Parts(
             node.loop(),

@@ -59,6 +59,7 @@ class CertificateStatusTest {
             RackAudit.of(new Racks(List.of()), Map.of()),
             new ExposedStreams(0, List.of()),
             new Room(0, 0),
+            false,
             List.of(NodeReport.decode(new NodeReport(node, latencies, "").encode())));
 
     assertThat(status.health()).isEqualTo(health);

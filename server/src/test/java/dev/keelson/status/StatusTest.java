@@ -169,6 +169,43 @@ class StatusTest {
         .isEqualTo(204);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2", "300"})
+  void aGivenUpNodeIsNotRemovedBeforeItHasSetItsMessagesAside(int syncMillis) {
+    http.reportsReturns = true;
+    var operator = new Operator(cluster);
+    SimNode returning = cluster.addNode();
+    SimNode gone = cluster.addNode();
+    cluster.runFor(seconds(5));
+    cluster.withTopics(
+        List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 1)))));
+    cluster.runFor(seconds(3));
+    cluster.node(1).crash();
+    cluster.runFor(seconds(2));
+    operator.save("scans", "lost");
+    returning.crash();
+    gone.crash();
+    cluster.node(1).start();
+    cluster.runFor(seconds(5));
+    operator.recover(cluster.node(1));
+    http.connect(cluster.node(1)).call("PUT /v1/nodes/4/drain", "");
+    cluster.await("the drain", () -> cluster.metadata().partitionsOn(4) == 0);
+
+    returning.disk().setSyncNanos(millis(syncMillis));
+    returning.start();
+    int status = 409;
+    for (int i = 0; i < 2_000 && status == 409; i++) {
+      cluster.runFor(millis(20));
+      boolean hadReturned = cluster.metadata().topic("scans.returned") != null;
+      status = http.connect(cluster.node(1)).call("DELETE /v1/nodes/4", "").status();
+      assertThat(hadReturned || status == 409).as("it is removed only after its return").isTrue();
+    }
+    returning.crash();
+
+    assertThat(status).isEqualTo(204);
+    assertThat(operator.returnedOf("scans")).containsExactly("lost");
+  }
+
   @Test
   void aDrainIsNotReportedAsALossOfLeaders() {
     cluster.addNode();

@@ -20,6 +20,10 @@ public final class ReturnedMessages {
   private final SetAsideSender sender;
   private final RetainedSender retained;
 
+  // How often files have been added, in all and before the last listing began.
+  private long additions;
+  private long listedAdditions;
+
   public ReturnedMessages(
       Loop loop, Cluster cluster, Partitions partitions, PeerRpc rpc, SetAsideFiles files) {
     Attempt.Factory attempts = failed -> new Attempt(loop, cluster, partitions, failed);
@@ -44,8 +48,22 @@ public final class ReturnedMessages {
           sending.wake();
           retaining.wake();
         };
-    files.onAdded(new CoalescedTask(loop, LISTING_GAP_NANOS, () -> sender.listFiles(wake))::ask);
+    var listing = new CoalescedTask(loop, LISTING_GAP_NANOS, () -> listAdded(wake));
+    files.onAdded(
+        () -> {
+          additions++;
+          listing.ask();
+        });
     cluster.onChange(wake);
+  }
+
+  private void listAdded(Runnable done) {
+    long before = additions;
+    sender.listFiles(
+        () -> {
+          listedAdditions = before;
+          done.run();
+        });
   }
 
   private boolean hasRetained() {
@@ -60,6 +78,9 @@ public final class ReturnedMessages {
     SortedMap<String, String> streams = sender.waiting();
     if (hasRetained()) {
       streams.put(Topic.MQTT, "");
+    }
+    if (streams.isEmpty() && listedAdditions < additions) {
+      streams.put("some streams", "");
     }
     return streams;
   }

@@ -646,7 +646,9 @@ class RestoreTest {
     stream.set(TopicSetting.LOCAL_RETENTION_MS, 100);
     stream.withHistory(0);
 
-    assertThat(stream.cluster.readAll(NAME)).as("what the undoing has brought back").isEqualTo(back);
+    assertThat(stream.cluster.readAll(NAME))
+        .as("what the undoing has brought back")
+        .isEqualTo(back);
   }
 
   @Test
