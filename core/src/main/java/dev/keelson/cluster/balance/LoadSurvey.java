@@ -159,7 +159,7 @@ public final class LoadSurvey {
     reportedAtNanos = loop.nanos();
     double work = served.stream().mapToDouble(Served::leaderWork).sum();
     double load = work * (double) Nanos.seconds(1) / (double) periodNanos;
-    setLoaded.accept(load > TrafficBalancer.BUSY * capacity);
+    setLoaded.accept(capacity > 0 && load > TrafficBalancer.BUSY * capacity);
     if (served.size() > maxPartitions) {
       served.sort(Comparator.comparingDouble(Served::leaderWork).reversed());
       served = served.subList(0, maxPartitions);

@@ -124,6 +124,17 @@ class NeededNodeTest {
   }
 
   @Test
+  void nodeThatIsKeptOutOfBalancingIsNotTakenForLoaded() {
+    OpenLoad light = OpenLoad.on(Simulation.setup(3).capacity(0), 12, 20);
+    light.runFor(seconds(16));
+
+    light.cluster.node(2).disk().setSyncNanos(millis(100));
+    light.runFor(seconds(5));
+
+    assertThat(light.partitionsLedBy(light.cluster.node(2))).isEmpty();
+  }
+
+  @Test
   void nodeWithLittleTrafficLeavesForAMildFaultThoughOnePeerIsSlow() {
     load.runFor(seconds(16));
     slowDownOneDisk();
