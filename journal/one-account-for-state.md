@@ -23,9 +23,11 @@ Ten times a second, each room's limit becomes what it holds plus its part of the
 
 - Producers could take the last free byte, and every group and session was then refused. So replicas and producers leave each room a third more than it holds, and a thirty-second of its full size.
 - With the limit at what a room holds, each use of MQTT's reserve raised the limit, and so the reserve. With nothing free, a limit now never rises.
+- The reserve for open transactions shrank with the IDs' room, so [other state stopped known producers](bugs/sg11-other-state-stops-transactions.md). It is now always kept.
 
 **What is left.**
 
+- Other state can cut a room to a thirty-second. Nodes of 256m that were full of producers and partitions took 9,200 partitions where 0.6.0 took 11,200. They then opened 4 of 17 share groups on six partitions, and refused a retained message of 100 KB. 0.6.0 took all of those.
 - All rooms see the same free heap, so together they can pass it by what they grow in 100 ms.
 - A leader of 0.6.0 reports nothing, and a node that is down is not asked. State that was admitted meanwhile, or before `--memory` was lowered, still loads.
 - Queues are counted where they are led, and their windows on followers. A node that takes over others' queues can pass its room for them.

@@ -8,5 +8,5 @@
 
 **Tests.** `MemorySharesTest.allRoomsFitInTheHeapAtOnce` added constants, which no shared account could satisfy. It now fills every room through the account, before and after replicas and producers, and checks the same sum. `SharedHeapTest` runs groups on three nodes.
 
-**Cost.** A node keeps heap for the state that it follows, and not only for what it leads, so beside full rooms it takes fewer replicas and producers. With empty rooms that is 7 MiB by default.
+**Cost.** A node keeps heap for the state that it follows, and not only for what it leads, so beside full rooms it takes fewer replicas and producers. With empty rooms that is 17 MiB by default, with [the reserve for transactions](sg11-other-state-stops-transactions.md).
 Nodes that share an internal partition exchange a small message every 2 s, and when it changes. It takes wire version 8.

@@ -148,6 +148,7 @@ public final class CoordinatorHost<C extends HostedCoordinator> {
     return new SharedRoom(
         fullBytes,
         peak,
+        0,
         partitionIds,
         () -> {
           var parts = new TreeMap<Long, RoomPart>();

@@ -79,7 +79,9 @@ final class TransactionCoordinator implements HostedCoordinator {
     leadership = runtime.leadership;
     clock = runtime.clock;
     gate = new MarkerGate(loop);
-    ids = new TransactionalIds(runtime.log, clock, () -> runtime.room.limitBytes(idBytes));
+    ids =
+        new TransactionalIds(
+            runtime.log, clock, () -> runtime.room.limitBytes(idBytes), idBytes / 2);
     rules =
         new TransactionRules(
             runtime,

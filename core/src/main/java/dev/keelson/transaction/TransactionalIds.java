@@ -43,8 +43,8 @@ final class TransactionalIds {
   private final StateRoom idRoom;
 
   /**
-   * For the IDs and their transactions. It is half as large again, so idle IDs cannot keep
-   * transactions out. A user has only its share of each room.
+   * For the IDs and their transactions. It has a reserve, so neither idle IDs nor other state can
+   * keep transactions out. A user has only its share of each room.
    */
   private final StateRoom room;
 
@@ -56,11 +56,11 @@ final class TransactionalIds {
 
   private final Set<TransactionalId> active = new LinkedHashSet<>();
 
-  TransactionalIds(ChangeLog log, StateClock clock, LongSupplier idBytes) {
+  TransactionalIds(ChangeLog log, StateClock clock, LongSupplier idBytes, long reserveBytes) {
     this.log = log;
     this.clock = clock;
     idRoom = new StateRoom(idBytes);
-    room = new StateRoom(() -> idBytes.getAsLong() * 3 / 2);
+    room = new StateRoom(() -> idBytes.getAsLong() + reserveBytes);
   }
 
   boolean hasRoomForId(String user, String name) {

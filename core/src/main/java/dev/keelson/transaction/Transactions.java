@@ -393,9 +393,9 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
     return coordinators.usedBytes();
   }
 
-  /** Open transactions may take half as much again as the IDs. */
+  /** Open transactions always have half of the IDs' full room on top, since a refusal is fatal. */
   public SharedRoom room() {
-    return coordinators.room(nodeBytes, 1.5);
+    return coordinators.room(nodeBytes, 1).withSure(nodeBytes / 2);
   }
 
   /** The share of its room that the fullest coordinator here has in use. */

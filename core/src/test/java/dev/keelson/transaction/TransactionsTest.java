@@ -15,6 +15,7 @@ import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.ValueFamily;
+import dev.keelson.coordinator.StateAccount;
 import dev.keelson.coordinator.StateTopic;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader.Isolation;
@@ -603,6 +604,23 @@ class TransactionsTest {
     assertThat(refused).isGreaterThan(1_000);
     assertThat(
             ask(new TransactionRequest.Init(new Holder("a", -1, (short) -1), "other", 1)).error())
+        .isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void otherStateCannotKeepAKnownProducersTransactionOut() {
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    for (SimNode node : cluster.nodes()) {
+      var rooms = List.of(nodes.on(node).room());
+      var account = new StateAccount(node.core().peers(), node.core().cluster(), rooms);
+      assertThat(account.keptBytes()).as("heap for the reserve").isGreaterThan(1 << 19);
+      node.loop().every(millis(100), () -> account.divide(0));
+    }
+    cluster.runFor(seconds(1));
+
+    var many = Participants.ofPartitions(LongStream.range(100, 600).boxed().toList());
+
+    assertThat(ask(new TransactionRequest.Join(holder, many, Origin.NONE)).error())
         .isEqualTo(Errors.NONE);
   }
 

@@ -105,10 +105,16 @@ class MemorySharesTest {
   private static final class Filler {
     final long fullBytes;
     final double peak;
+    final long sureBytes;
     final RoomPart part = new RoomPart(this::usedBytes);
     long usedBytes;
 
     Filler(long fullBytes, double peak) {
+      this(fullBytes, peak, 0);
+    }
+
+    Filler(long fullBytes, double peak, long sureBytes) {
+      this.sureBytes = sureBytes;
       this.fullBytes = fullBytes;
       this.peak = peak;
     }
@@ -118,7 +124,7 @@ class MemorySharesTest {
     }
 
     SharedRoom room() {
-      return SharedRoom.ofNode(fullBytes, peak, part);
+      return SharedRoom.ofNode(fullBytes, peak, part).withSure(sureBytes);
     }
 
     void grow() {
@@ -126,7 +132,7 @@ class MemorySharesTest {
     }
 
     long peakBytes() {
-      return (long) (peak * (double) usedBytes);
+      return (long) (peak * (double) usedBytes) + sureBytes;
     }
   }
 
@@ -134,7 +140,7 @@ class MemorySharesTest {
   private static List<Filler> fillers(Memory memory) {
     return List.of(
         new Filler(memory.groupBytes(), 9.0 / 8),
-        new Filler(memory.transactionBytes(), 1.5),
+        new Filler(memory.transactionBytes(), 1, memory.transactionBytes() / 2),
         new Filler(memory.mqttStateBytes(), 1.5),
         new Filler(memory.queueBytes(), 1.5),
         new Filler(memory.queueBytes(), 1),
