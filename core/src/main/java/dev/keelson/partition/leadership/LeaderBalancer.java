@@ -374,9 +374,10 @@ public final class LeaderBalancer {
     boolean isLosing = links.sickness() == Sickness.LOSING_PACKETS;
     return loop.nanos() - sinceNanos
             >= (isLosing ? PATIENCE_WHILE_LOSING_NANOS : PATIENCE_WHILE_LATE_NANOS)
+        && raft.followers().stream().noneMatch(this::isNoBetter)
         && (retryAtNanos != null || bestSuccessor(replica, Fitness.SICK) == null)
         && raft.followers().stream()
-            .anyMatch(f -> f.isVoter() && !isNoBetter(f) && mayRelieveSickNode(nodeOf(f.member())))
+            .anyMatch(f -> f.isVoter() && mayRelieveSickNode(nodeOf(f.member())))
         && raft.membership().isMajority(m -> m != raft.self() && mayElectSuccessor(nodeOf(m)));
   }
 
