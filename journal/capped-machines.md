@@ -46,4 +46,4 @@ That node cannot, and the acknowledgments fall by half or more until leaders go 
 - **Syncs 2 ms apart while frames are packed** cut the operations by 30%. Its one run was spoilt by a starved machine, and operations were not the limit, so it was not kept.
 - **No flood at a hiccup** (a9d12d309, and removed by the commit that added this line). A commit that waits one tick makes every lagging voter urgent, and an urgent follower is sent entries with no pace. We guessed that this flood was the next stall.
   So a follower that was far behind stayed paced through a stall's first 250 ms, if the others could commit. In the simulator the longest wait fell from 213 ms to under 100. On the machines the bursts stayed, and both runs collapsed, where neither of the two beside them did.
-  Two runs cannot say that it caused that, but they show no gain. The flood is still there (CM2), and `CatchUpTest` keeps its case.
+  Two runs cannot say that it caused that, but they show no gain. It was [put back later](bugs/cm2-hiccup-floods-the-network.md).

@@ -46,3 +46,20 @@ The last column is `ManyFailuresTest`, where a third of 30 simulated nodes are l
 It divided the bytes left by their rate so far, and said 19 seconds with half an hour to go, since small replicas take time and have no bytes. Each replica now counts as 1 MB more.
 One drain of 2,511 empty replicas on processes took 31 s. It said 15 seconds with about three reports to come, and 6 with two, which are 5 to 6 s apart. A drain of 500 MB in 204 replicas said 10 seconds with 6 to go, and 2 with 1. That of a slow node with spares said 10 with 8 to go, and then 14 with 2.
 Bytes then counted as copied while their replica had no vote. So a spare that was becoming whole did not count, and a replica that a spare had replaced did. They now count while a move is bringing their replica.
+
+## Slower while publishes are late
+
+In `ManyFailuresTest` the p99 is 4.3 ms before the rebuild. Second by second it follows the *rate* of moves: 18 ms at 8 a second, 35 at 35, and 110 to 240 at over 100. The slow cores are simply full (K23).
+
+| | at once | seconds | p99; longest wait, ms |
+|---|---|---|---|
+| before | 301 | 11 | 141; 430 |
+| a catch-up's slowest pace cut to a twenty-fifth | 306 | 11 | 138; 357 |
+| a node's moves under way follow how many have lately ended, in seven settings (c13f1ce71, removed by 088a5d1b0) | 140 to 226 | 12 to 14 | 116 to 133; 328 to 628 |
+| the fewest starts while `Headroom` calls publishes late | 301 | 11 | 141; 430 |
+| **the fewest starts while publishes wait clearly longer than before the moves** | 62 | 21 | **80; 241** |
+
+`Headroom` saw no background work, and so took the longer waits for the usual ones. The controller now remembers its own publishes' wait from before the moves. Every node applies every move, so it stands for all.
+With this release's other changes the figures are 85 at once, 19 s, and 54; 113 ms. The test has its old bound of 96 at once again, and one of 100 ms on the p99 (E8).
+
+**The price** is a rebuild that takes twice as long while it is felt. The floor is 40 moves a second, and ten for each receiver. A controller that leads no publishes slows nothing.

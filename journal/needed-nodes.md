@@ -74,3 +74,13 @@ The machines, the caps and the load are those of that page, with c30556e46. The 
 
 The lower rates were to find one that stays under 20 ms, for either build. None did. At 24,000 the new build was the slower, on hosts that took more.
 At 36,000 the starved node was called sick four times in 41 s, from the warm-up on. Whether it led anything after the first was not looked at.
+
+## Two gaps closed
+
+Both are shown in the simulator alone, by `NeededNodeTest`. The capped machines were not run again.
+
+- **A disk's verdict (CM1).** A needed, busy node now bears fsyncs of up to 200 ms, unless its memory is short. The collapse above had 25.
+- **The 21 minutes (K24).** A node that bears a symptom says so in its heartbeats. Its peers then do not count it as fit, and end any wait for a trial. Once one has passed its trial, the node is no longer needed, and hands off to both. In the test that takes about a minute, against five.
+  The other way, to count a waiting peer as fit, would have sent everything to the third node for that minute.
+
+A mild fault is still borne while a peer is slow or in its hold-down, and two plain faults still leave one node to lead.

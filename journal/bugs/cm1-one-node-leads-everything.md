@@ -6,6 +6,6 @@
 
 **Cause.** A node stood back whenever it was worse than its peers. Nothing asked who would be left to lead.
 
-**Fix.** It stands back for noise [only while two nodes that share its partitions are fit](../needed-nodes.md).
+**Fix.** It stands back for noise [only while two nodes that share its partitions are fit](../needed-nodes.md). A busy one then bears a mildly slow disk too.
 
 **Test.** `NeededNodeTest`, and `NoisyDiskTest.calmNodeThatIsDrainedKeepsNoNoisyOneOut`.
