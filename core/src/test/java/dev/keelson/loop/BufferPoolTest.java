@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BufferPoolTest {
@@ -42,6 +41,10 @@ class BufferPoolTest {
   }
 
   private List<ByteBuffer> takeAll(int bytes) {
-    return Stream.generate(() -> pool.tryTake(bytes)).takeWhile(Objects::nonNull).toList();
+    var taken = new ArrayList<ByteBuffer>();
+    for (ByteBuffer next; (next = pool.tryTake(bytes)) != null; ) {
+      taken.add(next);
+    }
+    return taken;
   }
 }

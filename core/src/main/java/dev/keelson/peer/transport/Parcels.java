@@ -24,7 +24,7 @@ final class Parcels {
   private static final int MIN_BYTES_FOR_BLOCK = 512;
 
   /** A buffer that other threads read, and whose position and limit therefore never change. */
-  final class Block {
+  static final class Block {
     final ByteBuffer bytes;
 
     /** Its parcels, and the reader while it fills the block. */
