@@ -1,7 +1,7 @@
 # What a byte costs in CPU
 
 **The problem.** Large batches took 58,000 to 65,000 messages a CPU-second, where Kafka with no fsync takes 108,000, and nobody had profiled that. The fixes after 0.6.0 [had cost 5.5%](cost-of-the-fixes-after-0.6.0.md) at light load.
-And the peak's aim of 21,000 stood at 15,500. **Batches gained about a tenth, and both aims are missed.** This page says why.
+And the peak's aim of 21,000 stood at 15,500. **Batches gained about a seventh, reckoned from the parts, and both aims are missed.** This page says why.
 
 The load is [Batches](../docs/performance.md#the-loads): ten million messages of 1 KB, on three nodes with default settings. *Quiet* runs had a machine of 32 EPYC cores to themselves, with at most 2% stolen.
 *Noisy* runs were on one that hands freed memory back to its host, and had 5 to 23% stolen. They show shares, and settle no rate. Profiles are async-profiler's, with the kernel's stacks.
@@ -48,6 +48,7 @@ at the pace that publishes allow, which under saturation is next to none. That c
 
 The last was timed with a switch that applied at any rate. It cut the reads by only a tenth, so most of its gain must be from fewer and longer steps of flushing. That was not traced.
 It costs such a node 20 to 40 MB of room when its disk stalls, which is under 0.1 s.
+All changes together had only one run, a shorter one on the noisy machine: 56,800, against 51,200 without the last two. JSON events at 60,000 a second still kept about a quarter of their bytes.
 
 ## What was tried, and not kept
 
