@@ -204,7 +204,7 @@ public final class MqttState {
     ask(
         Hash.of(next.stored().message().topic()),
         next,
-        loops.control()::execute,
+        loops.control(),
         reply -> {
           if (reply == StateReply.Plain.DONE) {
             offer(left, done);
