@@ -27,9 +27,10 @@ Thirty nodes in three racks had 180 streams and 360 messages a second, for 45 s 
 | the calmer follower gets a hand-off | 500 | 22 | 191 | 50 | 0 | **263** | 211 to 333 | 20.9 |
 | a mildly slow node hands off only to fit ones | 474 | 0 | 128 | 50 | 0 | **178** | 67 to 244 | 21.3 |
 | and so does any sick one | 437 | 0 | 74 | 48 | 0 | **122** | 67 to 156 | 21.1 |
-| **instead, no mild fault hands off to a node that stands by** | 452 | 0 | 91 | 41 | 34 | **165** | 67 to 278 | 21.0 |
+| instead, no mild fault hands off to a node that stands by | 452 | 0 | 91 | 41 | 34 | **165** | 67 to 278 | 21.0 |
+| **and a node closes no links over a partition that it so keeps** | 441 | 0 | 89 | 41 | 0 | **130** | 56 to 278 | 21.2 |
 
-The fifth row would leave a plainly sick node leading, so it lost. The last is the release, with its quicker spares. Staying out costs no p99, and gains hardly any. A third of the nodes end up leading nothing, and the busiest leads 2.0 to 2.7 times its share, against 1.8 to 3.0.
+The fifth row would leave a plainly sick node leading, so it lost. The last two have this release's quicker spares. For the last, only the three seeds with elections ran again. Staying out costs no p99, and gains hardly any. A third of the nodes end up leading nothing, and the busiest leads 2.0 to 2.7 times its share, against 1.8 to 3.0.
 
 These were tried on 39 nodes, with three seeds. 157df7366 and b5633a0b1 have all the designs, and 16e782ea9 removed those that lost.
 
@@ -57,7 +58,7 @@ At 350,000 messages a second on three nodes, a sound node had seemed to hand off
 Each time its disk was found slow in the warm-up, with writes of 86 to 279 ms against its peers' 5 to 11. The files were in memory, so the load or the host did that. One of the four had 15% of its time stolen, and the others under 1%.
 
 So a loaded node now bears fsyncs of up to 200 ms, as a needed one does, unless its memory is short. Commits do not wait for its disk, and its peers have no room to spare.
-**That gain is shown only in the simulator.** Those logs did not say whether memory was short. In a later run with 14% stolen, all three nodes fell behind, and two left with writes of over 500 ms and short memory. K36 stays open.
+**That gain is shown only in the simulator.** Those logs did not say whether memory was short. In two later runs with 11% stolen, the nodes fell behind until their volume was full, and some left with writes of over 500 ms and short memory. K36 stays open.
 
 ## Counting
 
