@@ -65,7 +65,7 @@ The controller made at most 96 changes at each of four checks a second, which is
 So the aim of 8 s is met only just, and **the same work in less time costs the tail more.** The old pace's p99 at this size was not measured.
 Of 85 CPU-seconds in six seconds, the shards took 50, of which ticks were 10. The compiler took 10, and the control loops 11, of which the gossip of rosters was the largest part.
 
-That gossip was also most of what spares cost on slow processors. Each change of a roster went to every node over every link, 4 ms apart. Now they go 40 ms apart, and new leaders as before. The runs above were made before that.
+That gossip was also most of what spares cost on slow processors. Each change of a roster went to every node over every link, 4 ms apart. Now they go 40 ms apart, and new leaders as before. The runs above were made before that. One afterwards, with 11% stolen, took 7.7 s and had a worst second of 142 ms.
 
 | `ManyFailuresTest`'s slow disks, p99 in ms | seed 1 | seed 2 |
 |---|---|---|
@@ -75,9 +75,11 @@ That gossip was also most of what spares cost on slow processors. Each change of
 | and in a shuffled order, which was dropped | 29.3 | 34.5 |
 | with rosters 40 ms apart | 11.1 | 11.5, shuffled |
 
+48 seeds of `bin/simulate --spares` passed, in which 197 spares voted. So did the outside workload with two disks, with 13.5 ms at p99 once they were hidden.
+
 ## What stands in the way
 
-- **A slow node whose memory fills before the swap begins** grants no credit for it, which costs one more fsync: 7.3 s in the simulator, with memory for under a second of the load. That is within twice the limit for three fsyncs, and not for one.
+- **A slow node whose memory fills before the swap begins** grants no credit for it, which costs one more fsync: 7.3 s in the simulator, with memory for under a second of the load. That is over twice the limit.
   The cure would be to keep credit for the partitions that wait. It was not built.
 - **A disk of 5 s** is hidden after 10 to 12.6 s, since the syncs that began with the fault must end first. A third sync would save up to one of them where syncs overlap, and cost one where they queue.
 - **The flood beside a slow disk is not improved,** and its command was not found. Two guesses with the outside workload, at thirty times the rate, had the same tail before the fault as during it:
