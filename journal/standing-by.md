@@ -64,3 +64,8 @@ So a loaded node now bears fsyncs of up to 200 ms, as a needed one does, unless 
 ## Counting
 
 `bin/fleet-times` prints a run's needless moves from the nodes' counters. A node's log has each verdict with its figures, and each beginning and end of a stand-by.
+
+## A sickness's last stall
+
+A node on quiet hosts stood by for 50 s after its CPU was no longer starved, and `SickNodeTest` failed. A sickness ends after 3 s, but its last stall stays in the window for 4.8, and was then remembered as the host's noise.
+Now nothing is remembered until the window has passed the sickness. The model's figures above are from before that.

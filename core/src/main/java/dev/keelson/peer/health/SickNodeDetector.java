@@ -69,6 +69,10 @@ public final class SickNodeDetector {
   private final Window late = new Window();
   private Symptoms noise = Symptoms.NONE;
   private @Nullable Sickness sickness;
+
+  /** A sickness is over before its last stall has left the windows. */
+  private boolean isSicknessInWindow;
+
   private boolean isNoiseShared;
   private boolean areHostsNoisy;
   private boolean relapsed;
@@ -262,7 +266,9 @@ public final class SickNodeDetector {
                 + Math.min(loops.nearlyStalled.total(), LIMITS.stalledNanos()),
             lostInAll(links, Window.PERIODS),
             late.total());
-    noise = sickness == null ? noise.onePeriodLater().atLeast(latest) : latest;
+    isSicknessInWindow =
+        sickness != null || (isSicknessInWindow && wellForNanos <= Window.PERIODS * periodNanos);
+    noise = isSicknessInWindow ? latest : noise.onePeriodLater().atLeast(latest);
     lostNowPerMillion = Math.max(latest.lostPerMillion(), lostInAll(links, SEVERE_PERIODS));
 
     long severe = SEVERE_PER_MILLION + FAR_WORSE * ofAMajority(links, LinkWatch::lostNowPerMillion);
