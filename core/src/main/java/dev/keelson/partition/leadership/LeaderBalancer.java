@@ -526,7 +526,7 @@ public final class LeaderBalancer {
                 .thenComparing(this::isTurningSlow)
                 .thenComparing(f -> !assigned.contains(nodeOf(f.member())))
                 .thenComparing(f -> assigned.indexOf(nodeOf(f.member())) != 0)
-                .thenComparing(this::latePercentOf)
+                .thenComparingInt(this::latePercentOf)
                 .thenComparing(f -> handedTo.getOrDefault(nodeOf(f.member()), 0)))
         .orElse(null);
   }

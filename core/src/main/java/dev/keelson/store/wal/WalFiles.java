@@ -153,7 +153,7 @@ public final class WalFiles {
     int count = Math.clamp(wanted - spares.size(), 1, MAX_AHEAD_AT_ONCE);
     aheadMaker.call(
         () ->
-            disk.freeBytes() < settings.reserveBytes() + 2 * count * settings.walFileBytes()
+            disk.freeBytes() < settings.reserveBytes() + 2L * count * settings.walFileBytes()
                     || disk.freeFiles() < FreeSpace.KEPT_FILES + count
                 ? List.<Integer>of()
                 : makeSparse(count),

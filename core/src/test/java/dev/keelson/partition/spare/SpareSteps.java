@@ -89,11 +89,10 @@ record SpareSteps(Scope scope, @Nullable Rule leftOut) {
       }
       if (areThree && Integer.bitCount(joining) == 1 && Integer.bitCount(leaving) == 1) {
         propose(p, l, swap, voters, step);
-      } else if (mayOnlyBeginASwap) {
-        continue;
-      } else if (areThree
-          ? joining == 0 && leaving != 0 && leaving == (now.all() & lost(p))
-          : leaving == 0 && Integer.bitCount(joining) == 1) {
+      } else if (!mayOnlyBeginASwap
+          && (areThree
+              ? joining == 0 && leaving != 0 && leaving == (now.all() & lost(p))
+              : leaving == 0 && Integer.bitCount(joining) == 1)) {
         propose(p, l, Logs.SET, voters, step);
       }
     }
