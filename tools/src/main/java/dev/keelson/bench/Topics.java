@@ -113,7 +113,7 @@ public final class Topics implements AutoCloseable {
               rates[index],
               producers[index]));
     }
-    List<Target> ours = Target.split(all, shards).get(shard);
+    List<Target> ours = Target.shards(all, shards).get(shard);
     var ends = endOffsets(ours.stream().map(Target::topic).toList());
     var settings = settings(ours.stream().map(Topics::resource).toList());
     return ours.stream()

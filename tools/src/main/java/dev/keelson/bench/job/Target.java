@@ -30,19 +30,27 @@ public record Target(
   }
 
   /**
-   * Cuts streams into parts of about equal rate. Streams with the same first replica stay together,
-   * so that one fetch serves many; they are not grouped by leader, because two machines that each
-   * run a shard might see different leaders.
+   * Cuts one machine's streams into parts of about equal rate. Streams with the same first replica
+   * stay together, so that one fetch serves many.
    */
   public static List<List<Target>> split(List<Target> targets, int count) {
+    return cut(targets, count, Comparator.comparingInt(target -> target.replicas().getFirst()));
+  }
+
+  /**
+   * Cuts all streams into shards of about equal rate. It goes by nothing that the cluster says,
+   * since two machines can see different replicas, and would then load the same stream.
+   */
+  public static List<List<Target>> shards(List<Target> targets, int count) {
+    return cut(targets, count, Comparator.comparingInt(Target::index));
+  }
+
+  private static List<List<Target>> cut(List<Target> targets, int count, Comparator<Target> order) {
     var parts = new ArrayList<List<Target>>();
     for (int i = 0; i < count; i++) {
       parts.add(new ArrayList<>());
     }
-    var ordered = new ArrayList<>(targets);
-    ordered.sort(
-        Comparator.comparingInt((Target target) -> target.replicas().getFirst())
-            .thenComparingInt(Target::index));
+    var ordered = targets.stream().sorted(order).toList();
     double total = ordered.stream().mapToDouble(Target::rate).sum();
     double before = 0;
     for (Target target : ordered) {

@@ -34,7 +34,8 @@ public final class Refusals {
         byNode.entrySet().stream()
                 .map(node -> Numbers.count(node.getValue()) + " by node " + node.getKey())
                 .collect(joining(", ", "New connections were refused: ", "."))
-            + " A node does that as it stops, and when it has no room for more clients. If its log"
-            + " says so, raise its --memory and its limit on open files, or use fewer --producers.");
+            + " A node does that when it stops, is cut off, or has no room for more clients. If its"
+            + " log says the last, raise its --memory and its limit on open files, or use fewer"
+            + " --producers.");
   }
 }

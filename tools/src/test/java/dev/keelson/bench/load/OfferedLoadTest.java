@@ -19,6 +19,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The load that is generated is the load that was asked for. */
 class OfferedLoadTest {
@@ -51,16 +53,29 @@ class OfferedLoadTest {
     assertThat(producers[1999]).isPositive().isLessThan(producers[0] / 50);
   }
 
-  @Test
-  void shardsCoverEveryStreamOnceAndShareTheRate() {
+  private static List<Target> targetsOn(int nodes) {
     double[] rates = FLEET.ratesByStream();
     var route = new KnownLeader(new Broker(1, "", 0), 0);
-    var targets =
-        IntStream.range(0, 2000)
-            .mapToObj(i -> new Target(i, "", "", List.of(i % 120), route, 0, 0, -1, rates[i], 1))
-            .toList();
+    return IntStream.range(0, 2000)
+        .mapToObj(i -> new Target(i, "", "", List.of(i % nodes), route, 0, 0, -1, rates[i], 1))
+        .toList();
+  }
 
-    var shards = Target.split(targets, 12);
+  @Test
+  void machinesThatSeeDifferentReplicasLoadEveryStreamOnce() {
+    var loaded =
+        IntStream.range(0, 12)
+            .boxed()
+            .flatMap(shard -> Target.shards(targetsOn(120 - shard), 12).get(shard).stream())
+            .map(Target::index);
+
+    assertThat(loaded).hasSize(2000).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void partsCoverEveryStreamOnceAndShareTheRate(boolean areShards) {
+    var shards = areShards ? Target.shards(targetsOn(120), 12) : Target.split(targetsOn(120), 12);
 
     assertThat(shards.stream().flatMap(List::stream)).hasSize(2000).doesNotHaveDuplicates();
     for (List<Target> shard : shards) {
