@@ -49,7 +49,7 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Cores** | [shards and a control loop](shards.md) · [what a turn costs](turns.md) · [an hour on noisy machines](an-hour-on-noisy-machines.md) · [lanes in rounds](lanes.md) · [TLS in lanes](tls-in-lanes.md) · [the peak on three nodes](peak-bottlenecks.md) · [runs before lanes](earlier-runs.md) · [runs with shards](runs-with-shards.md) · [the peak outside Raft](outside-raft.md) · [the tail at the peak](tail-at-the-peak.md) |
 | **Storage** | [one log, sweeps and checkpoints](store-design.md) · [segments or a sorted log](store-segment-layout.md) · [the store at full speed](store-throughput.md) · [what flushing costs](store-flush-cost.md) · [packed segments](store-packing.md) · [large batches, once or twice](store-once-or-twice.md) · [volumes with caps](store-capped-volumes.md) · [compaction](store-compaction.md) · [deleting through the log](cleanup-through-the-log.md) · [repairs paced by publishes](store-paced-by-publishes.md) · [the log as the store](store-log-as-the-store.md) · [history in a bucket](archive-tiering.md) · [backup and restore](backup-and-restore.md) · [checkpoints of changes](store-checkpoints-of-changes.md) · [near the cap](store-near-the-cap.md) · [an hour of retention](an-hour-of-retention.md) |
 | **Cluster** | [the controller](cluster-controller.md) · [its five replicas](controller-five-replicas.md) · [how many moves at once](moves-at-once.md) · [using a name again](cluster-name-reuse.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) · [racks before load](cluster-racks.md) · [two replicas](cluster-two-replicas.md) · [balancing by traffic](cluster-balance.md) · [many failures at once](cluster-storms.md) · [three symptoms](three-symptoms.md) · [returning on trial](return-on-trial.md) · [needed nodes](needed-nodes.md) · [standing by](standing-by.md) · [true health, and safe to stop](true-health.md) · [the drill for a zone](zone-drill.md) |
-| **Real machines** | [the fleet of 0.6.0](fleet-of-0.6.0.md) · [where the time goes](where-the-time-goes.md) · [packing on real volumes](capped-machines.md) · [why the first runs missed](fleet-first-runs.md) · [chosen machines, power cuts and a thousand nodes](fleet-chosen-machines.md) · [machines as they come](fleet-as-they-come.md) · [at full load](fleet-at-full-load.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) · [where a publish waits](stages-on-machines.md) · [the floor](floor-on-machines.md) · [8,300 a second for each node](harder-load-on-machines.md) |
+| **Real machines** | [the fleet of 0.7.0](fleet-of-0.7.0.md) · [the fleet of 0.6.0](fleet-of-0.6.0.md) · [where the time goes](where-the-time-goes.md) · [packing on real volumes](capped-machines.md) · [why the first runs missed](fleet-first-runs.md) · [chosen machines, power cuts and a thousand nodes](fleet-chosen-machines.md) · [machines as they come](fleet-as-they-come.md) · [at full load](fleet-at-full-load.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) · [where a publish waits](stages-on-machines.md) · [the floor](floor-on-machines.md) · [8,300 a second for each node](harder-load-on-machines.md) |
 | **Listeners** | [errors](kafka-errors.md) · [a false gap](kafka-false-gap.md) · [fetches](kafka-fetch.md) · [what a fetch costs](speed-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [the consumer protocol](groups-consumer-protocol.md) · [queues](queues.md) · [the doors of queues](queues-doors.md) · [lag and resets](groups-for-operators.md) · [HTTP](http-door.md) · [HTTP on the shards](http-on-shards.md) · [status](http-status.md) · [signing in](security-sign-in.md) · [an operator's trial](operator-trial.md) |
 | **Devices** | [identity](device-identity.md) · [a crowd over TLS](tls-crowd.md) · [keys and numbers](keyed-numbering.md) · [publishing over MQTT](mqtt-publishing.md) · [commands back to devices](mqtt-subscriptions.md) · [the history of topic rules](mqtt-rule-history.md) · [retained messages](mqtt-retained.md) · [30,000 over TLS](devices-speed.md) · [links that only forward](forwarding-links.md) · [other brokers' MQTT](mqtt-peers.md) |
 | **Operating** | [reads by key](reads-by-key.md) · [rates and clients](rates-and-clients.md) · [`tail` reads ahead](tail-reads-ahead.md) · [the console](console.md) · [the audit log](ops-audit-log.md) · [reloading certificates](ops-certificates.md) · [the container image](ops-containers.md) · [following the guides](guides-trial.md) |

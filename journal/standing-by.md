@@ -51,7 +51,7 @@ These were tried on 39 nodes, with three seeds. 157df7366 and b5633a0b1 have all
 - **1.15 times.** Who leads does not decide it. Until its spare votes, a partition needs both other replicas, starved or not. The model's single windows gave 0.4 to 3.1 times with no order among the designs.
   Two rounds of `keelson bench starved` gave 1.24 and 1.35, and no other leader moved. The host took 16% of that run, so it settles nothing.
 - A loaded cluster on noisy hosts brings its starved nodes back, and may move them again.
-- No real fleet had run the rule when this was written. Three real nodes on a busy machine did: one stood by after a disk of 100 ms, and returned 12 ms after a peer was found slow. That peer, whose disk had taken 2 s, led again 14 s after the heal.
+- **[On 120 machines](fleet-of-0.7.0.md#the-moves) the rule showed no gain,** since real hosts often look quiet. Three real nodes on a busy machine followed it: one stood by after a disk of 100 ms, and returned 12 ms after a peer was found slow. That peer, whose disk had taken 2 s, led again 14 s after the heal.
 
 ## A load that slows a disk
 

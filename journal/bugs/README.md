@@ -636,10 +636,13 @@ Models found all of these.
 
 Models found these, on real processes.
 
+- [BS1: Two shards of the benchmark loaded one stream, and called each other's messages corrupt](bs1-shards-load-one-stream.md)
 - [CK1: The simulator took a copied jump for a wrong read](ck1-jump-in-a-copied-history.md)
+- [CM2: One follower's hiccup floods the network for the other](cm2-hiccup-floods-the-network.md)
 - [CN3, CN4, CN6, CN9 and CN10: The console misled in five small ways](cn3-console-misleads.md)
 - [CS1: The right password is refused after its change](cs1-right-password-is-refused.md)
 - [CS3, CS4, CS5: A credential that lapses is taken for a missing right](cs3-lapsed-credential-is-called-forbidden.md)
+- [CZ1: With `--capacity 0`, a mildly slow disk kept its partitions](cz1-capacity-of-zero-hides-a-slow-disk.md)
 - [DF1, DF2, DF3, OT2, OT7: Streams deleted by a rule that nobody chose](df1-reset-deletes.md)
 - [DF4: `client disconnect` closed its own connection](df4-disconnects-itself.md)
 - [DV1: Requests for the list of clients end a node](dv1-lists-of-clients-end-a-node.md)
@@ -648,6 +651,7 @@ Models found these, on real processes.
 - [DV12: Devices on slow links are cut off](dv12-slow-links-are-cut-off.md)
 - [DV13: Messages that were skipped come after a grant](dv13-skipped-come-after-grant.md)
 - [DV14: Just after a growth, a message overtakes its topic's backlog](dv14-growth-overtakes-backlog.md)
+- [DV15: A new worker misses its share's backlog after a change of rules](dv15-new-worker-misses-backlog.md)
 - [DV2: Slow devices stop another device's backlog](dv2-slow-devices-stop-a-backlog.md)
 - [DV3: A new topic rule drops an absent device's backlog](dv3-new-rule-drops-backlog.md)
 - [DV4: During a change of topic rules, old commands come again](dv4-rule-change-replays.md)
@@ -661,11 +665,22 @@ Models found these, on real processes.
 - [DX3: A repeat at QoS 2 is stored where no subscriber reads](dx3-repeat-stored-where-nobody-reads.md)
 - [DX4: A new rule brings a connected device records from before its subscription](dx4-connected-device-gets-old-records.md)
 - [DX5: A repeat at QoS 2 is stored twice after an upgrade and a new rule](dx5-repeat-across-upgrade-and-rule.md)
+- [FW1: A former stream's writers pose as a topic to a shared subscription](fw1-former-stream-poses-to-workers.md)
+- [FW2: A stop drops the count of wrong passwords](fw2-stop-drops-wrong-passwords.md)
+- [J28, J31, J32, K17: Leaks that are left open](j28-leaks-left-open.md)
+- [J29: The guessing of passwords leaves no record](j29-guessing-leaves-no-record.md)
+- [J33: Audit records are lost with their node](j33-audit-records-lost.md)
 - [K1: A recovery or a restore lost a letter, and kept its job given up](k1-lost-letter.md)
 - [K10: An absent session misses messages after 16 changes of rules](k10-openings-are-forgotten.md)
 - [K11: A group at `latest` read a leaderless partition from its start](k11-start-without-a-leader.md)
+- [K13: A spare is shown as a voter before its swap has ended](k13-spare-shown-too-soon.md)
 - [K16: A late grant brought back a right that had been removed](k16-late-grant.md)
 - [K2: A letter lacked its job's copy, and did not say so](k2-empty-letters.md)
+- [K21, K36: Leaders move with no fault](k21-leaders-move-with-no-fault.md)
+- [K23, E8: A rebuild slows publishes, and no test bounds that](k23-rebuild-slows-publishes.md)
+- [K24: A mild fault is borne for as long as a peer waits for a trial](k24-mild-fault-waits-for-a-trial.md)
+- [K4: One bad bit in the last copy of a packed segment lost its whole block](k4-flipped-bit-spoils-a-block.md)
+- [K4b: Mending a flipped bit stopped the node](k4b-mending-a-bit-stops-the-node.md)
 - [KC1 and PB6: A client is sent to a gateway that does not serve it](kc1-gateway-refuses-other-versions.md)
 - [KC2: Kafka's tool plans four replicas beside a spare](kc2-plan-has-four-replicas.md)
 - [KC3 and KC5: A consumer gets nothing from a partition that is a little further away](kc3-far-partitions-starve.md)
@@ -678,6 +693,9 @@ Models found these, on real processes.
 - [L19's rest: After `--overrule` a stream has no leader, and the status does not say to recover](l19-no-leader-after-an-overrule.md)
 - [LD1, SR1: One rack acknowledges messages alone](ld1-one-rack-acknowledges-alone.md)
 - [LD2: kafkajs's `sendBatch` succeeds without one topic](ld2-kafkajs-splits-a-batch.md)
+- [LD7: An undone retention does not give a queue its jobs back](ld7-undone-retention-skips-jobs.md)
+- [LM1, LM2: Two slow disks are hidden late, and so is one with many replicas](lm1-two-slow-disks.md)
+- [LM3: The load generator did not say that nodes refuse its connections](lm3-refused-connections.md)
 - [MX1: Busy producers kept a dead node's replicas from being rebuilt](mx1-changing-room-stops-repairs.md)
 - [OT1, LD3: A deleted stream was dropped as if the bucket had it](ot1-dropped-with-no-copy.md)
 - [OT3: A node that was away kept an erased stream's files](ot3-erased-stream-stays.md)
@@ -715,14 +733,21 @@ Models found these, on real processes.
 - [RE2: A drain beside a slow disk puts two replicas in one rack](re2-drain-doubles-a-rack.md)
 - [RX1: One disk returns the messages of a long transaction twice](rx1-one-disk-returns-a-transaction-twice.md)
 - [RX2: After the operator's decision, a disk without the marker never returns its messages](rx2-decided-doubt-holds-a-file-up.md)
+- [RY1: A search for markers need never end in a busy stream](ry1-scan-follows-a-moving-end.md)
+- [RY2: One full disk leaves a recovery with no plan](ry2-full-survivor-stops-the-plan.md)
 - [SG1, SG3, SG5: One unreadable sector stopped its node, or was never mended](sg1-bad-sector-stops-node.md)
+- [SG10: A task for the end of a turn could outlive that turn](sg10-task-outlives-its-turn.md)
+- [SG11: Other state kept a known producer's transactions out](sg11-other-state-stops-transactions.md)
 - [SG6: A burst of publishes ended a node whose rooms were full](sg6-burst-ends-full-node.md)
+- [SG7: Rooms that were full at once did not fit in the heap](sg7-rooms-pass-the-heap.md)
 - [SG8: A stale block stood in for newer entries](sg8-stale-block.md)
+- [SG9: Messages of 8 MB ended a small node that was full of state](sg9-large-messages-end-a-full-node.md)
 - [SR2: One slow disk makes every stream refuse new producers](sr2-spares-use-up-the-room-for-producers.md)
 - [SR4: A node with an empty disk says `healthy`](sr4-healthy-with-an-empty-disk.md)
 - [SR5: A spare copies a history for which it has no room](sr5-spare-fills-its-disk.md)
 - [SR6, LD4: A recovery drops what a surviving spare has](sr6-recovery-drops-a-spare.md)
 - [SR7, SR3: A slow replica never gets a vote back](sr7-dead-voter-keeps-its-vote.md)
+- [SR9: A recovery drops the offsets and sessions that only a spare has](sr9-spare-beyond-a-gap.md)
 - [SX1, SX2, SX4: What the fixes for racks and room broke](sx1-rack-rule-stops-an-even-split.md)
 - [TL1: `keelson recover` gives up a restored stream that is only being downloaded](tl1-recovery-during-a-download.md)
 - [TL2: A restore locked the new administrator's password out](tl2-restore-revives-the-old-administrator.md)
@@ -739,3 +764,5 @@ Models found these, on real processes.
 - [UR7, UR8: A retention that was given did not count](ur7-settings-silently-ignored.md)
 - [UR9: A queue that starts at `earliest` was shown as `latest`](ur9-start-shown-as-latest.md)
 - [WD1: A will is published after a DISCONNECT](wd1-will-after-disconnect.md)
+- [YT1: A given-up node is removed in the moment of its return](yt1-removed-as-it-returns.md)
+- [YT2: Messages that an undoing has brought back vanish again](yt2-undone-deletion-vanishes-again.md)

@@ -10,6 +10,6 @@
 
 **Cost.** On noisy hosts leaders stay uneven for up to 21 minutes, and a mildly sick node keeps the partitions whose followers both stand by. A node that stands by serves no reads as a follower.
 
-**What is left.** The aim of 100 moves is missed in the model, which has 130. An overload that takes writes past 200 ms, or uses up the memory, still moves leaders.
+**What is left.** The aim of 100 moves is missed: the model has 130, and [120 machines had about 830](../fleet-of-0.7.0.md#the-moves), which shows no gain. An overload that takes writes past 200 ms, or uses up the memory, still moves leaders.
 
 **Test.** `StandByTest`, and `NeededNodeTest.loadedNodeLeavesOnlyForAPlainlySlowDisk`.
