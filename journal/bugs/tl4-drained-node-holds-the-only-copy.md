@@ -15,4 +15,6 @@
 **A node that is down** could not say so, and was still removed. Now, in a cluster that has had a recovery or a restore, a node that does not answer is removed only once the operator has declared it dead, which the guide already had first, and which deletions needed anyway (`StatusTest.aNodeWithMessagesToReturnIsNotRemovedThoughItIsDown`).
 A mark in the metadata was rejected: a node that fails before it has set one, or that has not been back since the recovery, would still be removed. To refuse in every cluster was tried first, but then a node that is only cut off could never be removed. The test now has a recovery, where it had only a planted notice.
 
+**A node that had missed the recovery** still removed a silent one, since it judged by its own metadata. A model found that by reading. A removal now has the metadata confirmed first, and gets 503 if it cannot (`StatusTest.aNodeThatHasMissedARecoveryRemovesNoSilentNode`).
+
 **What is left.** A node on 0.6.0 cannot say so. A replica that diverged sets files aside with no recovery, and those hold up a removal only while their node answers. Files of a stream that is deleted but can still be restored hold nothing up.

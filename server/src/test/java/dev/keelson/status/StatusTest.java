@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
@@ -167,6 +168,53 @@ class StatusTest {
     assertThat(http.connect(cluster.node(1)).call("DELETE /v1/nodes/4", "").status())
         .as("the removal of a node that is gone for good")
         .isEqualTo(204);
+  }
+
+  @Test
+  @KnownBug(id = "TL4", failsWith = "the removal.*204")
+  void aDownNodeWithMessagesToReturnIsNotRemovedThoughThereWasNoRecovery() {
+    cluster.addNode();
+    cluster.runFor(seconds(5));
+    http.connect(cluster.node(1)).call("PUT /v1/nodes/4/drain", "");
+    cluster.await("the drain", () -> cluster.metadata().partitionsOn(4) == 0);
+    var waiting = new TreeMap<>(Map.of("s0", "A transaction has yet to end."));
+    http.notices.addAll(ReturnedNotices.of(4, cluster.metadata(), waiting));
+    cluster.runFor(seconds(5));
+    cluster.node(4).crash();
+    http.notices.clear(); // The other nodes would report them too.
+    cluster.runFor(seconds(5));
+
+    assertThat(http.connect(cluster.node(1)).call("DELETE /v1/nodes/4", "").status())
+        .as("the removal")
+        .isEqualTo(409);
+  }
+
+  @Test
+  void aNodeThatHasMissedARecoveryRemovesNoSilentNode() {
+    SimNode silent = cluster.addNode();
+    cluster.runFor(seconds(5));
+    cluster.withTopics(
+        List.of(new NewTopic("lone", 1, 1, TopicSettings.DEFAULT, List.of(List.of(4)))));
+    silent.wipe();
+    silent.start();
+    cluster.runFor(seconds(5));
+    http.connect(cluster.node(1)).call("PUT /v1/nodes/4/drain", "");
+    cluster.runFor(seconds(20));
+    SimNode stale = cluster.node(3);
+    cluster.nodes().stream().filter(node -> !node.equals(stale)).forEach(stale::cutFrom);
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(cluster.node(1));
+    cluster.await("the drain", () -> cluster.node(1).metadata().partitionsOn(4) == 0);
+    silent.crash();
+
+    var operator = http.connect(stale);
+    operator.send(SimHttpClient.request("DELETE /v1/nodes/4", ""));
+    cluster.runFor(millis(1_200));
+    cluster.network().heal();
+
+    assertThat(operator.answer().status()).isIn(409, 503);
+    cluster.runFor(seconds(5));
+    assertThat(cluster.metadata().node(4)).isNotNull();
   }
 
   @ParameterizedTest

@@ -1048,7 +1048,7 @@ class LastCopyTest {
   }
 
   private void damage(SimNode node) {
-    node.rot(disk -> segmentsOn(node).forEach(file -> disk.flipBit(file, 50)));
+    node.rot(disk -> segmentsOn(node).forEach(file -> disk.spoilByte(file, 50)));
   }
 
   private List<String> segmentsOn(SimNode node) {

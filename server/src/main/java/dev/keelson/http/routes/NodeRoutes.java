@@ -39,7 +39,8 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
         Route.of(
             "DELETE /v1/nodes/*",
             Route.onCluster(ALTER),
-            exchange -> asRead(exchange, () -> removeUnlessReturning(exchange))));
+            // A node that has missed a recovery would see no obstacle.
+            exchange -> asRead(exchange, () -> exchange.requireConfirmation(() -> removeUnlessReturning(exchange)))));
   }
 
   /** Commands find nodes by this list, so it is also given while the controller is away. */
