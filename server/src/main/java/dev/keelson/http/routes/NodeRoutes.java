@@ -40,7 +40,10 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
             "DELETE /v1/nodes/*",
             Route.onCluster(ALTER),
             // A node that has missed a recovery would see no obstacle.
-            exchange -> asRead(exchange, () -> exchange.requireConfirmation(() -> removeUnlessReturning(exchange)))));
+            exchange ->
+                asRead(
+                    exchange,
+                    () -> exchange.requireConfirmation(() -> removeUnlessReturning(exchange)))));
   }
 
   /** Commands find nodes by this list, so it is also given while the controller is away. */
