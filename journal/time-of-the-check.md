@@ -26,3 +26,15 @@ Maven ran the modules in turn, with eight test JVMs in each. One run, on a machi
 | More than eight clusters at once | Starved nodes make tests fail now and then. Not tried. |
 | The longest tests of real processes first | Failsafe 3.5.6 names its file of times by a checksum that cannot be set, as Surefire's can. |
 | Turning off a costly check of the linter | There is none. Fourteen samples of its stack fell in ten checks. |
+
+## Eight cores
+
+The check must also end within 90 minutes on eight cores and 32 GiB.
+
+| tried | result |
+|---|---|
+| Four clusters at once, with the unit tests beside them | A load of 100. Four of the first eight classes of real processes failed on their limits of time, and it was stopped. |
+| Two clusters, after the unit tests, as the script had it | Not run. By the times on 32 cores it would take about 80 minutes. |
+| **Three clusters, after the unit tests, whose nodes have only the quick compiler** | 35 minutes: 16 for the build and the unit tests, and 19 for the real processes. |
+
+The optimizing compiler took over a quarter of the nodes' CPU, and most nodes end before it pays. Tests that give their nodes options of their own keep it, among them those of memory, of races and of random faults. No limit or seed changed.
