@@ -3,7 +3,7 @@
 **The question.** What did [the quicker spares](time-to-hide.md) and [the cheaper bytes](cpu-of-a-byte.md) gain together, and what did they cost?
 
 **The answer.** Two slow disks are hidden in 5 s, where it took 17 to 30. Large batches take a sixth less CPU. The peak's aims and the flood's are missed.
-Single messages cost up to 5% more CPU than in 0.6.0, and **two slow disks now cost the other streams a worse second.**
+Single messages cost up to 5% more CPU than in 0.6.0, and **on busy cores, two slow disks now cost the other streams a worse second.**
 
 Each table is from one virtual machine with 32 EPYC cores. The builds took turns, 0.6.0 (c68e20491) first, three times, and each cell has the three runs. Times are in ms. A run with over 5% of its time stolen settles nothing.
 
@@ -59,3 +59,12 @@ At most 0.2% was stolen, except for 2.5 to 2.8% in the first run of 0.6.0.
 | | now | 14.1; 11.4; 12.0 | 389; 271; 94 | 445; 388; 213 | 3,387; 3,370; 3,397 |
 
 **With two disks, the streams that have only one of them got worse in all three runs** (K22). The cause was not traced. The guess is that the urgent spares are now made all at once, in the same second as both nodes' hand-offs.
+
+On all 32 cores, with 61d379d08, the difference is small, and every quiet run passed. The two that failed had over 10% stolen, and the others under 0.1%.
+
+| | build | p99 | the worst second | the longest wait | messages a CPU-second |
+|---|---|---|---|---|---|
+| two disks together | 0.6.0 | 7.6; **20.8** (13% stolen); 7.1 | 12; 32; 15 | 25; 45; 31 | 3,777; 3,785; 3,868 |
+| | now | 7.7; 7.8; 8.0 | 19; 14; 15 | 39; 38; 33 | 3,758; 3,752; 3,720 |
+| no fault | 0.6.0 | 5.6; 5.5; 5.5 | 7.7; 6.6; 7.6 | 20; 15; 24 | 3,608; 3,913; 3,575 |
+| | now | **24.4** (10% stolen); 5.5; 5.4 | 29; 6.7; 6.7 | 45; 19; 17 | 3,692; 3,724; 3,890 |
