@@ -12,4 +12,4 @@
 
 **Tests.** `GatewayTest`, and `MovingProducersTest.kafkajsLosesNoShareOfASendInANodesLastMoments`.
 
-**During an upgrade** the loss remains, and no new node can end it. A client can get its metadata from a node of 0.5.0, split a send between two such nodes, and retry there, without reaching a new one. [The guide](../../docs/upgrading.md#one-node-at-a-time) has the step.
+**During an upgrade from 0.5.0** the loss remained, and no new node could end it: a client can get its metadata from a node of 0.5.0, and retry there. It ended when [an upgrade came to roll only from 0.6.0](../rolling-from-0.6.0.md). `MigrationIT` shows that no node links to one of 0.5.0.

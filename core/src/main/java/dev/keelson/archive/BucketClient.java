@@ -44,7 +44,7 @@ public final class BucketClient {
   private volatile String clusterFolder = "";
   private volatile String markerKey = "";
   private volatile String firstUrl = "";
-  private volatile boolean packs;
+
   private volatile boolean isTrusted;
   private volatile boolean isAbandoned;
   private volatile boolean isHanging;
@@ -198,15 +198,6 @@ public final class BucketClient {
   /** Each cluster keeps to a folder of its own, so several can share a prefix. */
   public void setCluster(long clusterId) {
     clusterFolder = HexFormat.of().toHexDigits(clusterId) + "/";
-  }
-
-  /** Whether the feature level allows packed objects. */
-  public boolean packs() {
-    return packs;
-  }
-
-  public void setPacks(boolean value) {
-    packs = value;
   }
 
   /** Says where the objects are that a restored cluster has yet to copy. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The cluster <i>gathers</i> until every node is up on this release, or is declared dead. It
- *       takes no message and no change, so the nodes can still go back to 0.4.0 or 0.5.0.
+ *       takes no message and no change, so the nodes can still go back to a release from 0.4.0 on.
  *   <li>The controller sets the base level as the target. Each node marks its folder, serves again,
  *       and reports. {@linkplain #isFromBeforeGrants From below level 4} it first waits until none
  *       of its logs has a hole. No deletion is granted meanwhile.

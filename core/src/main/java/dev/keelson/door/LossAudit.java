@@ -63,7 +63,6 @@ final class LossAudit {
     askBounds(homes, ifAnswered(askSince, done));
   }
 
-  /** A node of release 0.5.0 has only the upper bound, and gives a higher number for the lower. */
   private void askBounds(List<Home> homes, Consumer<@Nullable Refusal> done) {
     BiConsumer<Home, Integer> takeLeast =
         (home, least) -> leastByHome.put(home, Math.min(least, mostByHome.getOrDefault(home, 0)));

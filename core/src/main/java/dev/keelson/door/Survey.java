@@ -12,7 +12,6 @@ import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.quota.QuotaMeter;
 import dev.keelson.record.Home;
 import dev.keelson.record.Refusal;
-import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -352,15 +351,9 @@ final class Survey {
     new Round(homes, question, numbersTo(counts), () -> false, done).askMore();
   }
 
-  /** Whether every leader knows the questions that need feature level 7. */
-  boolean mayAskAnything() {
-    return door.cluster.metadata().isOn(Feature.PRODUCER_RESTARTS);
-  }
-
   /** Says whether a message with this number is found in any home. No answer counts as no. */
   void askIfAnyHomeHas(int number, Consumer<Boolean> done) {
-    List<Home> homes =
-        allHomes().stream().filter(home -> mayAskAnything() && isUsed(home, number)).toList();
+    List<Home> homes = allHomes().stream().filter(home -> isUsed(home, number)).toList();
     var question = new ProducerQuestion(ProducerQuestion.Kind.HAS_NUMBER, number);
     var found = new HashSet<Integer>();
     BooleanSupplier isFound = () -> found.contains(1);

@@ -11,7 +11,6 @@ import dev.keelson.partition.Partitions;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.record.Home;
-import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -120,8 +119,7 @@ public final class KeyReads {
     if (leader == null
         || leader.node() < 0
         || leader.node() == cluster.self()
-        || !cluster.isUp(leader.node())
-        || !cluster.metadata().isOn(Feature.KEY_SEARCHES)) {
+        || !cluster.isUp(leader.node())) {
       searchHere(asked, done);
       return;
     }

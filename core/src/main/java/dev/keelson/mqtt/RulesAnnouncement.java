@@ -13,7 +13,6 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.topic.KnownRules;
 import dev.keelson.mqtt.topic.RuleHistory;
 import dev.keelson.mqtt.topic.TopicMap;
-import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.Optional;
 
@@ -79,8 +78,8 @@ final class RulesAnnouncement {
       submit(openingFor(rules.history().own().digest()), () -> hasOpened = true);
     } else {
       isKnown = true;
-      hasOpened |= metadata.isOn(Feature.OPENINGS);
-      // The level may be raised, a node removed, or the note undone by a recovery.
+      hasOpened = true;
+      // A node may be removed, or the note undone by a recovery.
       rules
           .history()
           .noteOfRemoval(metadata)
@@ -96,7 +95,7 @@ final class RulesAnnouncement {
 
   private Optional<Command.PutValue> openingAfterEnd(Metadata metadata) {
     long ended = rules.history().lastEndVersion();
-    return metadata.isOn(Feature.OPENINGS) && ended > 0 && LastOpening.versionIn(metadata) <= ended
+    return ended > 0 && LastOpening.versionIn(metadata) <= ended
         ? Optional.of(openingFor(openedDigest(metadata)))
         : Optional.empty();
   }
@@ -111,10 +110,7 @@ final class RulesAnnouncement {
   }
 
   private boolean lacksOpening(Metadata metadata) {
-    return listens
-        && !hasOpened
-        && metadata.isOn(Feature.OPENINGS)
-        && rules.history().own().digest() != openedDigest(metadata);
+    return listens && !hasOpened && rules.history().own().digest() != openedDigest(metadata);
   }
 
   private void submit(Command.PutValue put, Runnable onDecided) {

@@ -124,7 +124,7 @@ public interface Partitions {
 
   /**
    * Has the leader, wherever it is, move the partition's start to an offset that is not beyond its
-   * end. The answer is false if that may not be saved, and always below feature level 7.
+   * end. The answer is false if that may not be saved.
    */
   void forwardTrim(long partitionId, long offset, Consumer<Boolean> done);
 

@@ -17,10 +17,7 @@ public record ProducerQuestion(Kind kind, int number) {
   public static final ProducerQuestion LEAST_MESSAGES =
       new ProducerQuestion(Kind.LEAST_MESSAGES, NO_NUMBER);
 
-  /**
-   * The answer is a {@link ProducerAnswer.Value}, unless a kind says otherwise. The last one needs
-   * feature level 7.
-   */
+  /** The answer is a {@link ProducerAnswer.Value}, unless a kind says otherwise. */
   public enum Kind {
     /** Its next number here, or {@link ProducerAnswer.AtLeast} if later ones may be forgotten. */
     NEXT,

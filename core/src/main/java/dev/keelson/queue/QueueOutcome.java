@@ -24,7 +24,7 @@ public sealed interface QueueOutcome {
     NO_ROOM("There is no room for another queue. Delete a group that is no longer used."),
     DISK_FULL("The partition's disks are full."),
     NAME_TOO_LONG("A queue's group may have a name of 255 characters at most."),
-    FEATURE_OFF("Queues need feature level 7. Finish the upgrade, and raise the level."),
+
     /** A door's own refusal, which no leader sends. */
     TOO_MANY_TAKES("This node has too many takes under way. Try again, or try another.");
 

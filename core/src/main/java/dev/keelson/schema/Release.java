@@ -11,9 +11,9 @@ import java.util.regex.Pattern;
  */
 public record Release(String version, Range wireVersions, Range featureLevels) {
   /** docs/formats.md says when to add a version. */
-  public static final Range WIRE_VERSIONS = new Range(6, 8);
+  public static final Range WIRE_VERSIONS = new Range(7, 8);
 
-  private static final int FIRST_WIRE_VERSION_THAT_MIGRATES = 7;
+  private static final int FIRST_WIRE_VERSION_THAT_MIGRATES = 8;
   private static final Pattern VERSION = Pattern.compile("[ -~]{1,64}");
 
   /** All that this build can do. */

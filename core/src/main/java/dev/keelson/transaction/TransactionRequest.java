@@ -52,8 +52,7 @@ public sealed interface TransactionRequest {
   /**
    * Adds participants to the holder's transaction, and begins that if need be.
    *
-   * @param isEarly a grant may come before it is saved: see {@link Admission}. A coordinator of
-   *     0.5.0 saves it first all the same.
+   * @param isEarly a grant may come before it is saved: see {@link Admission}
    */
   record Join(Holder holder, Participants participants, Origin origin, boolean isEarly)
       implements TransactionRequest {
@@ -65,7 +64,7 @@ public sealed interface TransactionRequest {
   /**
    * Asks whether they have joined it, before a write to them is stored. See {@link Writers}.
    *
-   * @param connection the write's, or 0 from a node of 0.5.0
+   * @param connection the write's
    */
   record Verify(Holder holder, Participants participants, long connection, boolean isSuspect)
       implements TransactionRequest {}
@@ -88,10 +87,7 @@ public sealed interface TransactionRequest {
     }
   }
 
-  /**
-   * An operator ends a transaction that is in doubt. It needs wire version 7, and is asked on the
-   * control loop.
-   */
+  /** An operator ends a transaction that is in doubt. It is asked on the control loop. */
   record Resolve(Transaction transaction, boolean commits) implements TransactionRequest {}
 
   /** An operator aborts the open transaction of this producer. */

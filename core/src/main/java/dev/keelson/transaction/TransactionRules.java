@@ -7,7 +7,6 @@ import dev.keelson.coordinator.StateClock;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Transaction;
-import dev.keelson.schema.Feature;
 import dev.keelson.transaction.TransactionRequest.Holder;
 import dev.keelson.transaction.TransactionRequest.Origin;
 import dev.keelson.transaction.TransactionalId.Commit;
@@ -158,9 +157,6 @@ final class TransactionRules {
       return false;
     } else if (id.writers == null) {
       return true;
-    } else if (!cluster.metadata().isOn(Feature.LATE_WRITES)) {
-      // Nodes of 0.5.0 do not report the producers that leave writes behind.
-      return id.writers.mayIncludeLate(false);
     }
     // kafkajs adds by any connection.
     return id.writers.mayIncludeLate(id.leavesWritesBehind)
@@ -256,7 +252,7 @@ final class TransactionRules {
       id.beganMillis = clock.millis();
       id.beganWallMillis = loop.wallMillis();
       id.beganAfterRecovery = cluster.metadata().lastRecoveryVersion();
-      id.storesBeganAfterRecovery = cluster.metadata().isOn(Feature.RECOVERED_PARTICIPANTS);
+
       id.writers = id.abortedBelow == 0 ? null : new Writers(origin.connection());
     }
     id.participants = all;

@@ -114,13 +114,8 @@ final class TransactionalId {
   /** The lowest leader epoch since the last recovery of the coordinator's partition. */
   int recoveryEpoch;
 
-  /**
-   * The metadata version of the cluster's last recovery when the open transaction began. It is
-   * stored only if {@link #storesBeganAfterRecovery}, and 0 is otherwise assumed.
-   */
+  /** The metadata version of the cluster's last recovery when the open transaction began. */
   long beganAfterRecovery;
-
-  boolean storesBeganAfterRecovery;
 
   // By the coordinator's clock.
   long savedMillis;
@@ -230,8 +225,7 @@ final class TransactionalId {
         .ignorable(4, hasSuspect, false, out::flag)
         .ignorable(5, storesWriters() ? writers : null, null, known -> known.write(out))
         .ignorable(6, storesWriters() && leavesWritesBehind, false, out::flag)
-        .ignorable(
-            7, storesBeganAfterRecovery && isOpen() ? beganAfterRecovery : 0L, 0L, out::number)
+        .ignorable(7, isOpen() ? beganAfterRecovery : 0L, 0L, out::number)
         .end()
         .toArray();
   }
@@ -263,7 +257,7 @@ final class TransactionalId {
     }
     id.leavesWritesBehind = in.tagged(6, in::flag, false);
     id.beganAfterRecovery = in.tagged(7, in::number, 0L);
-    id.storesBeganAfterRecovery = id.beganAfterRecovery > 0;
+
     return in.end(id);
   }
 }

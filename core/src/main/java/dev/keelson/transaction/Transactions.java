@@ -26,7 +26,6 @@ import dev.keelson.partition.Transaction;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
-import dev.keelson.schema.Feature;
 import dev.keelson.transaction.TransactionReply.Description;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -62,7 +61,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   private static final long LISTED_AFTER_LEADING_NANOS = Nanos.seconds(10);
   private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(2);
   private static final long PATIENCE_NANOS = Nanos.seconds(5);
-  private static final int WIRE_VERSION_OF_RESOLVE = 7;
+
   private static final int MAX_ID_CHARS = 1_000;
 
   /** The partitions of one transaction join from several nodes, a moment apart. */
@@ -126,15 +125,6 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   public boolean areOn() {
     return whyOff() == null;
-  }
-
-  /**
-   * Whether every coordinator refuses to commit a transaction that may have a late write. Those of
-   * 0.5.0 do not. Until they are gone, a {@link ProducerConnection.Challenge} is also sent to
-   * clients that can hang at one, if they do so only rarely.
-   */
-  public boolean judgeCommits() {
-    return cluster.metadata().isOn(Feature.LATE_WRITES);
   }
 
   /** A sentence for a client, or null if the cluster can have transactions. */
@@ -204,17 +194,7 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   /** Asks the coordinator that the request concerns. */
   public void ask(TransactionRequest request, Consumer<TransactionReply> done) {
-    if (request instanceof TransactionRequest.Resolve
-        && cluster.metadata().nodes().stream().anyMatch(this::cannotResolve)) {
-      done.accept(TransactionReply.of(Errors.UNSUPPORTED_VERSION));
-    } else {
-      send(request, () -> true, done);
-    }
-  }
-
-  /** Any node that is up may come to be the coordinator. Only for the control loop. */
-  private boolean cannotResolve(Node node) {
-    return cluster.isUp(node.id()) && node.release().wireVersions().max() < WIRE_VERSION_OF_RESOLVE;
+    send(request, () -> true, done);
   }
 
   @Override
@@ -247,7 +227,6 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
         init,
         client.isWaiting(),
         reply -> {
-          // A coordinator of 0.5.0 does not say for how long the ID has been held.
           boolean mayPrecedeHolder =
               reply.openMillis() >= 0
                   && Nanos.toMillis(client.ageNanos(loops.nanos())) > reply.openMillis() + 1;

@@ -9,7 +9,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -53,24 +52,6 @@ class ControllerReplicasTest {
 
     assertThat(settledVoters(cluster)).hasSize(3).doesNotContain(drained);
     assertThat(cluster.submit(new Command.RemoveNode(drained))).isEqualTo(DONE);
-  }
-
-  /** 0.5.0 cannot shrink the controller, so after a downgrade it could drain none of five nodes. */
-  @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void theControllerKeepsItsSizeWhileTheClusterCanBeDowngraded(int seeds) {
-    Release release = Release.ofThisBuild("simulated");
-    var cluster = Simulation.setup(5).seedNodes(seeds).releases(_ -> release.limitedTo(6)).start();
-    cluster.setup.releases(_ -> release);
-    for (SimNode node : cluster.nodes()) {
-      node.restart();
-      cluster.runFor(seconds(5));
-    }
-    assertThat(settledVoters(cluster)).hasSize(seeds);
-
-    assertThat(cluster.submit(new Command.SetFeatureLevel(7))).isEqualTo(DONE);
-
-    assertThat(settledVoters(cluster)).hasSize(5);
   }
 
   @Test

@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Tag("long")
 class MigrationTest {
-  private static final Release OLD = new Release("old", new Range(4, 6), new Range(1, 6));
+  private static final Release OLD = new Release("old", new Range(6, 7), new Range(1, 7));
   private static final int COUNT = 50;
 
   private Release release = OLD;

@@ -76,7 +76,7 @@ class RandomUpgradeTest {
       }
     }
     cluster.awaitReady().runFor(seconds(3));
-    assertThat(cluster.submit(new Command.SetFeatureLevel(7))).isEqualTo(Stories.DONE);
+    assertThat(cluster.submit(new Command.SetFeatureLevel(8))).isEqualTo(Stories.DONE);
     cluster.await(
         "the level to rise",
         () -> cluster.nodes().stream().allMatch(node -> isRaised(node.metadata())));
@@ -86,11 +86,11 @@ class RandomUpgradeTest {
   private void act(Simulation cluster, Dice dice, SimNode node) {
     long durationNanos = dice.scaled(millis(5), seconds(2));
     switch (dice.below(8)) {
-      case 0, 1 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(7));
-      case 2 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(6));
+      case 0, 1 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(8));
+      case 2 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(7));
       case 3 -> {
         // The downgrade comes within the few milliseconds that a raise takes.
-        Stories.submitAndCarryOn(dice.pick(cluster.nodes()), new Command.SetFeatureLevel(7));
+        Stories.submitAndCarryOn(dice.pick(cluster.nodes()), new Command.SetFeatureLevel(8));
         cluster.runFor(dice.scaled(10_000, millis(20)));
         restart(node, OLD, dice.chance(0.5));
         cluster.after(durationNanos, () -> restart(node, NEW, false));
@@ -127,7 +127,7 @@ class RandomUpgradeTest {
     node.start();
     if (!node.isRunning()) {
       assertThat(release).isEqualTo(OLD);
-      assertThat(node.exitReason()).contains("is at feature level 7");
+      assertThat(node.exitReason()).contains("is at feature level 8");
       assertThat(node.disk().contents()).isEqualTo(before);
     } else if (release.equals(OLD) && earlyMembers.contains(node.id())) {
       oldMembers.add(node);
@@ -136,7 +136,7 @@ class RandomUpgradeTest {
 
   private void check(SimNode observer) {
     if (isRaised(observer.metadata())) {
-      assertThat(oldMembers).as("members on the old release at level 7").isEmpty();
+      assertThat(oldMembers).as("members on the old release at level 8").isEmpty();
       assertThat(observer.metadata().nodes()).allMatch(node -> node.release().equals(NEW));
     } else {
       observer.metadata().nodes().forEach(node -> earlyMembers.add(node.id()));

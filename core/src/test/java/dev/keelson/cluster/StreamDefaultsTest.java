@@ -21,7 +21,6 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.time.Duration;
@@ -173,15 +172,6 @@ class StreamDefaultsTest {
     assertThat(verdictOn(new Command.AlterStreamDefaults(edits)))
         .isEqualTo(Verdict.INVALID_SETTINGS);
     assertThat(StreamDefaults.in(cluster.metadata())).isEqualTo(TopicSettings.DEFAULT);
-  }
-
-  @Test
-  void theControllerRefusesThemBelowLevelSeven() {
-    Release old = Release.ofThisBuild("simulated").limitedTo(6);
-    cluster = Simulation.setup(3).releases(_ -> old).start();
-
-    assertThat(verdictOn(new Command.AlterStreamDefaults(List.of(set(RETENTION_MS, HOUR)))))
-        .isEqualTo(Verdict.FEATURE_OFF);
   }
 
   @Test

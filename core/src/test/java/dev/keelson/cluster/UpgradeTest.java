@@ -24,13 +24,13 @@ import org.junit.jupiter.api.Test;
 
 /** Clusters whose nodes run different releases. */
 class UpgradeTest {
-  static final Release OLD = new Release("old", new Range(6, 6), new Range(6, 6));
-  static final Release NEW = new Release("new", new Range(6, 7), new Range(6, 7));
+  static final Release OLD = new Release("old", new Range(7, 7), new Range(7, 7));
+  static final Release NEW = new Release("new", new Range(7, 8), new Range(7, 8));
 
   /** Has dropped what the old one speaks. */
-  private static final Release FAR_AHEAD = new Release("far", new Range(7, 8), new Range(7, 8));
+  private static final Release FAR_AHEAD = new Release("far", new Range(8, 9), new Range(8, 9));
 
-  private static final Command RAISE = new Command.SetFeatureLevel(7);
+  private static final Command RAISE = new Command.SetFeatureLevel(8);
 
   private final Map<Integer, Release> releases = new HashMap<>();
 
@@ -79,7 +79,7 @@ class UpgradeTest {
   }
 
   static boolean isRaised(Metadata metadata) {
-    return metadata.featureLevel().current() == 7;
+    return metadata.featureLevel().current() == 8;
   }
 
   private static CommandResult refusal(Verdict verdict) {
@@ -125,9 +125,9 @@ class UpgradeTest {
     assertThat(isRaised(cluster.metadata())).isFalse();
     assertThat(cluster.submit(RAISE)).isEqualTo(DONE);
 
-    awaitLevel(cluster, 7);
+    awaitLevel(cluster, 8);
     stopAndExpectAllSaved(cluster, producers);
-    assertThat(cluster.submit(new Command.SetFeatureLevel(6)))
+    assertThat(cluster.submit(new Command.SetFeatureLevel(7)))
         .isEqualTo(refusal(Verdict.LEVEL_CANNOT_FALL));
   }
 
@@ -135,9 +135,9 @@ class UpgradeTest {
   void eachLinkUsesTheHighestWireVersionOfItsTwoEnds() {
     Simulation cluster = setup(NEW, NEW, OLD).start().withStream("scans");
 
-    assertThat(cluster.node(1).core().peers().wireVersionWith(2)).isEqualTo(7);
-    assertThat(cluster.node(1).core().peers().wireVersionWith(3)).isEqualTo(6);
-    assertThat(cluster.node(3).core().peers().wireVersionWith(1)).isEqualTo(6);
+    assertThat(cluster.node(1).core().peers().wireVersionWith(2)).isEqualTo(8);
+    assertThat(cluster.node(1).core().peers().wireVersionWith(3)).isEqualTo(7);
+    assertThat(cluster.node(3).core().peers().wireVersionWith(1)).isEqualTo(7);
   }
 
   @Test
@@ -151,12 +151,12 @@ class UpgradeTest {
     for (SimNode node : cluster.nodes()) {
       Map<String, ByteBuffer> before = node.disk().contents();
       startOn(OLD, node);
-      assertThat(node.exitReason()).contains("is at feature level 7");
+      assertThat(node.exitReason()).contains("is at feature level 8");
       assertThat(node.disk().contents()).isEqualTo(before);
     }
 
     cluster.nodes().forEach(node -> startOn(NEW, node));
-    awaitLevel(cluster.awaitReady(), 7);
+    awaitLevel(cluster.awaitReady(), 8);
   }
 
   @Test
@@ -173,7 +173,7 @@ class UpgradeTest {
     node.host().rejoin();
 
     cluster.await("the raise to end", () -> !cluster.metadata().featureLevel().isRising());
-    awaitLevel(cluster, 6);
+    awaitLevel(cluster, 7);
     cluster.nodes().forEach(each -> restartOn(OLD, each));
     assertThat(cluster.nodes()).allMatch(SimNode::isRunning);
   }
@@ -190,7 +190,7 @@ class UpgradeTest {
     controllerOf(cluster).restart();
     slow.disk().thaw();
 
-    awaitLevel(cluster, 7);
+    awaitLevel(cluster, 8);
   }
 
   @Test
@@ -201,10 +201,10 @@ class UpgradeTest {
     cluster.submit(RAISE);
     cluster.runFor(seconds(1));
 
-    assertThat(cluster.submit(new Command.SetFeatureLevel(6))).isEqualTo(DONE);
+    assertThat(cluster.submit(new Command.SetFeatureLevel(7))).isEqualTo(DONE);
     slow.disk().thaw();
 
-    awaitLevel(cluster, 6);
+    awaitLevel(cluster, 7);
     cluster.nodes().forEach(each -> restartOn(OLD, each));
     assertThat(cluster.nodes()).allMatch(SimNode::isRunning);
   }
@@ -219,7 +219,7 @@ class UpgradeTest {
     SimNode joiner = cluster.addNode();
     cluster.awaitReady();
 
-    awaitLevel(cluster, 6);
+    awaitLevel(cluster, 7);
     assertThat(joiner.isRunning()).isTrue();
   }
 
@@ -227,7 +227,7 @@ class UpgradeTest {
   void anOldNodeCannotJoinAfterARaise() {
     Simulation cluster = upgraded();
     cluster.submit(RAISE);
-    awaitLevel(cluster, 7);
+    awaitLevel(cluster, 8);
 
     releases.put(4, OLD);
     SimNode joiner = cluster.addNode();
@@ -235,7 +235,7 @@ class UpgradeTest {
 
     assertThat(joiner.exitReason())
         .startsWith(
-            "the cluster is at feature level 7, but this node (Keelson old) supports level 6.");
+            "the cluster is at feature level 8, but this node (Keelson old) supports level 7.");
     assertThat(cluster.metadata().node(4)).isNull();
     restartOn(NEW, joiner);
     assertThat(isRaised(joiner.metadata())).isTrue();
@@ -249,14 +249,14 @@ class UpgradeTest {
     SimNode joiner = cluster.addNode();
     cluster.runFor(seconds(5));
 
-    assertThat(joiner.exitReason()).contains("level 6", "run `keelson feature raise` first");
+    assertThat(joiner.exitReason()).contains("level 7", "run `keelson feature raise` first");
     assertThat(cluster.metadata().node(4)).isNull();
   }
 
   @Test
   void aNodeWithNoWireVersionInCommonStopsAndTheOthersGoOn() {
     Simulation cluster = setup(OLD, OLD, OLD).start().withStream("scans");
-    var foreign = new Release("far", new Range(7, 8), OLD.featureLevels());
+    var foreign = new Release("far", new Range(8, 9), OLD.featureLevels());
 
     cluster.node(3).crash();
     startOn(foreign, cluster.node(3));
@@ -267,7 +267,7 @@ class UpgradeTest {
 
     assertThat(List.of(cluster.node(3), cluster.node(4)))
         .extracting(SimNode::exitReason)
-        .allMatch(reason -> reason.contains("runs Keelson old (wire version 6)"));
+        .allMatch(reason -> reason.contains("runs Keelson old (wire version 7)"));
     stopAndExpectAllSaved(cluster, sendForASecond(cluster));
   }
 

@@ -26,8 +26,6 @@ import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.queue.Queues;
-import dev.keelson.schema.Feature;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -53,7 +51,6 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ShareFetchRequestData;
 import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.message.ShareFetchResponseData.PartitionData;
-import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
 import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ShareGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -653,25 +650,6 @@ class ShareApisTest implements KafkaAuthorizer {
     }
     cluster.runFor(seconds(2));
     assertThat(client.take()).containsExactly("1#1");
-  }
-
-  @Test
-  void belowTheFeatureLevelAllIsRefusedWithTheReason() {
-    cluster =
-        serve(
-            Simulation.setup(3)
-                .releases(_ -> Release.ofThisBuild("simulated").limitedTo(Feature.BASE_LEVEL))
-                .start()
-                .withStream("jobs"));
-    Client client = new Client(cluster.leaderOf("jobs"));
-
-    assertThat(client.heartbeat(join("m", "jobs")).errorMessage()).contains("feature raise");
-    assertThat(client.ask(fetch("m", 0, id(), 0)).toString()).contains("feature raise");
-    assertThat(
-            client
-                .ask(new ShareGroupDescribeRequestData().setGroupIds(List.of(GROUP)))
-                .errorCounts())
-        .containsOnlyKeys(Errors.GROUP_ID_NOT_FOUND);
   }
 
   private Simulation serve(Simulation nodes) {

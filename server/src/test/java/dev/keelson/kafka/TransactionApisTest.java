@@ -14,7 +14,6 @@ import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimBatches;
@@ -1258,30 +1257,6 @@ class TransactionApisTest {
     end(1, true);
 
     assertThat(committedValues()).as("a late batch").doesNotContain("aborted");
-  }
-
-  /** The coordinator may still run 0.5.0, and then commits whatever a node has stored. */
-  @Test
-  void duringAnUpgradeANodeKeepsOutEachLateWriteByItself() {
-    use(
-        Simulation.setup(3)
-            .racks(3)
-            .releases(_ -> Release.ofThisBuild("simulated").limitedTo(6))
-            .start());
-    var late = new Client(cluster.leaderOf(ORDERS));
-    var lateOffsets = new Client(cluster.leaderOf(ORDERS));
-    late.introduce("librdkafka", "1.9.2");
-    addPartition(0);
-    end(1, false);
-    addPartition(0);
-    client.ask(1, addingGroup());
-
-    assertThat(late.errorsOf(7, request("aborted").setTransactionalId("a")))
-        .containsOnly(Errors.NOT_ENOUGH_REPLICAS);
-    assertThat(lateOffsets.errorsOf(1, offsetCommit(7)))
-        .containsOnly(Errors.UNKNOWN_TOPIC_OR_PARTITION);
-    assertThat(produce(7, "of kafkajs")).containsOnly(Errors.NONE);
-    assertThat(client.errorsOf(2, offsetCommit(3))).as("kafka-python's").containsOnly(Errors.NONE);
   }
 
   @Test

@@ -9,7 +9,6 @@ import dev.keelson.cli.common.Quantities;
 import dev.keelson.cli.common.TextTable;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiException;
 import java.io.IOException;
 import java.util.Arrays;
@@ -59,7 +58,7 @@ final class DefaultsCommand {
       throws IOException {
     JsonNode now;
     try {
-      now = present(api);
+      now = api.client().get(PATH);
     } catch (ApiException e) {
       if (!e.isForbidden()) {
         throw e;
@@ -79,7 +78,7 @@ final class DefaultsCommand {
 
   @Command(name = "show", description = "Show the defaults that have been set.")
   void show(@Mixin ApiOptions api) throws IOException {
-    JsonNode answer = present(api);
+    JsonNode answer = api.client().get(PATH);
     JsonNode settings = answer.path("settings");
     var table = new TextTable("SETTING", "VALUE");
     settings.forEachEntry((name, value) -> table.add(name, inWords(name, value)));
@@ -96,18 +95,5 @@ final class DefaultsCommand {
       case "retention.bytes", "max.message.bytes" -> Quantities.Bytes.format(value.asLong());
       default -> value.asText();
     };
-  }
-
-  private static JsonNode present(ApiOptions api) throws IOException {
-    try {
-      return api.client().get(PATH);
-    } catch (ApiException e) {
-      if (e.isNotFound()) {
-        throw new CommandFailure(
-            "that node runs 0.5.0, which has no defaults for streams. Finish the upgrade first.",
-            e);
-      }
-      throw e;
-    }
   }
 }

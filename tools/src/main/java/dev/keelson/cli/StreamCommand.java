@@ -117,15 +117,7 @@ final class StreamCommand {
   }
 
   private static Stream<DeletedStream> deletedStreams(ApiClient client) throws IOException {
-    try {
-      return ApiClient.as(DeletedStreams.class, client.get(DELETED_STREAMS)).streams().stream();
-    } catch (ApiException e) {
-      if (e.isNotFound()) {
-        throw new CommandFailure(
-            "That node runs 0.5.0, which cannot erase streams or list the deleted ones. Give --server a node that has been upgraded.");
-      }
-      throw e;
-    }
+    return ApiClient.as(DeletedStreams.class, client.get(DELETED_STREAMS)).streams().stream();
   }
 
   @Command(
@@ -277,7 +269,7 @@ final class StreamCommand {
       @Mixin Confirmation confirmation)
       throws IOException {
     ApiClient client = api.client();
-    // A node of 0.5.0 would ignore the order to erase. It has no such list, so this fails first.
+
     boolean hasDeleted =
         erases && deletedStreams(client).anyMatch(each -> each.name().equals(name));
     // If the stream is gone, this asks whether its deletion is pending, and spares any namesake.

@@ -57,28 +57,6 @@ class DeletingCommandsTest {
     assertThat(ran.err()).contains("1 member");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "stream delete scans --erase --yes",
-        "stream erase scans --yes",
-        "stream list --deleted"
-      })
-  void nodeThatWouldOnlyDeleteIsNotAskedToErase(String line) {
-    answer = "{\"settings\":{},\"partitions\":[]}";
-    node.createContext(
-        "/v1/deleted-streams",
-        exchange -> {
-          exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
-          exchange.sendResponseHeaders(404, 2);
-          exchange.getResponseBody().write("{}".getBytes(UTF_8));
-          exchange.close();
-        });
-
-    assertThat(keelson(line).err()).contains("0.5.0", "--server");
-    assertThat(methods).doesNotContain("DELETE");
-  }
-
   @Test
   void streamThatWasRestoredFromTheBucketIsNotCalledExact() {
     answer =

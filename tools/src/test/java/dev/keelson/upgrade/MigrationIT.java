@@ -26,7 +26,7 @@ class MigrationIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.4.0, 4", "0.5.0, 5"})
+  @CsvSource({"0.4.0, 4", "0.5.0, 5", "0.6.0, 6"})
   void nodesCanGoBackUntilAllAreUpgradedOrDeclaredDead(String release, int level) throws Exception {
     startAllOn(release, "--max-feature-level", String.valueOf(level));
     keelson(cluster, "stream create scans --partitions 1").output();

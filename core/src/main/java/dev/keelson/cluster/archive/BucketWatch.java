@@ -15,7 +15,6 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.schema.Feature;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -135,7 +134,7 @@ public final class BucketWatch {
 
   private void noteCluster() {
     client.setCluster(cluster.metadata().clusterId());
-    client.setPacks(cluster.metadata().isOn(Feature.PACKED_HISTORY));
+
     RestoredFrom backup = RestoredFrom.in(cluster.metadata());
     if (backup != null) {
       client.setOrigins(backup.origins());

@@ -10,7 +10,6 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Nanos;
-import dev.keelson.schema.Feature;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -33,9 +32,6 @@ record DeletedStream(
   private void restoreOnce(BooleanSupplier isConfirmed, String newName) {
     if (!isConfirmed.getAsBoolean()) {
       run.later(POLL_NANOS, () -> restoreOnce(isConfirmed, newName));
-    } else if (!cluster.metadata().isOn(Feature.HIDDEN_STREAMS)) {
-      // Nodes of release 0.5.0 may still be uploading its last messages.
-      run.refuse("%s was not restored. %s".formatted(name, Verdict.FEATURE_OFF.explanation()));
     } else {
       cluster.metadata().hiddenTopicsNamed(name).stream()
           .max(Comparator.comparingLong(Topic::hiddenAt))

@@ -9,7 +9,6 @@ import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LossChecks {
   private final Loop loop;
-  private final Cluster cluster;
+
   private final ClusterQuery query;
   private long foundLosses;
   private long foundAtNanos;
@@ -30,7 +29,7 @@ public final class LossChecks {
   /** A node with no archive has no {@code watch}, and only passes questions on. */
   public LossChecks(Loop loop, Peers peers, Cluster cluster, @Nullable BucketWatch watch) {
     this.loop = loop;
-    this.cluster = cluster;
+
     query =
         new ClusterQuery(
             loop,
@@ -60,9 +59,6 @@ public final class LossChecks {
       foundAtNanos = loop.nanos();
     }
     if (isAsking || checkedLosses == losses || !client.isTrusted()) {
-      return;
-    } else if (!cluster.metadata().isOn(Feature.SHARED_LOSSES)) {
-      noteChecked(archive, losses);
       return;
     }
     isAsking = true;

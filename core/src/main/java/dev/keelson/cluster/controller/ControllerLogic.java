@@ -839,9 +839,7 @@ final class ControllerLogic {
       return Verdict.INVALID_SETTINGS;
     }
     String key = QueueSettings.STORED.key(alter.group());
-    if (!delta.committed().isOn(Feature.QUEUES)) {
-      return Verdict.FEATURE_OFF;
-    } else if (given.isEmpty()) {
+    if (given.isEmpty()) {
       return delta.hasValue(key) ? done(new Change.ValueDeleted(key)) : Verdict.DONE;
     }
     return putValue(key, QueueSettings.STORED.encode(given), false);
@@ -850,9 +848,7 @@ final class ControllerLogic {
   private Verdict alterStreamDefaults(List<SettingEdit> edits) {
     TopicSettings defaults = StreamDefaults.in(delta).with(edits);
     String key = StreamDefaults.STORED.prefix();
-    if (!delta.committed().isOn(Feature.STREAM_DEFAULTS)) {
-      return Verdict.FEATURE_OFF;
-    } else if (defaults.objection(defaultReplicas(), delta) != null) {
+    if (defaults.objection(defaultReplicas(), delta) != null) {
       return Verdict.INVALID_SETTINGS;
     } else if (defaults.overridden().isEmpty()) {
       return delta.hasValue(key) ? done(new Change.ValueDeleted(key)) : Verdict.DONE;
@@ -861,9 +857,7 @@ final class ControllerLogic {
   }
 
   private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {
-    if (ValueFamily.APPEND_ORDERS.owns(key)) {
-      return Verdict.LEVEL_UNSUPPORTED; // Only nodes of 0.5.0 ask, and they could not finish it.
-    }
+
     boolean isLateStart =
         STARTS.owns(key) && !STARTS.decode(value).mayReplace(STARTS.get(delta, STARTS.nameIn(key)));
     if (isLateStart

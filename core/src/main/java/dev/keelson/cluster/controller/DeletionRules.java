@@ -20,7 +20,6 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.NameEnds;
 import dev.keelson.partition.Assignment.ReplicaSlot;
-import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -74,8 +73,7 @@ final class DeletionRules {
     }
     if (erases) {
       erase(topic, delta);
-    } else if ((hasBucket || ARCHIVE.has(delta, ONLY))
-        && delta.committed().isOn(Feature.HIDDEN_STREAMS)) {
+    } else if (hasBucket || ARCHIVE.has(delta, ONLY)) {
       var deletion =
           new Topic.Deletion(
               delta.version(), wallMillis, UsedName.firstEpochFor(topic.name(), delta));

@@ -43,13 +43,15 @@ final class FeatureLevelRules {
     if (Migration.isGathering(delta.committed())) {
       if (!delta.nodes().isEmpty() && Migration.absentNodes(delta.committed(), isUp).isEmpty()) {
         delta.add(new FeatureLevel(level.current(), Feature.BASE_LEVEL, delta.version()));
+        LastOpening.recordIn(delta);
         if (Migration.isFromBeforeGrants(delta.committed())) {
           PausedCleanup.record(delta);
         }
       }
     } else if (level.isRising() && delta.committed().unpreparedNodes().isEmpty()) {
       settleAt(level.target());
-      if (level.target() == Feature.OPENINGS.level()) {
+      if (delta.committed().isMigrating()) {
+        // An earlier release may have set the target, and then made no opening.
         LastOpening.recordIn(delta);
       }
       if (Migration.isFromBeforeGrants(delta.committed())) {

@@ -25,7 +25,6 @@ import dev.keelson.loop.Steps;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.Assignment.Spare;
 import dev.keelson.partition.RecoveryPoint;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -106,10 +105,8 @@ final class HistoryMerge {
 
   private void finish() {
     listOtherChanges();
-    if (!report.isEmpty() && ours.isOn(Feature.OPENINGS)) {
-      LastOpening.recordIn(delta);
-    }
     if (!report.isEmpty()) {
+      LastOpening.recordIn(delta);
       delta.add(MergeReport.FAMILY.put(delta.version(), MergeReport.of(delta.version(), report)));
     }
     long otherBytes = delta.sizeBytes() - 16L * fork.hashes().size();

@@ -15,7 +15,6 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.Assignment.Spare;
 import dev.keelson.partition.Roster;
-import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -105,7 +104,7 @@ final class SparePolicy {
     boolean haveChanged = knownSpares != metadata.spareCount();
     knownSpares = metadata.spareCount();
     if (loop.nanos() < checkAtNanos
-        || !metadata.isOn(Feature.SPARES)
+        || metadata.isMigrating()
         || (metadata.nodes().size() <= FEWEST_REPLICAS && !metadata.hasSpares())
         || delta.changesNodes()
         || delta.deletesTopics()) {

@@ -11,7 +11,6 @@ import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
@@ -185,10 +184,7 @@ public final class NodeHealth {
     return statusOf(node).fitness();
   }
 
-  /**
-   * Whether the node last said that its disk is slow or frozen, however many others are too. Below
-   * {@link Feature#SPARES}, this is true only of a disk that is far slower than two of its peers.
-   */
+  /** Whether the node last said that its disk is slow or frozen, however many others are too. */
   public boolean isSlow(int node) {
     Status status = statusOf(node);
     return status.isSlow() || status.fitness() == Fitness.SLOW;
@@ -252,8 +248,7 @@ public final class NodeHealth {
   public void check(DiskReport disk, boolean keepsMovesWaiting) {
     awakeClock = new AwakeClock(loop.nanos(), awakeNanos());
     Status own = statusOf(peers.self());
-    // An older node would echo the status without this field, which this node would then refute.
-    boolean isSlow = disk.isSlow() && cache.metadata().isOn(Feature.SPARES);
+
     if (disk.shownFitness() == Fitness.SLOW && disk.latencyNanos() >= STALLED_WRITE_NANOS) {
       stalledUntilNanos = loop.nanos() + STALL_LASTS_NANOS;
     }
@@ -264,8 +259,8 @@ public final class NodeHealth {
             disk.fitness(),
             keepsMovesWaiting,
             loop.nanos() < refusesClientsUntilNanos,
-            isSlow,
-            cache.metadata().isOn(Feature.SPARES) && loop.nanos() < stalledUntilNanos);
+            disk.isSlow(),
+            loop.nanos() < stalledUntilNanos);
     if (!now.equals(own)) {
       put(peers.self(), now.with(own.sequence() + 1, false));
     }

@@ -53,7 +53,6 @@ import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
-import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -354,9 +353,9 @@ public final class ClusterMember implements Cluster {
   @Override
   public void submit(
       Actor actor, Requester requester, Command command, Consumer<CommandResult> done) {
-    Verdict objection = objectionTo(command);
-    if (objection != null) {
-      var refusal = new CommandResult.Decided(Collections.nCopies(command.items(), objection));
+    if (command.items() > Command.MAX_ITEMS) {
+      var refusal =
+          new CommandResult.Decided(Collections.nCopies(command.items(), Verdict.TOO_LARGE));
       loop.schedule(0, () -> done.accept(refusal));
     } else {
       loop.runOrFail(
@@ -368,19 +367,6 @@ public final class ClusterMember implements Cluster {
                   (part, then) -> client.submit(actor, requester, part, then),
                   cleanupBarrier.guard(command, done)));
     }
-  }
-
-  private @Nullable Verdict objectionTo(Command command) {
-    if (command.items() > Command.MAX_ITEMS) {
-      return Verdict.TOO_LARGE;
-    }
-    // A controller of release 0.5.0 would drop the replicas, and this release would not save them.
-    boolean cannotHide =
-        command instanceof Command.DeleteTopics delete
-            && !delete.erases()
-            && (graces.hasBucket() || ValueFamily.ARCHIVE.has(metadata(), ValueFamily.ONLY))
-            && !metadata().isOn(Feature.HIDDEN_STREAMS);
-    return cannotHide ? Verdict.ONLY_ERASURE : null;
   }
 
   @Override

@@ -69,8 +69,8 @@ final class FolderMarker {
         || (level.version() == written.metadataVersion() && needed > written.level())) {
       mark(new FolderLevel(needed, level.version()));
     }
-    // A mark is taken back if its raise is called off, so packing waits for the level itself.
-    if (cache.metadata().isOn(Feature.PACKED_HISTORY) && store.note(Packing.NOTE) == null) {
+    // Until a migration has begun, the node may go back to a release that cannot unpack.
+    if (level.current() >= Feature.BASE_LEVEL && store.note(Packing.NOTE) == null) {
       store.putNote(Packing.NOTE, new byte[] {1}, () -> {});
     }
     if (level.isRising()) {

@@ -66,8 +66,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     return metadata.placement(partitionId) == null
         && ValueFamily.ARCHIVE.has(metadata, ValueFamily.ONLY)
         && !ValueFamily.ERASED.has(metadata, partitionId)
-        && (!metadata.isOn(Feature.HIDDEN_STREAMS)
-            || generation < metadata.featureLevel().version());
+        && (metadata.isMigrating() || generation < metadata.featureLevel().version());
   }
 
   @Override

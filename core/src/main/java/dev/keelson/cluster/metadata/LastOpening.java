@@ -2,12 +2,11 @@ package dev.keelson.cluster.metadata;
 
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 
 /**
  * The last change after which an existing stream may come to a saved MQTT subscription: new topic
- * rules, a merge, or the end of an upgrade. Each partition notes where its leader heard of it. What
- * follows there is owed to every older subscription, however its producer has dated it.
+ * rules, a merge, or a migration. Each partition notes where its leader heard of it. What follows
+ * there is owed to every older subscription, however its producer has dated it.
  *
  * @param nextPartitionId partitions from this id on are newer, and note nothing
  */
@@ -15,20 +14,15 @@ public record LastOpening(long version, long nextPartitionId) {
   private static final ValueFamily<LastOpening> FAMILY =
       ValueFamily.LAST_OPENING.as(LastOpening::write, LastOpening::read);
 
-  /** Makes the delta's version the last opening. It needs {@link Feature#OPENINGS}. */
+  /** Makes the delta's version the last opening. */
   public static void recordIn(MetadataDelta delta) {
     delta.add(
         FAMILY.put(ValueFamily.ONLY, new LastOpening(delta.version(), delta.nextPartitionId())));
   }
 
-  /**
-   * The version that a partition must note, or 0. Until the level is raised, a node of 0.5.0 can
-   * save a subscription that a grant widens, so any change of the accounts counts.
-   */
+  /** The version that a partition must note, or 0. */
   public static long versionFor(long partitionId, Metadata metadata) {
-    if (!metadata.isOn(Feature.OPENINGS)) {
-      return metadata.hasValues(ValueFamily.ACCESS_RULES.prefix()) ? metadata.accountsVersion() : 0;
-    }
+
     LastOpening last = FAMILY.get(metadata, ValueFamily.ONLY);
     return last == null || partitionId >= last.nextPartitionId ? 0 : last.version;
   }

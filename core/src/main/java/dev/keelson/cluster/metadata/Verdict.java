@@ -40,10 +40,7 @@ public enum Verdict {
   NODE_IS_UP("That node is running."),
   /** Given by the node that was asked, and never stored or sent. */
   EXPIRY_PENDING(
-      "Pending: the settings have changed, but messages that were due by the earlier ones may still go, since a partition has no majority within reach. Ask again to see whether they hold."),
-  /** Given by the node that was asked, and never stored or sent. */
-  ONLY_ERASURE(
-      "Nothing was deleted: below feature level 7 a deletion could not be undone. Finish the upgrade with `keelson feature raise`, or erase the stream for good with `keelson stream delete --erase`.");
+      "Pending: the settings have changed, but messages that were due by the earlier ones may still go, since a partition has no majority within reach. Ask again to see whether they hold.");
 
   private final String explanation;
 

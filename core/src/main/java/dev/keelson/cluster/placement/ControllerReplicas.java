@@ -4,7 +4,6 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -36,10 +35,9 @@ public final class ControllerReplicas {
         .filter(id -> !current.contains(id) && keepsUp.test(id))
         .forEach(candidates::add);
     var racks = new Racks(metadata.nodes());
-    // 0.5.0 cannot shrink the controller again, so it grows only once there is no way back.
-    boolean mayReachFive = metadata.isOn(Feature.WIDE_COORDINATORS) || current.size() >= MOST;
+
     int count =
-        mayHaveFive && mayReachFive && suitFive(candidates, racks)
+        mayHaveFive && suitFive(candidates, racks)
             ? MOST
             : candidates.size() < FEWEST ? current.size() : FEWEST;
     if (candidates.size() < count) {

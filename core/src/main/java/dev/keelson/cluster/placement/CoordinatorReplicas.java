@@ -6,7 +6,6 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.placement.Rebalance.Move;
-import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,7 +42,7 @@ public final class CoordinatorReplicas {
   private static OptionalInt wanted(Metadata metadata, IntPredicate counts) {
     List<Integer> active =
         Placer.active(metadata).stream().map(Node::id).filter(counts::test).toList();
-    if (!metadata.isOn(Feature.WIDE_COORDINATORS) || active.size() < ControllerReplicas.FEWEST) {
+    if (metadata.isMigrating() || active.size() < ControllerReplicas.FEWEST) {
       return OptionalInt.empty();
     }
     return OptionalInt.of(
@@ -55,8 +54,7 @@ public final class CoordinatorReplicas {
   /** Whether the controller sets the number of this partition's replicas. */
   static boolean isResizable(Placement placement, Metadata metadata) {
     Topic topic = metadata.topicOf(placement.partitionId());
-    return metadata.isOn(Feature.WIDE_COORDINATORS)
-        && !placement.pinned()
+    return !placement.pinned()
         && topic != null
         && topic.settings().internal()
         && TOPICS.stream().anyMatch(topic.name()::startsWith); // A displaced topic has a suffix.

@@ -517,7 +517,7 @@ final class Reading {
         .orElse(null);
   }
 
-  /** Leaves out blank cursors, which a node of 0.5.0 would read from offset 0. */
+  /** Leaves out blank cursors. */
   void writeCursors(Encoder out, ToLongFunction<Cursor> offsetOf) {
     catchUp();
     out.list(

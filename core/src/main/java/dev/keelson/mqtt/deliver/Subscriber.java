@@ -729,7 +729,7 @@ public final class Subscriber {
     out.list(owed, out::text);
     own.writeCursors(out, cursor -> cursor.sentBelow);
     unacknowledged.write(out, own);
-    Since unsaved = own.earliestUnsaved(); // A node of 0.5.0 takes up the search from there.
+    Since unsaved = own.earliestUnsaved();
     out.ignorable(1, owed.isEmpty() && begun.isEmpty(), true, _ -> writeRetained(out))
         .ignorable(2, outflow.keyOrder.isEmpty(), true, _ -> outflow.keyOrder.write(out))
         .ignorable(3, own.endedFilters.isEmpty(), true, _ -> out.list(own.endedFilters, out::text))

@@ -5,7 +5,6 @@ import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.schema.Feature;
 
 /**
  * How far the metadata had got when it was last whole. It changes in place, so a shard could
@@ -54,9 +53,7 @@ public final class SettledMetadata {
 
   /** Whether the partition's leader is to note an opening that follows this version. */
   boolean isOpenedAfter(long partitionId, long version) {
-    Metadata metadata = cluster.metadata();
-    return metadata.isOn(Feature.OPENINGS)
-        && LastOpening.versionFor(partitionId, metadata) > version;
+    return LastOpening.versionFor(partitionId, cluster.metadata()) > version;
   }
 
   /** Whether what is remembered about the partition may be dropped. */

@@ -50,10 +50,10 @@ public record Chain(
   }
 
   /** Blocks. Stores in the folder those copies that the bucket reads from an old cluster's. */
-  public void copyInherited(Bucket bucket, String folder, boolean packs) throws IOException {
+  public void copyInherited(Bucket bucket, String folder) throws IOException {
     for (Copy copy : copies) {
       if (!bucket.has(folder, copy.name)) {
-        Sealed.put(bucket, folder + copy.name, CopyFormat.encode(copy.read(bucket, folder), packs));
+        Sealed.put(bucket, folder + copy.name, CopyFormat.encode(copy.read(bucket, folder)));
       }
     }
   }

@@ -113,7 +113,7 @@ public final class ChainUpload {
           if (chain.copies().isEmpty()) {
             bucket.put(folder + RestorePoint.NONE_YET, List.of());
           }
-          Sealed.put(bucket, key, CopyFormat.encode(payloads, archive.client.packs()));
+          Sealed.put(bucket, key, CopyFormat.encode(payloads));
           archive.client.requireStored(bucket, key);
           return new Longer(longer);
         },

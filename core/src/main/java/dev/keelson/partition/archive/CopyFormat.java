@@ -23,12 +23,10 @@ final class CopyFormat {
 
   private CopyFormat() {}
 
-  static Encoder encode(List<ByteBuffer> payloads, boolean packs) {
+  static Encoder encode(List<ByteBuffer> payloads) {
     var plain = new Encoder();
     plain.list(payloads, plain::bytes).end();
-    if (!packs) {
-      return plain;
-    }
+
     ByteBuffer record = plain.written();
     var blocks = new ArrayList<Block>();
     try (var packer = new ObjectPacker()) {

@@ -223,7 +223,7 @@ final class Upload {
     long position = 0;
     try (var packer = new ObjectPacker()) {
       for (Unstored block = blocks.poll(); block != null; block = blocks.poll()) {
-        byte[] stored = client.packs() ? packer.pack(block.content) : block.content;
+        byte[] stored = packer.pack(block.content);
         listed.add(
             new Block(
                 block.endOffset,

@@ -16,7 +16,6 @@ import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -213,7 +212,7 @@ public final class FetchRouter {
   /** See {@link Partitions#forwardTrim}. */
   public void trim(Trim trim, boolean isCutOff, Consumer<Boolean> done) {
     int leader = nodeToAsk(trim.partitionId, isCutOff);
-    if (leader == links.self() || !directory.isOn(Feature.FORWARDED_TRIMS)) {
+    if (leader == links.self()) {
       trimLocally(trim, done);
       return;
     }

@@ -7,7 +7,6 @@ import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
 import dev.keelson.partition.state.Unstamped;
-import dev.keelson.schema.Feature;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
@@ -82,8 +81,7 @@ final class ProducerRecall implements LogScans.Scan {
           && Unstamped.spread(payload) <= 1
           && !Unstamped.isQuestion(payload)
           && Payload.sequence(payload) >= ProducerTrail.endingWith(lastBatch).next()
-          && mayLackItsMark(lastBatch, replica)
-          && replica.isOn(Feature.PRODUCER_RESTARTS);
+          && mayLackItsMark(lastBatch, replica);
     }
 
     /** Below level 6, compaction removed a producer's later batches and marked no earlier one. */

@@ -553,7 +553,7 @@ final class PointWriter implements CutMember {
         && recovery.seedTerm() > 0
         && !RestorePoint.seedsIn(bucket, folder).isEmpty()) {
       last = RestorePoint.seed(bucket, folder, recovery.seedTerm());
-      last.chain().copyInherited(bucket, folder, archive.client().packs());
+      last.chain().copyInherited(bucket, folder);
     }
     return last != null
             && last.endOffset() >= next.endOffset()

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A question takes the path of a publish, for its forwarding, its ReadIndex and its place among
  * the producer's batches. It is a batch without records whose producer epoch is the question's
- * code, and its answer is an {@link Outcome}. Nodes of release 0.5.0 ask and answer so. They take a
- * code that they do not know for {@link Kind#NEXT}.
+ * code, and its answer is an {@link Outcome}.
  */
 public final class QuestionCodec {
   private static final Kind[] KINDS = Kind.values();

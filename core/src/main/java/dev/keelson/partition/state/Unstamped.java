@@ -14,10 +14,8 @@ import java.nio.ByteBuffer;
 public final class Unstamped {
   private static final int ONLY_ASKS = 1 << 19;
 
-  /** Release 0.5.0 ignores it. */
   private static final int REUSES_NUMBERS = 1 << 20;
 
-  /** Release 0.5.0 ignores it. */
   private static final int HAD_ALL_ANSWERS = 1 << 21;
 
   private static final int SPREAD_SHIFT = 24;

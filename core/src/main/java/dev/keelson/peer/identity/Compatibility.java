@@ -140,7 +140,7 @@ public final class Compatibility {
 
   private String whyCannotSpeakWith(Hello peer) {
     if (runsBelowBaseLevel(peer)) {
-      return "node %d runs Keelson %s at feature level %d, and an upgrade to %s rolls only from 0.5.0 at level %d. Stop every node, and then start them all on %s. To avoid that stop, start this node on 0.5.0, bring the others to 0.5.0, and run `keelson feature raise` there first."
+      return "node %d runs Keelson %s at feature level %d, and an upgrade to %s rolls only from 0.6.0 at level %d. Stop every node, and then start them all on %s. To avoid that stop, start this node on 0.6.0, bring the others to 0.6.0, and run `keelson feature raise` there first."
           .formatted(
               peer.node(),
               peer.release().version(),

@@ -48,19 +48,19 @@ public enum Service {
   TRANSACTIONS(0),
   /** A step of a cut across the partitions with transactions. */
   CUT,
-  /** Leaders lend each other the room of an absent node. It takes wire version 6. */
+  /** Leaders lend each other the room of an absent node. */
   ABSENT_ROOM,
   /** Asks a leader for its partition's milestones. */
   MILESTONES(0),
-  /** Tells a new voter of the other voters' runs. It takes wire version 6. */
+  /** Tells a new voter of the other voters' runs. */
   INTRODUCTION,
-  /** Asks a leader to move its partition's start. Only feature level 7 sends it. */
+  /** Asks a leader to move its partition's start. */
   TRIM(0),
-  /** Has every node check the bucket, after one has found a loss. It takes feature level 7. */
+  /** Has every node check the bucket, after one has found a loss. */
   LOSS_CHECK,
-  /** Asks a leader to search its partition for a key. Only feature level 7 sends it. */
+  /** Asks a leader to search its partition for a key. */
   KEY_SEARCH,
-  /** Takes and acknowledgments, for a partition's leader. Only feature level 7 sends it. */
+  /** Takes and acknowledgments, for a partition's leader. */
   QUEUES(0),
   /** Asks a spare for the entries that only it has, before a recovery. It takes wire version 8. */
   LOG_TO_JOIN(0),

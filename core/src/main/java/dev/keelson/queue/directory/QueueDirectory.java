@@ -17,7 +17,6 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.queue.QueueCounts;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
-import dev.keelson.schema.Feature;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -111,28 +110,6 @@ public final class QueueDirectory {
   /** Any loop may call. */
   public Cluster cluster() {
     return cluster;
-  }
-
-  /** Runs {@code then} if the feature level allows queues. Any loop may call. */
-  public void ifOn(Runnable then, Consumer<Errors> refused) {
-    if (cluster.metadata().isOn(Feature.QUEUES)) {
-      then.run();
-    } else {
-      ifConfirmed(then, refused);
-    }
-  }
-
-  private void ifConfirmed(Runnable then, Consumer<Errors> refused) {
-    door.confirmations()
-        .await(
-            isConfirmed -> {
-              if (isConfirmed && cluster.metadata().isOn(Feature.QUEUES)) {
-                then.run();
-              } else {
-                refused.accept(
-                    isConfirmed ? QueueErrors.FEATURE_OFF : Errors.COORDINATOR_LOAD_IN_PROGRESS);
-              }
-            });
   }
 
   /**
@@ -395,9 +372,9 @@ public final class QueueDirectory {
     ifAnyGroup(() -> call(ask, request, 0, listed, refused), refused);
   }
 
-  /** No share group exists below the feature level, or before the groups' topic does. */
+  /** No share group exists before the groups' topic does. */
   private void ifAnyGroup(Runnable then, Consumer<Errors> refused) {
-    if (cluster.metadata().isOn(Feature.QUEUES) && !groups.partitionIds().isEmpty()) {
+    if (!groups.partitionIds().isEmpty()) {
       then.run();
     } else {
       ifConfirmed(
@@ -408,9 +385,20 @@ public final class QueueDirectory {
               then.run();
             }
           },
-          error ->
-              refused.accept(error == QueueErrors.FEATURE_OFF ? Errors.GROUP_ID_NOT_FOUND : error));
+          refused);
     }
+  }
+
+  private void ifConfirmed(Runnable then, Consumer<Errors> refused) {
+    door.confirmations()
+        .await(
+            isConfirmed -> {
+              if (isConfirmed) {
+                then.run();
+              } else {
+                refused.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+              }
+            });
   }
 
   /** Asks the partitions' leaders. The answers are in the same order. */
@@ -454,7 +442,7 @@ public final class QueueDirectory {
                   }
                 });
     Runnable note = () -> call(ask, request, 0, _ -> ifIdle(ask, ids, move, done), done);
-    ifOn(() -> groups.prepare(note), done);
+    groups.prepare(note);
   }
 
   /** A queue that a restore or a recovery loses is opened again where the coordinator says. */

@@ -1,11 +1,9 @@
 package dev.keelson.queue.directory;
 
 import dev.keelson.cluster.Command;
-import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.queue.Queues;
-import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +24,9 @@ public final class QueueEdits {
    * @throws IllegalArgumentException with a message for the user
    */
   public static Command.AlterQueueSettings commandFor(
-      Metadata metadata, String user, String group, Map<String, @Nullable String> edits) {
+      String user, String group, Map<String, @Nullable String> edits) {
     if (group.isEmpty() || group.length() > Queues.MAX_GROUP_CHARS) {
       throw new IllegalArgumentException("A group's name has 1 to 255 characters.");
-    } else if (!metadata.isOn(Feature.QUEUES)) {
-      // A controller of an earlier release could not read the command.
-      throw new IllegalArgumentException(QueueErrors.explain(QueueErrors.FEATURE_OFF));
     }
     Map<String, String> settings = new TreeMap<>();
     List<String> removed = new ArrayList<>();

@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Kafka's errors for what queues and their groups refuse, and the words that go with them. */
 public final class QueueErrors {
-  /** The cluster's feature level is too low. */
-  public static final Errors FEATURE_OFF = Errors.INVALID_REQUEST;
 
   public static final Errors NO_ROOM = Errors.GROUP_MAX_SIZE_REACHED;
 
@@ -26,7 +24,7 @@ public final class QueueErrors {
             case MALFORMED -> Errors.INVALID_REQUEST;
             case NO_ROOM -> NO_ROOM;
             case TOO_MANY_TAKES -> TOO_MANY_TAKES;
-            case FEATURE_OFF -> Errors.COORDINATOR_LOAD_IN_PROGRESS; // The leader has yet to hear.
+
             case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
             case NAME_TOO_LONG -> Errors.INVALID_GROUP_ID;
           };
@@ -36,8 +34,6 @@ public final class QueueErrors {
   /** For an error of the {@link QueueDirectory} or of a coordinator. Null if Kafka's words do. */
   public static @Nullable String explain(Errors error) {
     return switch (error) {
-      case INVALID_REQUEST ->
-          "Queues need feature level 7. Upgrade every node, and run `keelson feature raise`.";
       case GROUP_ID_NOT_FOUND ->
           "There is no share group of that name. If a consumer group has it, use another name.";
       case GROUP_MAX_SIZE_REACHED ->

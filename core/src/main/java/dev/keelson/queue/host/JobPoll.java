@@ -265,7 +265,7 @@ final class JobPoll implements Runnable, JobLane.Prober {
 
   private void noteIfMissing(JobLane lane, QueueReply reply) {
     if (reply instanceof QueueReply.Ended(QueueOutcome.Refused refused)
-        && (refused.reason() == Reason.NO_QUEUE || refused.reason() == Reason.FEATURE_OFF)) {
+        && refused.reason() == Reason.NO_QUEUE) {
       refusals.put(lane.partitionId, refused);
     }
   }

@@ -19,7 +19,6 @@ import dev.keelson.queue.QueueOutcome.Reason;
 import dev.keelson.queue.host.QueueRequest.Change;
 import dev.keelson.queue.host.QueueRequest.LockJobs;
 import dev.keelson.record.RecordBatches;
-import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -196,9 +195,7 @@ final class LedQueue {
 
   private @Nullable QueueReply refusal() {
     Readiness readiness = leadership.queues().readiness();
-    // A queue in the log shows that the level has been raised, whatever this node has heard.
-    if (readiness == Readiness.BUSY
-        || !(exists() || shared.cluster.metadata().isOn(Feature.QUEUES))) {
+    if (readiness == Readiness.BUSY) {
       return QueueReply.NOT_HERE;
     }
     return readiness == Readiness.DISK_FULL ? QueueReply.refused(Reason.DISK_FULL) : null;

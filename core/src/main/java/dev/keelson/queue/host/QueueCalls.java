@@ -12,7 +12,6 @@ import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.QueueOutcome.Reason;
-import dev.keelson.schema.Feature;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -122,9 +121,7 @@ final class QueueCalls {
     }
 
     void begin() {
-      if (!cluster.metadata().isOn(Feature.QUEUES)) {
-        reply.accept(QueueReply.refused(Reason.FEATURE_OFF));
-      } else if (!hasStream()) {
+      if (!hasStream()) {
         reply.accept(QueueReply.refused(Reason.NO_LEADER));
       } else if (partitions.leadership(partitionId) == null) {
         askLeader();

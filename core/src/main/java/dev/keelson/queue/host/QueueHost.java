@@ -180,7 +180,7 @@ public final class QueueHost implements Queues {
           if (reply instanceof QueueReply.Described(var queues)) {
             done.accept(queues);
           } else {
-            done.accept(reply.equals(QueueReply.refused(Reason.FEATURE_OFF)) ? List.of() : null);
+            done.accept(null);
           }
         });
   }

@@ -99,7 +99,7 @@ class StrayFirstNodeTest {
 
   @Test
   void firstNodeIsFoundOutByPeersOfThePreviousRelease() {
-    var previous = new Release("old", new Range(4, 6), new Range(1, 6));
+    var previous = new Release("old", new Range(6, 7), new Range(1, 7));
     Simulation old = Simulation.setup(1).releases(_ -> previous).start().withStream("scans", 1);
     old.runFor(seconds(3));
     SimDisk.Backup backup = old.node(1).disk().backup();

@@ -43,7 +43,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -676,20 +675,6 @@ class ReturnedMessagesTest {
     bringBack();
 
     assertThat(cluster.readAll("scans.returned")).containsExactly("lost");
-  }
-
-  @Test
-  void anOrderToAppendFromTheEarlierReleaseIsRefused() {
-    create(TopicSettings.DEFAULT);
-    giveUp(() -> saveVia(4, "lost"));
-    bringBack();
-    ValueFamily<UUID> orders = ValueFamily.APPEND_ORDERS;
-
-    var order = new Command.PutValue(orders.key(stream), orders.encode(returned().id()), true);
-
-    assertThat(cluster.submit(order))
-        .isEqualTo(new CommandResult.Decided(List.of(Verdict.LEVEL_UNSUPPORTED)));
-    assertThat(operator.returnedOf(stream)).containsExactly("lost");
   }
 
   @Test

@@ -655,7 +655,7 @@ class RestoreTest {
   void aRestoreWaitsUntilEveryNodeCanReadItsBackup() {
     var stream = new TieredStream(3).withHistory(5);
     Release release = Release.ofThisBuild("simulated");
-    var third = new AtomicReference<>(release.limitedTo(6));
+    var third = new AtomicReference<>(release.limitedTo(7));
     Simulation next =
         Simulation.setup(3)
             .releases(id -> id == 3 ? third.get() : release)

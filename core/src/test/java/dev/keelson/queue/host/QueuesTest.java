@@ -31,7 +31,6 @@ import dev.keelson.queue.QueueOutcome.Reason;
 import dev.keelson.queue.Queues;
 import dev.keelson.queue.Take;
 import dev.keelson.queue.Taken;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.queues.QueueNodes;
@@ -409,18 +408,6 @@ class QueuesTest {
             rig.ask(new Take(GROUP, rig.newToken(), sound, 4, false, 1 << 20, seconds(2))).jobs())
         .as("the sound partition's jobs")
         .hasSize(4);
-  }
-
-  @Test
-  void belowLevelSevenQueuesAreRefused() {
-    Release old = Release.ofThisBuild("simulated").limitedTo(6);
-    rig = new QueueRig(Simulation.setup(3).releases(_ -> old).start().withStream(JOBS));
-
-    assertThat(rig.open(GROUP, rig.partition(), Queues.EARLIEST))
-        .isEqualTo(refused(Reason.FEATURE_OFF));
-    assertThat(rig.ask(rig.request(rig.newToken(), 1, seconds(1))).refusals().values())
-        .extracting(QueueOutcome.Refused::reason)
-        .containsExactly(Reason.FEATURE_OFF);
   }
 
   // Kafka has had each of the bugs below.

@@ -63,7 +63,7 @@ record AccountChanges(Cluster cluster, @Nullable Accounts accountsIfSecured) {
 
   /** For a change that removes or replaces something. {@code source} is the path of its list. */
   void requireIfMatch(Exchange exchange, String change, String source) {
-    EntityTag.requireGiven(exchange.request(), cluster.metadata(), change, source);
+    EntityTag.requireGiven(exchange.request(), change, source);
   }
 
   Route changing(String line, Consumer<Exchange> handler) {

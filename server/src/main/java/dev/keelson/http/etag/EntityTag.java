@@ -39,19 +39,20 @@ public final class EntityTag {
    * @param change what the request would do, as in "Deleting a stream"
    * @param source the path whose GET gives the tag
    */
-  public static void requireGiven(
-      Request request, Metadata metadata, String change, String source) {
-    requireGiven(request, metadata, Feature.REQUIRED_IF_MATCH, change, source);
+  public static void requireGiven(Request request, String change, String source) {
+    if (!isGivenIn(request)) {
+      throw new Problem(
+          Problem.Kind.PRECONDITION_REQUIRED,
+          "%s needs If-Match, so that it does no harm if it is delivered late. Give the etag from GET %s, or send 'If-Match: *' to make the change whatever has happened since."
+              .formatted(change, source));
+    }
   }
 
   /** Below the level of {@code since} there may be nodes and commands that know no such tag. */
   public static void requireGiven(
       Request request, Metadata metadata, Feature since, String change, String source) {
-    if (!isGivenIn(request) && metadata.isOn(since)) {
-      throw new Problem(
-          Problem.Kind.PRECONDITION_REQUIRED,
-          "%s needs If-Match, so that it does no harm if it is delivered late. Give the etag from GET %s, or send 'If-Match: *' to make the change whatever has happened since."
-              .formatted(change, source));
+    if (metadata.isOn(since)) {
+      requireGiven(request, change, source);
     }
   }
 

@@ -133,7 +133,7 @@ public final class GroupRoutes {
 
   private void requireIfMatch(Exchange exchange, String change) {
     Request request = exchange.request();
-    EntityTag.requireGiven(request, cluster.metadata(), change, "/v1/groups/" + request.name());
+    EntityTag.requireGiven(request, change, "/v1/groups/" + request.name());
   }
 
   private static void readExisting(GroupClient client, Consumer<Answers> done) {

@@ -55,15 +55,12 @@ final class JobAcknowledger {
       throw Problem.badRequest(
           "Give ?token=TOKEN, or a body of the form {\"tokens\":[...]} with up to 1,000.");
     }
-    Runnable send =
-        () -> {
-          if (tokens.stream().allMatch(token -> streamOf(token) != null)) {
-            send();
-          } else {
-            exchange.requireConfirmation(this::send);
-          }
-        };
-    directory.ifOn(() -> exchange.attempt(send), error -> exchange.fail(QueueProblems.of(error)));
+
+    if (tokens.stream().allMatch(token -> streamOf(token) != null)) {
+      send();
+    } else {
+      exchange.requireConfirmation(this::send);
+    }
   }
 
   private @Nullable Topic streamOf(Token token) {
@@ -136,7 +133,7 @@ final class JobAcknowledger {
     }
     Reason reason = refused.reason();
     return switch (reason) {
-      case NO_LEADER, FEATURE_OFF, TOO_MANY_TAKES -> Problem.unavailable(reason.message());
+      case NO_LEADER, TOO_MANY_TAKES -> Problem.unavailable(reason.message());
       case DISK_FULL -> new Problem(Problem.Kind.DISK_FULL, reason.message());
       case NOT_HELD, NO_QUEUE ->
           new Problem(

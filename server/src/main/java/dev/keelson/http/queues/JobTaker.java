@@ -63,9 +63,7 @@ final class JobTaker {
   void start() {
     exchange.require(new Permission.OnGroup(AclOperation.READ, group));
     exchange.whenAnswered(this::end);
-    directory.ifOn(
-        () -> exchange.attempt(() -> topics.find(exchange, this::take)),
-        error -> exchange.fail(QueueProblems.of(error)));
+    topics.find(exchange, this::take);
   }
 
   private void take(Topic stream) {

@@ -114,8 +114,7 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
         () -> {
           Command.AlterQueueSettings command;
           try {
-            command =
-                QueueEdits.commandFor(directory.cluster().metadata(), exchange.user(), name, edits);
+            command = QueueEdits.commandFor(exchange.user(), name, edits);
           } catch (IllegalArgumentException e) {
             throw Problem.badRequest(String.valueOf(e.getMessage()));
           }
@@ -132,18 +131,12 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
           new CommandSubmitter(directory.cluster())
               .carryOut(exchange, command, problemOf(name, Errors.GROUP_ID_NOT_FOUND));
         };
-    directory.ifOn(
-        () -> exchange.attempt(() -> holdToTag(exchange, submit)),
-        error -> exchange.fail(QueueProblems.of(error)));
+    holdToTag(exchange, submit);
   }
 
   private void delete(Exchange exchange) {
     String name = exchange.request().name();
-    EntityTag.requireGiven(
-        exchange.request(),
-        directory.cluster().metadata(),
-        "Deleting a queue",
-        "/v1/queues/" + name);
+    EntityTag.requireGiven(exchange.request(), "Deleting a queue", "/v1/queues/" + name);
     GroupReply<DeleteGroupsResponseData> reply =
         GroupReply.of(
             _ -> exchange.reply(Response.noContent()),

@@ -111,7 +111,6 @@ public record CommandSubmitter(Cluster cluster) {
       case OVERTAKEN -> throw Problem.unavailable(verdict.explanation());
       case NO_LONGER_ALLOWED -> throw new Problem(Problem.Kind.FORBIDDEN, verdict.explanation());
       case FEATURE_OFF,
-          ONLY_ERASURE,
           NODE_IS_UP,
           LEVEL_UNSUPPORTED,
           LEVEL_CANNOT_FALL,

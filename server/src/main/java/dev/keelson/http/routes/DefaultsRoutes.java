@@ -10,7 +10,6 @@ import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.http.etag.EntityTag;
 import dev.keelson.http.etag.VersionTag;
@@ -66,10 +65,7 @@ public record DefaultsRoutes(Cluster cluster) {
    */
   private void submit(Exchange exchange, List<SettingEdit> edits) {
     Metadata metadata = cluster.metadata();
-    // A controller of the previous release could not read the command.
-    if (!metadata.isOn(Feature.STREAM_DEFAULTS)) {
-      throw new Problem(Problem.Kind.CONFLICT, Verdict.FEATURE_OFF.explanation());
-    }
+
     TopicSettings before = StreamDefaults.in(metadata);
     TopicSettings after = before.with(edits);
     StreamRoutes.requireAcceptable(after, Placer.defaultReplicas(metadata), metadata);

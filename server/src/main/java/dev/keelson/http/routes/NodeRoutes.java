@@ -96,8 +96,7 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
   }
 
   private void declareDead(Exchange exchange) {
-    EntityTag.requireGiven(
-        exchange.request(), cluster.metadata(), "Declaring a node dead", "/v1/nodes");
+    EntityTag.requireGiven(exchange.request(), "Declaring a node dead", "/v1/nodes");
     asRead(exchange, () -> change(exchange, Command.DeclareDead::new));
   }
 

@@ -36,7 +36,7 @@ public record RecoveryRoutes(Cluster cluster) {
   }
 
   private void resumeCleanup(Exchange exchange) {
-    EntityTag.requireGiven(exchange.request(), cluster.metadata(), "Resuming cleanup", "/v1/nodes");
+    EntityTag.requireGiven(exchange.request(), "Resuming cleanup", "/v1/nodes");
     VersionTag.obey(exchange, cluster::metadata, "the cluster", () -> resume(exchange));
   }
 

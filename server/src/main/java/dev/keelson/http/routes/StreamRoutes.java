@@ -6,7 +6,6 @@ import static org.apache.kafka.common.acl.AclOperation.CREATE;
 import static org.apache.kafka.common.acl.AclOperation.DELETE;
 import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 
-import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
@@ -19,7 +18,6 @@ import dev.keelson.cluster.metadata.StreamDefaults;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.http.etag.EntityTag;
@@ -307,7 +305,7 @@ public final class StreamRoutes {
 
   private void requireIfMatch(Exchange exchange, String change) {
     Request request = exchange.request();
-    EntityTag.requireGiven(request, cluster.metadata(), change, "/v1/streams/" + request.name());
+    EntityTag.requireGiven(request, change, "/v1/streams/" + request.name());
   }
 
   private void alter(Exchange exchange, Topic topic, List<SettingEdit> edits) {
@@ -391,27 +389,7 @@ public final class StreamRoutes {
       commands.submit(
           exchange,
           new Command.DeleteTopics(List.of(topic.id()), erases),
-          verdict -> {
-            if (erases && verdict == Verdict.DONE) {
-              markAsErased(topic);
-            }
-            confirmDeletion(exchange, name, verdict);
-          });
-    }
-  }
-
-  /** A controller of release 0.5.0 only deletes the stream. */
-  private void markAsErased(Topic topic) {
-    Metadata metadata = cluster.metadata();
-    if (!metadata.isOn(Feature.HIDDEN_STREAMS)
-        && ValueFamily.ARCHIVE.has(metadata, ValueFamily.ONLY)) {
-      topic.partitionIds().stream()
-          .filter(id -> !ValueFamily.ERASED.has(metadata, id))
-          .map(
-              id ->
-                  new Command.PutValue(
-                      ValueFamily.ERASED.key(id), ValueFamily.ERASED.encode(true), true))
-          .forEach(mark -> cluster.submit(Actor.KEELSON, mark, _ -> {}));
+          verdict -> confirmDeletion(exchange, name, verdict));
     }
   }
 

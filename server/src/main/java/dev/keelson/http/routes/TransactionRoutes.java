@@ -44,10 +44,7 @@ public record TransactionRoutes(Coordinator coordinator) {
           throw new Problem(
               Problem.Kind.CONFLICT,
               "This transaction has already been " + (commits ? "aborted." : "committed."));
-      case UNSUPPORTED_VERSION ->
-          throw new Problem(
-              Problem.Kind.CONFLICT,
-              "Upgrade the nodes that still run 0.5.0 first. The transaction stays open until then.");
+
       default ->
           throw new Problem(
               Problem.Kind.OUTCOME_UNKNOWN,

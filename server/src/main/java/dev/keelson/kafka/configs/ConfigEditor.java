@@ -136,9 +136,7 @@ public final class ConfigEditor {
     }
     Command.AlterQueueSettings command;
     try {
-      command =
-          QueueEdits.commandFor(
-              cluster.metadata(), call.actor().user(), target.name(), editsOf(order, target));
+      command = QueueEdits.commandFor(call.actor().user(), target.name(), editsOf(order, target));
     } catch (IllegalArgumentException e) {
       target.refuse().accept(new Refusal(Errors.INVALID_CONFIG, String.valueOf(e.getMessage())));
       return;

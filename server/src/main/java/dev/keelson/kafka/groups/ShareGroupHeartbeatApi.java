@@ -38,16 +38,14 @@ record ShareGroupHeartbeatApi(CoordinatorRelay relay, QueueDirectory directory)
         .allMatch(topic -> call.may(AclOperation.DESCRIBE, ResourceType.TOPIC, topic))) {
       call.reply(failed(Errors.TOPIC_AUTHORIZATION_FAILED));
     } else {
-      Runnable send =
-          () ->
-              relay.send(
-                  call,
-                  AclOperation.READ,
-                  request.groupId(),
-                  request,
-                  ShareGroupHeartbeatApi::failed,
-                  call::reply);
-      directory.ifOn(() -> call.attempt(send), error -> call.reply(failed(error)));
+
+      relay.send(
+          call,
+          AclOperation.READ,
+          request.groupId(),
+          request,
+          ShareGroupHeartbeatApi::failed,
+          call::reply);
     }
   }
 

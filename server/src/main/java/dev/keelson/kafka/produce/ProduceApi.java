@@ -286,11 +286,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
 
       /** kafkajs can drop a refused batch. librdkafka 1.x hangs if it aborts at that moment. */
       private Challenge challenge() {
-        boolean isSpared =
-            requireNonNull(transactions).judgeCommits()
-                ? call.version() < FIRST_VERSION_THAT_REPEATS_SAFELY
-                : call.shows(Quirk.NEEDS_ONE_LEADER);
-        return isSpared
+        return call.version() < FIRST_VERSION_THAT_REPEATS_SAFELY
             ? Challenge.NONE
             : new Challenge(
                 Errors.CONCURRENT_TRANSACTIONS, writes, call.shows(Quirk.CLOSES_AT_TIMEOUT));

@@ -7,7 +7,6 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.schema.Feature;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,17 +23,11 @@ record Gateways(Loop loop, Partitions partitions, Cluster cluster) {
   /** Only for the control loop. */
   int choose(String client, List<Node> live) {
     return live.stream()
-        .filter(node -> node.id() == cluster.self() || servesAsGateway(node))
         .min(
             Comparator.comparingInt(this::unfitness)
                 .thenComparingLong(node -> lot(client, node.id())))
         .map(Node::id)
         .orElse(cluster.self());
-  }
-
-  /** Earlier releases forward no reads for Kafka's clients. */
-  private static boolean servesAsGateway(Node node) {
-    return node.release().featureLevels().max() >= Feature.FORWARDED_TRIMS.level();
   }
 
   /** A slow or full disk does not count, since a gateway forwards from memory. */

@@ -87,7 +87,7 @@ public final class TopicRefusals {
           case EXPIRY_PENDING -> Errors.REQUEST_TIMED_OUT;
           case OVERTAKEN -> Errors.NOT_CONTROLLER;
           case NO_LONGER_ALLOWED -> Errors.CLUSTER_AUTHORIZATION_FAILED;
-          case TOO_LARGE, BEING_DELETED, ONLY_ERASURE, NO_CAPACITY -> Errors.POLICY_VIOLATION;
+          case TOO_LARGE, BEING_DELETED, NO_CAPACITY -> Errors.POLICY_VIOLATION;
         };
     return error == Errors.NONE ? null : new Refusal(error, verdict.explanation());
   }

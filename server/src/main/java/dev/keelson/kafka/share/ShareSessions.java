@@ -8,7 +8,6 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Partitions;
 import dev.keelson.queue.directory.QueueDirectory;
-import dev.keelson.queue.directory.QueueErrors;
 import io.netty.util.AttributeKey;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
@@ -72,9 +71,7 @@ public record ShareSessions(
     } else if (!call.may(AclOperation.READ, ResourceType.GROUP, group)) {
       refuser.refuse(Errors.GROUP_AUTHORIZATION_FAILED, null);
     } else if (head.opens()) {
-      directory.ifOn(
-          () -> call.attempt(() -> open(call, group, member, then, refuser)),
-          error -> refuser.refuse(error, QueueErrors.explain(error)));
+      open(call, group, member, then, refuser);
     } else {
       ShareSession session = slotOf(call).session;
       if (session == null || !session.isOf(group, member)) {

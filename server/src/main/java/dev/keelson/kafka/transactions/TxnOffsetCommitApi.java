@@ -89,15 +89,14 @@ record TxnOffsetCommitApi(
 
   /**
    * Any error hangs kafka-python, which names itself only on its first connection. If it is set to
-   * an old version, it looks like kafkajs, whose late offsets only a new coordinator keeps out.
+   * an old version, it looks like kafkajs, whose late offsets the coordinator keeps out.
    */
   private Challenge challenge(Call call, TxnOffsetCommitRequestData request) {
-    int oldestSpared = relay.transactions().judgeCommits() ? 0 : VERSION_OF_KAFKA_PYTHON;
+
     boolean isSpared =
         call.clientHas(Quirk.SKIPS_HANDSHAKE)
-            || (!call.client().hasAskedForVersions()
-                && call.version() >= oldestSpared
-                && call.version() <= VERSION_OF_KAFKA_PYTHON);
+            || (!call.client().hasAskedForVersions() && call.version() <= VERSION_OF_KAFKA_PYTHON);
+
     return isSpared
         ? Challenge.NONE
         : new Challenge(

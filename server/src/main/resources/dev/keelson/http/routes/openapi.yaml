@@ -376,7 +376,7 @@ paths:
       operationId: setDefaults
       parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Set some of the defaults; null among `settings` removes one
-      description: They are copied into each stream as it is created. Defaults that keep less need If-Match. Below feature level 7 the answer is 409.
+      description: They are copied into each stream as it is created. Defaults that keep less need If-Match.
       x-needs: ALTER_CONFIGS on the cluster
       requestBody:
         content:

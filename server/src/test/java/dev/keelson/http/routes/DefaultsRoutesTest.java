@@ -7,7 +7,6 @@ import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.Simulation;
 import java.util.List;
 import java.util.Map;
@@ -145,16 +144,6 @@ class DefaultsRoutesTest {
 
     assertRefused(refusal, 400, "min.insync.replicas", "keelson defaults show");
     assertThat(call("PUT /v1/streams/lone", own).status()).isEqualTo(201);
-  }
-
-  @Test
-  void belowLevelSevenAChangeIsRefused() {
-    Release old = Release.ofThisBuild("simulated").limitedTo(6);
-    Simulation held = Simulation.setup(1).releases(_ -> old).start();
-    SimHttpClient early = new SimHttp(held).connect(held.node(1));
-
-    assertRefused(early.call("PATCH /v1/defaults", "{}"), 409, "keelson feature raise");
-    assertThat(early.get("/v1/defaults").body()).startsWith("{\"settings\":{},");
   }
 
   private static void assertRefused(ReceivedResponse answer, int status, String... words) {

@@ -12,6 +12,8 @@ import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Stories;
+import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.MqttSettings;
@@ -28,8 +30,6 @@ import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.raft.Entry;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.status.NodeStatus.Notice;
@@ -49,13 +49,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MqttGrantTest {
   private Simulation cluster;
   private SimMqtt mqtt;
-  private int maxLevel = Feature.LEVELS.max();
 
   @BeforeEach
   void start() {
     cluster =
         Simulation.setup(3)
-            .releases(_ -> Release.ofThisBuild("simulated").limitedTo(maxLevel))
             .archive(bucket -> bucket.graceNanos = Nanos.seconds(600))
             .archive(true)
             .start()
@@ -557,21 +555,19 @@ class MqttGrantTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"+/7,6", "+/7,7", "$share/g/+/7,6", "$share/g/+/7,7"})
-  void aGrantAfterTheUpgradeSkipsNoCommandThatIsDatedInThePast(String filter, int level) {
-    maxLevel = 6;
-    start();
+  @CsvSource({"+/7,false", "+/7,true", "$share/g/+/7,false", "$share/g/+/7,true"})
+  void aGrantAroundTheMigrationSkipsNoCommandThatIsDatedInThePast(String filter, boolean isBefore) {
     produce("payroll", "old", 0);
     saveAsOldRelease(filter);
-    if (level == 7) {
-      maxLevel = 7;
-      cluster.nodes().forEach(SimNode::restart);
-      cluster.runFor(Nanos.seconds(12));
-      change(new Command.SetFeatureLevel(7));
-      cluster.await("the raise", () -> cluster.metadata().isOn(Feature.OPENINGS));
+    if (isBefore) {
+      change(StoredAccounts.put(reading("*/7")));
+    }
+    Stories.commitUnchecked(cluster, version -> List.of(new Change.FeatureLevel(6, 6, version)));
+    cluster.await("the migration", () -> !cluster.metadata().isMigrating());
+    if (!isBefore) {
+      change(StoredAccounts.put(reading("*/7")));
     }
 
-    change(StoredAccounts.put(reading("*/7")));
     produce("payroll", "owed", -60_000);
     cluster.runFor(Nanos.seconds(7));
 

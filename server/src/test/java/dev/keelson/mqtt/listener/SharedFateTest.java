@@ -11,8 +11,6 @@ import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.schema.Feature;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -100,25 +98,6 @@ class SharedFateTest {
     assertReplicasSoon(3);
 
     List.of(4, 5).forEach(id -> cluster.node(id).start());
-    assertReplicasSoon(5);
-    assertSessionsArePresent();
-  }
-
-  @Test
-  void theTopicGrowsOnlyOnceTheLevelIsRaised() {
-    Release release = Release.ofThisBuild("simulated");
-    var setup = Simulation.setup(5).releases(_ -> release.limitedTo(Feature.BASE_LEVEL));
-    use(setup.start());
-    assertReplicasSoon(3);
-
-    setup.releases(_ -> release);
-    for (SimNode node : cluster.nodes()) {
-      node.restart();
-      cluster.runFor(seconds(10));
-    }
-    assertThat(cluster.submit(new Command.SetFeatureLevel(Feature.WIDE_COORDINATORS.level())))
-        .isEqualTo(Stories.DONE);
-
     assertReplicasSoon(5);
     assertSessionsArePresent();
   }

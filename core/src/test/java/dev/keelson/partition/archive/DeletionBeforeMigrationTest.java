@@ -6,31 +6,23 @@ import static dev.keelson.partition.archive.TieredStream.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.archive.ArchiveSettings;
-import dev.keelson.cluster.Actor;
-import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
-import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.archive.RestoreResult;
-import dev.keelson.cluster.controller.ControllerReply;
-import dev.keelson.cluster.controller.ControllerRequest;
+import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.ValueFamily;
-import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.peer.transport.Service;
-import dev.keelson.schema.Release;
-import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** At feature level 6, nodes of release 0.5.0 may be running, and no stream can be hidden. */
-class DeletionDuringUpgradeTest {
-  private int level = 6;
+/** Release 0.5.0 hid no stream. It dropped the replicas, and each uploaded its rest as it left. */
+class DeletionBeforeMigrationTest {
   private final TieredStream stream =
       new TieredStream(
           Simulation.setup(3)
-              .releases(_ -> Release.ofThisBuild("simulated").limitedTo(level))
               .archive(
                   bucket -> {
                     bucket.intervalNanos = ArchiveSettings.INTERVAL_NANOS;
@@ -44,53 +36,22 @@ class DeletionDuringUpgradeTest {
     stream.publish(1);
     cluster.runFor(seconds(50));
     stream.publish(1);
-    var submit =
-        new ControllerRequest.Submit(
-            1, 0, false, new Command.DeleteTopics(List.of(stream.topicId())), Actor.KEELSON, null);
-    SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
-    SimNode via = cluster.node(controller.id() % 3 + 1);
-    via.loop()
-        .execute(
-            () ->
-                via.core()
-                    .peers()
-                    .rpc()
-                    .call(
-                        controller.id(),
-                        Service.CONTROLLER,
-                        submit.encode(),
-                        seconds(1),
-                        ControllerReply::decode,
-                        _ -> {}));
-    cluster.runFor(seconds(5));
+    migrateAfter(new Change.TopicDeleted(stream.topicId()));
     assertThat(cluster.metadata().placement(stream.partitionId)).isNull();
   }
 
-  private void upgrade() {
-    level = 7;
-    for (SimNode node : cluster.nodes()) {
-      node.restart();
-      cluster.runFor(seconds(5));
-    }
-    cluster.submit(new Command.SetFeatureLevel(7));
-    cluster.runFor(seconds(5));
+  private void migrateAfter(Change... changes) {
+    Stories.commitUnchecked(
+        cluster,
+        version ->
+            Stream.concat(Stream.of(changes), Stream.of(new Change.FeatureLevel(6, 6, version)))
+                .toList());
+    cluster.runFor(seconds(3));
+    assertThat(cluster.metadata().isMigrating()).isFalse();
   }
 
   private boolean isLogGone() {
     return cluster.nodes().stream().allMatch(node -> node.log(stream.partitionId) == null);
-  }
-
-  @Test
-  void aStreamCanOnlyBeErased() {
-    stream.publish(1);
-    var ids = List.of(stream.topicId());
-
-    assertThat(cluster.submit(new Command.DeleteTopics(ids)))
-        .isEqualTo(new CommandResult.Decided(List.of(Verdict.ONLY_ERASURE)));
-    cluster.submit(new Command.DeleteTopics(ids, true));
-    cluster.runFor(seconds(2));
-
-    assertThat(isLogGone()).isTrue();
   }
 
   @Test
@@ -105,10 +66,10 @@ class DeletionDuringUpgradeTest {
   }
 
   @Test
-  void aStreamFromBeforeTheRaiseLeavesANodeThatWasAwayWhenItWasErased() {
+  void aStreamFromBeforeTheMigrationLeavesANodeThatWasAwayWhenItWasErased() {
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(1);
-    upgrade();
+    migrateAfter();
     cluster.node(3).crash();
     cluster.runFor(seconds(5));
     cluster.submit(cluster.node(1), new Command.DeleteTopics(List.of(stream.topicId()), true));
@@ -135,8 +96,7 @@ class DeletionDuringUpgradeTest {
   @Test
   void whatTheBucketLacksOfItComesBackInAReturnedStream() {
     deleteAsTheEarlierReleaseDoes();
-    assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Refused.class);
-    upgrade();
+
     cluster.node(1).restart();
     cluster.runFor(seconds(5));
 
