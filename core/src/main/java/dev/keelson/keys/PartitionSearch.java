@@ -139,31 +139,15 @@ final class PartitionSearch {
   }
 
   void begin() {
-    findRange(
-        -1,
-        this::begin,
-        range -> {
-          logEndOffset = range.endOffset();
-          moveInto(range.history(), range.startOffset(), logEndOffset);
-          beginRound();
-        });
-  }
-
-  /**
-   * A read at an impossible offset is refused with the range that there is: below it with the log's
-   * end, and at the highest offset with the stable one.
-   */
-  private void findRange(long offset, Runnable again, Consumer<ReadResult.OutOfRange> then) {
-    means.partitions.read(
+    means.partitions.findExtent(
         partitionId,
-        offset,
-        1,
-        0,
-        result -> {
-          if (!isOver && result instanceof ReadResult.OutOfRange range) {
-            then.accept(range);
+        extent -> {
+          if (isOver || extent == null) {
+            retry(this::begin);
           } else {
-            retry(again);
+            logEndOffset = extent.endOffset();
+            moveInto(extent.history(), extent.startOffset(), logEndOffset);
+            beginRound();
           }
         });
   }
@@ -214,12 +198,13 @@ final class PartitionSearch {
       beginRoundUpTo(logEndOffset); // No transaction is in the way, as is usual.
       return;
     }
-    findRange(
-        Long.MAX_VALUE,
-        this::beginRound,
-        range -> {
-          if (isStillIn(range.history(), range.startOffset())) {
-            beginRoundUpTo(range.endOffset());
+    means.partitions.findExtent(
+        partitionId,
+        extent -> {
+          if (isOver || extent == null || extent.stableOffset().isEmpty()) {
+            retry(this::beginRound);
+          } else if (isStillIn(extent.history(), extent.startOffset())) {
+            beginRoundUpTo(extent.stableOffset().getAsLong());
           }
         });
   }

@@ -40,6 +40,10 @@ public interface PartitionReader {
 
   long startOffset();
 
+  default ReadHistory history() {
+    return ReadHistory.UNTOLD;
+  }
+
   /** True only if no key can have lost its last message, to cleanup or in a recovery. */
   default boolean hasEveryKey() {
     return false;

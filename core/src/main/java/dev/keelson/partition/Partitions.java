@@ -120,6 +120,14 @@ public interface Partitions {
   void findByTime(long partitionId, long timeMillis, Consumer<OptionalLong> done);
 
   /** Asks the leader, wherever it is. Null if it cannot answer now. */
+  void findExtent(long partitionId, Consumer<@Nullable Extent> done);
+
+  /** As {@link #findExtent}, but also in a stream that this node knows to be deleted and hidden. */
+  default void findExtentEvenIfHidden(long partitionId, Consumer<@Nullable Extent> done) {
+    findExtent(partitionId, done);
+  }
+
+  /** Asks the leader, wherever it is. Null if it cannot answer now. */
   void findMilestones(long partitionId, Consumer<@Nullable Milestones> done);
 
   /**

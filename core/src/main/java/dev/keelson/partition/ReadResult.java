@@ -37,10 +37,7 @@ public sealed interface ReadResult {
     }
   }
 
-  /**
-   * The offset is certainly not in the partition. {@code endOffset} is the log's end, unless {@link
-   * Partitions#read} was asked for the highest offset that there could be.
-   */
+  /** The offset is certainly not in the partition. {@code endOffset} is the log's end. */
   record OutOfRange(long startOffset, long endOffset, ReadHistory history) implements ReadResult {}
 
   /**

@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.partition.Extent;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.SimExtents;
 import dev.keelson.partition.state.RecentAborts;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.SimNode;
@@ -41,7 +43,9 @@ class LongTransactionsTest {
       if (open.size() > producers) {
         ask(new TransactionRequest.End(open.remove(), true, true, Origin.NONE));
       }
-      assertThat(readEnd()).as("in turn %d", turn).isInstanceOf(ReadResult.OutOfRange.class);
+      assertThat(SimExtents.of(orders, cluster.node(1)).map(Extent::stableOffset))
+          .as("in turn %d", turn)
+          .hasValueSatisfying(stable -> assertThat(stable).isPresent());
       cluster.runFor(millis(gapMillis));
     }
   }
@@ -59,17 +63,6 @@ class LongTransactionsTest {
     TransactionReply reply = await(done -> via.ask(request, done));
     assertThat(reply.error()).isEqualTo(Errors.NONE);
     return reply;
-  }
-
-  private ReadResult readEnd() {
-    return await(
-        done ->
-            cluster
-                .node(1)
-                .<ReadResult>request(
-                    (core, reply) -> core.partitions().read(orders, Long.MAX_VALUE, 1, 0, reply),
-                    new ReadResult.Unavailable(),
-                    done));
   }
 
   private <T> T await(Consumer<Consumer<T>> call) {

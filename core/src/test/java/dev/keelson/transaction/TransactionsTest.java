@@ -20,6 +20,7 @@ import dev.keelson.coordinator.StateTopic;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.SimExtents;
 import dev.keelson.partition.Transaction;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.Setup;
@@ -225,9 +226,11 @@ class TransactionsTest {
     assertThat(readPage(0))
         .isInstanceOfSatisfying(
             ReadResult.Batches.class, page -> assertThat(page.endOffset()).isEqualTo(2));
-    assertThat(List.of(readPage(1), readPage(Long.MAX_VALUE)))
+    assertThat(readPage(1))
         .as("a read after a long outage")
-        .hasOnlyElementsOfType(ReadResult.Unavailable.class);
+        .isInstanceOf(ReadResult.Unavailable.class);
+    assertThat(SimExtents.of(orders, cluster.node(1)))
+        .hasValueSatisfying(extent -> assertThat(extent.stableOffset()).isEmpty());
     cluster.network().heal();
     cluster.runFor(seconds(5));
     assertThat(readFrom(0)).containsExactly("plain", "credit");

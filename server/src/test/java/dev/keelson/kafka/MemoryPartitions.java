@@ -2,6 +2,7 @@ package dev.keelson.kafka;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.BatchSender;
+import dev.keelson.partition.Extent;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader;
@@ -98,6 +99,11 @@ final class MemoryPartitions implements Partitions {
       Isolation isolation,
       Consumer<ReadResult> done) {
     done.accept(new ReadResult.Unavailable());
+  }
+
+  @Override
+  public void findExtent(long partitionId, Consumer<@Nullable Extent> done) {
+    done.accept(null);
   }
 
   @Override

@@ -141,16 +141,12 @@ public final class NodeAuditLog implements AuditLog {
       lastId = afterId;
     }
 
-    /** A leader calls an offset out of range only once it has made sure that it still leads. */
     void start() {
-      partitions.read(
+      partitions.findExtent(
           partitionId,
-          Long.MAX_VALUE,
-          1,
-          0,
-          result -> {
-            if (result instanceof ReadResult.OutOfRange(_, long end, _)) {
-              endOffset = end;
+          extent -> {
+            if (extent != null) {
+              endOffset = extent.endOffset();
               partitions.findByTime(
                   partitionId,
                   lastId / AuditRecord.IDS_PER_MILLI,

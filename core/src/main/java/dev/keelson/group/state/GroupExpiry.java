@@ -7,7 +7,6 @@ import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Summary;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.ReadResult;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -81,14 +80,11 @@ public record GroupExpiry(
       stepAfter(null, new Walk(starts, new TreeSet<>(), last.areGone(), new HashMap<>()));
       return;
     }
-    runtime.partitions.read(
+    runtime.partitions.findExtent(
         partitionId,
-        Long.MAX_VALUE,
-        1,
-        0,
-        result -> {
-          if (result instanceof ReadResult.OutOfRange range) {
-            starts.put(partitionId, range.startOffset());
+        extent -> {
+          if (extent != null) {
+            starts.put(partitionId, extent.startOffset());
           }
           runtime.schedule(STEP_NANOS, () -> findStarts(last, starts));
         });

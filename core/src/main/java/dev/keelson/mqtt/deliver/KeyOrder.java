@@ -8,8 +8,8 @@ import dev.keelson.cluster.metadata.Spreads;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.StoredMessage;
+import dev.keelson.partition.Extent;
 import dev.keelson.partition.PartitionReader.Isolation;
-import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.record.Home;
 import dev.keelson.schema.Decoder;
@@ -109,22 +109,19 @@ final class KeyOrder {
                 end ->
                     sources
                         .partitions()
-                        .read(
+                        .findExtent(
                             partitionId,
-                            Long.MAX_VALUE,
-                            1,
-                            0,
-                            result -> stopAtTransaction(partitionId, end, result, answer)),
+                            extent -> stopAtTransaction(partitionId, end, extent, answer)),
                 () -> answer.accept(found)));
   }
 
   private void stopAtTransaction(
       long partitionId,
       PartitionEnd end,
-      ReadResult atEnd,
+      @Nullable Extent extent,
       Consumer<Optional<PartitionEnd>> answer) {
     Topic stream = metadata().topicOf(partitionId);
-    long stable = atEnd instanceof ReadResult.OutOfRange beyond ? beyond.endOffset() : end.offset();
+    long stable = extent == null ? end.offset() : extent.stableOffset().orElse(end.offset());
     if (stream == null || stable >= end.offset()) {
       answer.accept(Optional.of(end));
       return;

@@ -1,7 +1,6 @@
 package dev.keelson.mqtt.deliver;
 
-import dev.keelson.partition.PartitionReader.Isolation;
-import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.Extent;
 import dev.keelson.partition.milestone.Milestones;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -15,17 +14,9 @@ record PartitionEnd(long offset, Milestones milestones) {
   static void findOffset(Sources sources, long partitionId, Consumer<Optional<Long>> answer) {
     sources
         .partitions()
-        .readEvenIfHidden(
+        .findExtentEvenIfHidden(
             partitionId,
-            Long.MAX_VALUE,
-            1,
-            0,
-            Isolation.STORED,
-            result ->
-                answer.accept(
-                    result instanceof ReadResult.OutOfRange beyond
-                        ? Optional.of(beyond.endOffset())
-                        : Optional.empty()));
+            extent -> answer.accept(Optional.ofNullable(extent).map(Extent::endOffset)));
   }
 
   static void find(Sources sources, long partitionId, Consumer<Optional<PartitionEnd>> answer) {

@@ -4,7 +4,6 @@ import dev.keelson.loop.Loop;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.ReadResult;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
@@ -15,16 +14,10 @@ public record StreamReads(Loop loop, Partitions partitions, PageMaker pages) {
 
   /** Gives the end that the partition's leader confirms from now on, or -1. */
   public void findEnd(long partitionId, LongConsumer done) {
-    partitions.readEvenIfHidden(
+    // Not the stable offset, since a retained message may lie behind an open transaction.
+    partitions.findExtentEvenIfHidden(
         partitionId,
-        Long.MAX_VALUE,
-        1,
-        0,
-        Isolation.STORED, // A retained message may lie behind an open transaction.
-        result -> {
-          long end = result instanceof ReadResult.OutOfRange beyond ? beyond.endOffset() : -1;
-          loop.execute(() -> done.accept(end));
-        });
+        extent -> loop.execute(() -> done.accept(extent == null ? -1 : extent.endOffset())));
   }
 
   /** Gives some messages, and the offset after them. That is {@code offset} if the read failed. */

@@ -2,6 +2,7 @@ package dev.keelson.partition.fetch;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Extent;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader;
@@ -9,6 +10,7 @@ import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.ReadResult.Batches;
+import dev.keelson.partition.ReadResult.OutOfRange;
 import dev.keelson.partition.ReadResult.Unavailable;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.milestone.Milestones;
@@ -39,6 +41,7 @@ public final class FetchRouter {
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
   private static final long CONFIRM_WITHIN_NANOS = Nanos.seconds(2);
   private static final long LONGEST_WAIT_NANOS = Nanos.seconds(120);
+  private static final int WIRE_VERSION_OF_EXTENT = 8;
   private static final int MAX_REMOTE_BYTES = 1 << 20;
   private static final long ALLOWANCE_BYTES = 4 << 20;
   private static final long ALLOWANCE_NANOS = Nanos.millis(50);
@@ -88,6 +91,22 @@ public final class FetchRouter {
 
   public record Trim(long partitionId, long offset) {}
 
+  public record ExtentQuestion(long partitionId, boolean evenIfHidden) {
+    static ExtentQuestion decode(ByteBuffer in) {
+      return new ExtentQuestion(in.getLong(), new Decoder(in).flag());
+    }
+
+    ByteBuffer encode() {
+      ByteBuffer flag = new Encoder().flag(evenIfHidden).written();
+      return ByteBuffer.allocate(Long.BYTES + 1).putLong(partitionId).put(flag).flip();
+    }
+
+    /** Release 0.6.0 gives the end of what {@code isolation} shows when it refuses this read. */
+    Request asRead(Isolation isolation) {
+      return new Request(partitionId, Long.MAX_VALUE, 1, 0, isolation, evenIfHidden);
+    }
+  }
+
   private final Loop loop;
   private final LoopLinks links;
   private final Directory directory;
@@ -118,15 +137,15 @@ public final class FetchRouter {
             in -> new Trim(in.getLong(), in.getLong()),
             (_, trim, reply) ->
                 trimLocally(trim, isSaved -> reply.accept(new Encoder().flag(isSaved).written())));
+    links.rpc().respond(Service.READ, Request::decode, this::answerRead);
     links
         .rpc()
         .respond(
-            Service.READ,
-            Request::decode,
-            (from, request, reply) ->
-                fetchLocally(
-                    request,
-                    result -> reply.accept(ReadResultCodec.encode(withinAllowance(from, result)))));
+            Service.EXTENT,
+            ExtentQuestion::decode,
+            (_, question, reply) ->
+                findExtentLocally(
+                    question, found -> reply.accept(ReadResultCodec.encodeExtent(found))));
     links
         .rpc()
         .respond(
@@ -149,6 +168,30 @@ public final class FetchRouter {
                             found == null
                                 ? ByteBuffer.allocate(0)
                                 : found.write(new Encoder()).written())));
+  }
+
+  private void answerRead(int reader, Request request, Consumer<ByteBuffer> reply) {
+    if (request.offset == Long.MAX_VALUE) {
+      answerEarlierRelease(request, result -> reply.accept(ReadResultCodec.encode(result)));
+    } else {
+      fetchLocally(
+          request, result -> reply.accept(ReadResultCodec.encode(withinAllowance(reader, result))));
+    }
+  }
+
+  /** See {@link ExtentQuestion#asRead}. */
+  private void answerEarlierRelease(Request request, Consumer<ReadResult> done) {
+    findExtentLocally(
+        new ExtentQuestion(request.partitionId, request.evenIfHidden),
+        found -> {
+          boolean wantsStable = request.isolation != Isolation.STORED;
+          if (found == null || (wantsStable && found.stableOffset().isEmpty())) {
+            done.accept(new Unavailable());
+          } else {
+            long end = wantsStable ? found.stableOffset().getAsLong() : found.endOffset();
+            done.accept(new OutOfRange(found.startOffset(), end, found.history()));
+          }
+        });
   }
 
   /**
@@ -267,6 +310,87 @@ public final class FetchRouter {
             offset ->
                 done.accept(
                     offset == null || offset < 0 ? OptionalLong.empty() : OptionalLong.of(offset)));
+  }
+
+  /** See {@link Partitions#findExtent}. */
+  public void findExtent(
+      ExtentQuestion question, boolean isCutOff, Consumer<@Nullable Extent> done) {
+    int leader = nodeToAsk(question.partitionId, isCutOff);
+    if (leader == links.self() && isCutOff) {
+      done.accept(null);
+    } else {
+      this.<Optional<Extent>>askInTurn(
+          question.partitionId,
+          List.of(leader),
+          (node, reply) ->
+              findExtentAt(node, question, found -> reply.accept(Optional.ofNullable(found))),
+          Optional::isPresent,
+          found -> done.accept(found.orElse(null)));
+    }
+  }
+
+  private void findExtentAt(int leader, ExtentQuestion question, Consumer<@Nullable Extent> done) {
+    if (leader == links.self()) {
+      findExtentLocally(question, done);
+    } else if (links.wireVersionWith(leader) < WIRE_VERSION_OF_EXTENT) {
+      askEarlierRelease(leader, question, done);
+    } else {
+      links
+          .rpc()
+          .call(
+              leader,
+              Service.EXTENT,
+              question.encode(),
+              REPLY_WITHIN_NANOS,
+              ReadResultCodec::decodeExtent,
+              found -> done.accept(found == null ? null : found.orElse(null)));
+    }
+  }
+
+  private void askEarlierRelease(
+      int leader, ExtentQuestion question, Consumer<@Nullable Extent> done) {
+    fetchAt(
+        leader,
+        question.asRead(Isolation.STORED),
+        stored -> {
+          if (!(stored instanceof OutOfRange(long start, long end, var history))) {
+            done.accept(null);
+            return;
+          }
+          fetchAt(
+              leader,
+              question.asRead(Isolation.COMMITTED),
+              committed -> {
+                OptionalLong stable =
+                    committed instanceof OutOfRange range && range.history().equals(history)
+                        ? OptionalLong.of(range.endOffset())
+                        : OptionalLong.empty();
+                done.accept(new Extent(start, stable, end, history));
+              });
+        });
+  }
+
+  /** Whoever asks for the end wants all that follows the question, so it is taken beforehand. */
+  private void findExtentLocally(ExtentQuestion question, Consumer<@Nullable Extent> done) {
+    PartitionReader reader = readerOf(question.partitionId, question.evenIfHidden);
+    if (reader == null) {
+      done.accept(null);
+      return;
+    }
+    OptionalLong stable =
+        reader.isStableOffsetKnown()
+            ? OptionalLong.of(reader.stableOffset())
+            : OptionalLong.empty();
+    long end = reader.endOffset();
+    confirm(
+        reader,
+        tickets.getAsLong(),
+        () ->
+            done.accept(
+                reader.isOver()
+                    ? null
+                    : new Extent(reader.startOffset(), stable, end, reader.history())),
+        () -> done.accept(null));
   }
 
   /** See {@link Partitions#findMilestones}. */
@@ -408,19 +532,10 @@ public final class FetchRouter {
 
   private void read(
       PartitionReader reader, long ticket, Request request, Consumer<ReadResult> done) {
-    if (request.isolation != Isolation.STORED && !reader.isStableOffsetKnown()) {
-      readWithoutEnd(reader, ticket, request, done);
-      return;
-    }
-    // Whoever asks only for the end wants all that follows the question, so it is taken beforehand.
-    long endOffset = reader.endOffset(request.isolation);
     Consumer<ReadResult> answer =
-        result ->
-            done.accept(
-                request.offset == Long.MAX_VALUE
-                        && result instanceof ReadResult.OutOfRange(long start, _, var history)
-                    ? new ReadResult.OutOfRange(start, Math.max(start, endOffset), history)
-                    : result);
+        request.isolation == Isolation.STORED || reader.isStableOffsetKnown()
+            ? done
+            : result -> done.accept(withoutEnd(reader, result));
     confirm(
         reader,
         ticket,
@@ -432,23 +547,13 @@ public final class FetchRouter {
    * Serves the messages before a transaction that may have committed. Nobody is told where the
    * partition ends.
    */
-  private void readWithoutEnd(
-      PartitionReader reader, long ticket, Request request, Consumer<ReadResult> done) {
-    Consumer<ReadResult> answer =
-        result ->
-            done.accept(
-                switch (result) {
-                  case Batches(var batches, long start, _, boolean mayKeep, var history, _)
-                      when !batches.isEmpty() ->
-                      new Batches(batches, start, reader.endOffset(), mayKeep, history, false);
-                  case ReadResult.OutOfRange _ when request.offset != Long.MAX_VALUE -> result;
-                  default -> new Unavailable();
-                });
-    confirm(
-        reader,
-        ticket,
-        () -> reader.read(request.offset, request.maxBytes, request.isolation, answer),
-        () -> done.accept(new Unavailable()));
+  private static ReadResult withoutEnd(PartitionReader reader, ReadResult result) {
+    if (!(result instanceof Batches(var batches, long start, _, boolean mayKeep, var history, _))) {
+      return result;
+    }
+    return batches.isEmpty()
+        ? new Unavailable()
+        : new Batches(batches, start, reader.endOffset(), mayKeep, history, false);
   }
 
   /** The deadline is on this loop, because the partition's own may be stuck. */

@@ -1,5 +1,6 @@
 package dev.keelson.partition.fetch;
 
+import dev.keelson.partition.Extent;
 import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadHistory.Recovery;
 import dev.keelson.partition.ReadResult;
@@ -11,6 +12,9 @@ import dev.keelson.partition.state.Payload;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reply to a forwarded read: flags, the start and end offsets, the history, and the batches. An
@@ -36,6 +40,28 @@ final class ReadResultCodec {
           encode(HAS_HISTORY | OUT_OF_RANGE, start, end, history, List.of());
       case Unavailable _ -> ByteBuffer.allocate(0);
     };
+  }
+
+  /** The layout of a reply with no batches, after the stable offset or -1. */
+  static ByteBuffer encodeExtent(@Nullable Extent extent) {
+    if (extent == null) {
+      return ByteBuffer.allocate(0);
+    }
+    ByteBuffer rest =
+        encode(new OutOfRange(extent.startOffset(), extent.endOffset(), extent.history()));
+    return ByteBuffer.allocate(Long.BYTES + rest.remaining())
+        .putLong(extent.stableOffset().orElse(-1))
+        .put(rest)
+        .flip();
+  }
+
+  static Optional<Extent> decodeExtent(ByteBuffer in) {
+    long stable = in.hasRemaining() ? in.getLong() : -1;
+    return decode(in) instanceof OutOfRange(long start, long end, var history)
+        ? Optional.of(
+            new Extent(
+                start, stable < 0 ? OptionalLong.empty() : OptionalLong.of(stable), end, history))
+        : Optional.empty();
   }
 
   private static ByteBuffer encode(

@@ -184,6 +184,11 @@ final class ReplicaReader implements PartitionReader {
   }
 
   @Override
+  public ReadHistory history() {
+    return history;
+  }
+
+  @Override
   public void read(long offset, int maxBytes, Isolation isolation, Consumer<ReadResult> done) {
     loop.runOrFail(() -> readFrom(offset, maxBytes, isolation, done));
   }

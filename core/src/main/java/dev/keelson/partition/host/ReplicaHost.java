@@ -8,6 +8,7 @@ import dev.keelson.loop.Scratch;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.BatchSender;
+import dev.keelson.partition.Extent;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.Outcome;
@@ -363,6 +364,20 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   private void fetch(FetchRouter.Request request, Consumer<ReadResult> done) {
     control.runOrFail(() -> fetchRouters.get().fetch(request, isCutOff(), done));
+  }
+
+  @Override
+  public void findExtent(long partitionId, Consumer<@Nullable Extent> done) {
+    findExtent(new FetchRouter.ExtentQuestion(partitionId, false), done);
+  }
+
+  @Override
+  public void findExtentEvenIfHidden(long partitionId, Consumer<@Nullable Extent> done) {
+    findExtent(new FetchRouter.ExtentQuestion(partitionId, directory.isHidden(partitionId)), done);
+  }
+
+  private void findExtent(FetchRouter.ExtentQuestion question, Consumer<@Nullable Extent> done) {
+    control.runOrFail(() -> fetchRouters.get().findExtent(question, isCutOff(), done));
   }
 
   @Override

@@ -65,7 +65,9 @@ public enum Service {
   /** Asks a spare for the entries that only it has, before a recovery. It takes wire version 8. */
   LOG_TO_JOIN(0),
   /** What a node's coordinators hold, and how much heap it has free. It takes wire version 8. */
-  STATE_ACCOUNT;
+  STATE_ACCOUNT,
+  /** Asks a leader where its partition starts and ends. It takes wire version 8. */
+  EXTENT(0);
 
   private final int partitionIdAt;
 

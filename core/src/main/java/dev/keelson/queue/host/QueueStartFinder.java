@@ -4,7 +4,6 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.ReadResult;
 import dev.keelson.queue.Queues;
 import java.util.HashSet;
 import java.util.OptionalLong;
@@ -53,18 +52,14 @@ final class QueueStartFinder {
       partitions.findByTime(partitionId, fromMillis, this::onAnswer);
       return;
     }
-    // A read below every offset is refused with the partition's range.
-    partitions.read(
+    partitions.findExtent(
         partitionId,
-        -1,
-        1,
-        0,
-        result ->
+        extent ->
             onAnswer(
-                result instanceof ReadResult.OutOfRange range
-                    ? OptionalLong.of(
-                        fromMillis == Queues.LATEST ? range.endOffset() : range.startOffset())
-                    : OptionalLong.empty()));
+                extent == null
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(
+                        fromMillis == Queues.LATEST ? extent.endOffset() : extent.startOffset())));
   }
 
   private void onAnswer(OptionalLong found) {

@@ -1,6 +1,5 @@
 package dev.keelson.http.groups;
 
-import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.BatchValidator;
@@ -25,20 +24,15 @@ record OffsetFinder(Partitions partitions, BatchValidator scanner) {
                   () -> done.accept(batchOffset)));
       return;
     }
-    // A leader refuses a read beyond its end only once a majority has confirmed that it still
-    // leads, so the end that it reports is not stale. A group may be beyond an open
-    // transaction, so the stable offset is no bound.
-    partitions.read(
+    // A group may be beyond an open transaction, so the stable offset is no bound.
+    partitions.findExtent(
         partitionId,
-        Long.MAX_VALUE,
-        1,
-        0,
-        Isolation.STORED,
-        result ->
+        extent ->
             done.accept(
-                result instanceof ReadResult.OutOfRange(long start, long end, _)
-                    ? OptionalLong.of(request.offsetWithin(start, end))
-                    : OptionalLong.empty()));
+                extent == null
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(
+                        request.offsetWithin(extent.startOffset(), extent.endOffset()))));
   }
 
   private void findInBatch(

@@ -16,6 +16,7 @@ import dev.keelson.http.page.RecoveryNotice;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
+import dev.keelson.partition.Extent;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -231,26 +233,30 @@ public final class ReadRoutes {
 
     private void beginBeforeEnd(long messages) {
       findEnd(
-          range -> {
-            long offset = Math.max(range.startOffset(), range.endOffset() - messages);
-            position = positionIn(range.history(), offset);
+          (extent, stable) -> {
+            position =
+                positionIn(extent.history(), Math.max(extent.startOffset(), stable - messages));
             approximate = true;
             read();
           },
           () -> beginBeforeEnd(messages));
     }
 
-    /** Reads at an impossible offset, since the refusal gives the range that a reader can get. */
-    private void findEnd(Consumer<ReadResult.OutOfRange> then, Runnable again) {
-      ask(
-          Long.MAX_VALUE,
-          result -> {
-            if (result instanceof ReadResult.OutOfRange range) {
-              then.accept(range);
-            } else {
-              retry(again);
-            }
-          });
+    /** These readers get no further than the stable offset, so that is their end. */
+    private void findEnd(ObjLongConsumer<Extent> then, Runnable again) {
+      beforeAsking();
+      partitions.findExtent(
+          partitionId,
+          extent ->
+              exchange.attempt(
+                  () -> {
+                    checkStillWanted();
+                    if (extent == null || extent.stableOffset().isEmpty()) {
+                      retry(again);
+                    } else {
+                      then.accept(extent, extent.stableOffset().getAsLong());
+                    }
+                  }));
     }
 
     private void beginAtTime() {
@@ -270,27 +276,27 @@ public final class ReadRoutes {
     }
 
     private void read() {
-      ask(position.offset(), this::received);
-    }
-
-    private void ask(long at, Consumer<ReadResult> then) {
-      checkStillWanted();
-      if (room != null) {
-        // The partition's disk or leader may be stalled, and readers of other partitions need the
-        // memory.
-        room.markStalled(this::releaseRoom);
-      }
+      beforeAsking();
       partitions.read(
           partitionId,
-          at,
+          position.offset(),
           maxReadBytes,
           0,
           result ->
               exchange.attempt(
                   () -> {
                     checkStillWanted();
-                    then.accept(result);
+                    received(result);
                   }));
+    }
+
+    private void beforeAsking() {
+      checkStillWanted();
+      if (room != null) {
+        // The partition's disk or leader may be stalled, and readers of other partitions need the
+        // memory.
+        room.markStalled(this::releaseRoom);
+      }
     }
 
     private void awaitMore() {
@@ -354,13 +360,13 @@ public final class ReadRoutes {
         return;
       }
       findEnd(
-          range -> {
+          (extent, stable) -> {
             throw new Problem(
                     Problem.Kind.OUT_OF_RANGE,
                     "There is no offset %d. Read from %d to %d."
-                        .formatted(offset, range.startOffset(), range.endOffset()))
-                .with("startOffset", range.startOffset())
-                .with("endOffset", range.endOffset());
+                        .formatted(offset, extent.startOffset(), stable))
+                .with("startOffset", extent.startOffset())
+                .with("endOffset", stable);
           },
           this::read);
     }

@@ -1,14 +1,11 @@
 package dev.keelson.kafka.routing;
 
-import dev.keelson.kafka.network.Countdown;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
-import java.util.EnumSet;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -127,35 +124,18 @@ public final class ForwardedReader implements PartitionReader {
 
   /** Asks the leader once for the start and the end, and for the stable offset if it knows that. */
   void askForEnds(Consumer<Boolean> done) {
-    var told = EnumSet.noneOf(Isolation.class);
-    var answers =
-        new Countdown(
-            () -> {
-              isStableOffsetKnown = told.contains(Isolation.COMMITTED);
-              if (told.contains(Isolation.STORED)) {
-                done.accept(true);
-              } else {
-                loop.schedule(BEFORE_RETRY_NANOS, () -> done.accept(false));
-              }
-            });
-    for (Isolation isolation : List.of(Isolation.COMMITTED, Isolation.STORED)) {
-      answers.begin();
-      partitions.read(
-          partitionId,
-          Long.MAX_VALUE,
-          1,
-          0,
-          isolation,
-          result -> {
-            if (result instanceof ReadResult.OutOfRange(long start, long end, _)) {
-              told.add(isolation);
-              noteEnds(start, end);
-              noteStable(isolation == Isolation.COMMITTED ? end : 0);
-            }
-            answers.end();
-          });
-    }
-    answers.seal();
+    partitions.findExtent(
+        partitionId,
+        extent -> {
+          isStableOffsetKnown = extent != null && extent.stableOffset().isPresent();
+          if (extent == null) {
+            loop.schedule(BEFORE_RETRY_NANOS, () -> done.accept(false));
+          } else {
+            noteEnds(extent.startOffset(), extent.endOffset());
+            extent.stableOffset().ifPresent(this::noteStable);
+            done.accept(true);
+          }
+        });
   }
 
   @Override
