@@ -21,3 +21,14 @@
 **Test.** `PublishAfterLossTest.deviceThatRetriesAfterTheAppendIsToldOfDuplicatesAndGoesOn`. `ReturnedMessagesTest.retryThatComesAfterAnAppendIsStoredOnce` is expected to fail.
 
 **In 0.6.0.** The mechanism was removed: see [nothing is merged](../nothing-is-merged.md). The text above describes 0.5.0.
+
+## Returned messages that come twice (0.7.0)
+
+**Beyond 120 ranges.** One open transaction between plain messages breaks them into a range each, and a second disk then returned all but the last 120 again.
+A line that the ledger has no room for now goes to `OlderCopies`, which keeps only its offsets, at two to four bytes a range. So a value of 16 KiB holds 3,000 to 6,000 ranges.
+If a recovery of the returned stream may have lost any of a group's messages, the whole group is forgotten, since twice is better than never. The field is ignorable: 0.6.0 drops it, and is no worse off than before.
+`ReturnedMessagesTest.messagesBetweenThoseOfAnOpenTransactionReturnOnceFromTwoDisks` has 400 ranges.
+
+To spill into further values would have no limit of its own, but would let one partition take the metadata's room.
+
+**After a recovery of the controller** there is no fix. In the test, every node that knew of the first return has lost its disk, and the returned stream was deleted. The nodes that are left have the same bytes as if nothing had been returned, where to hold the messages back would lose them.

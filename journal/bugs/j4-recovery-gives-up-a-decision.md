@@ -40,3 +40,10 @@ They also stay in their file if the spare returns after them (`committedMessageR
 
 - To go through all files again after a new marker returns messages twice beyond the ledger's 120 ranges, as in TR1.
 - To put the transaction in doubt would do so whenever a trailing replica is a moment quicker than its leader, and an operator could then commit what was aborted.
+
+**A spare that returns later (0.7.0).** The node that writes markers again now says so in the partition's ledger (`markVersion`), and every file of that partition becomes due again.
+That second pass sends only batches that a marker in the partition commits, so the plain messages that TR1 doubled are not offered twice. It settles no commits, so it cannot set off a third.
+It costs one more read of each file for each spare that brings a lost commit. `committedMessageReturnsThoughItsMarkerComesAfterIt` now passes.
+
+**No fix for the rest.** Take two histories. In one, node 5 has a batch, stops, and the lost nodes commit it. In the other they abort it. If those nodes and the coordinator's record are gone, every disk that is left has the same bytes in both.
+`committedMessageReturnsThoughEveryMarkerIsLost` is expected to fail. `recover --read` prints such a message as undecided.

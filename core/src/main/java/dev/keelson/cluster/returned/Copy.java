@@ -22,10 +22,6 @@ record Copy(Span from, Span to, long keptOffset) {
     return from.withOffsets(from.fromOffset(), keptOffset).covers(span);
   }
 
-  boolean isShortenedBy(Cut cut) {
-    return to.epoch() < cut.epoch() && cut.savedOffset() < to.endOffset();
-  }
-
   Copy after(Cut cut) {
     long kept = isExact() ? Math.max(0, cut.savedOffset() - to.fromOffset()) : 0;
     return new Copy(from, to, Math.min(keptOffset, from.fromOffset() + kept));

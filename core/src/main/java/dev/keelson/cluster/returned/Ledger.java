@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
   private static final long NOT_APPENDING = -1;
 
-  /** These keep a ledger within a value's size. What it forgets may be returned twice. */
+  /** These leave room in a value for {@link OlderCopies}. */
   private static final int MAX_COPIES = 120;
 
   private static final int MAX_UNCLAIMED = 2 * Chunks.MAX_BATCHES;
@@ -47,6 +47,10 @@ public final class Ledger {
           && (term == other.term || term == 0 || other.term == 0)
           && fromOffset < other.endOffset
           && other.endOffset <= endOffset;
+    }
+
+    boolean isShortenedBy(Cut cut) {
+      return epoch < cut.epoch() && cut.savedOffset() < endOffset;
     }
 
     Span withOffsets(long from, long end) {
@@ -71,6 +75,9 @@ public final class Ledger {
   private final long returnedPartitionId;
   private final List<Copy> copies = new ArrayList<>();
 
+  /** As many as fit in the value. What is forgotten may be returned twice. */
+  private final List<OlderCopies> older = new ArrayList<>();
+
   /** The fingerprints of batches that the returned partition has, and that no copy accounts for. */
   private final List<Long> unclaimed = new ArrayList<>();
 
@@ -78,6 +85,9 @@ public final class Ledger {
 
   /** The version of the last recovery that took messages from a returned partition; or 0. */
   long lossVersion;
+
+  /** About the version at which a lost commit marker was last written to the origin again; or 0. */
+  long markVersion;
 
   /** The copies and the unclaimed batches account for the returned partition up to this offset. */
   private long endOffset;
@@ -108,12 +118,18 @@ public final class Ledger {
     lossVersion = in.number();
     copies.addAll(in.list(() -> Copy.read(in)));
     unclaimed.addAll(in.list(in::bits));
-    if (in.number() == returnedPartitionId) {
-      endOffset = in.number();
-      appendedOffset = in.number();
-      originOffset = in.number();
-      in.end();
+    boolean isOfThisPartition = in.number() == returnedPartitionId;
+    long[] offsets = {in.number(), in.number(), in.number()};
+    if (isOfThisPartition) {
+      endOffset = offsets[0];
+      appendedOffset = offsets[1];
+      originOffset = offsets[2];
     }
+    markVersion = in.tagged(1, in::number, 0L);
+    older.addAll(in.tagged(2, () -> in.list(() -> OlderCopies.read(in)), List.of()));
+    in.end();
+    older.removeIf(
+        group -> isLost(group.target(), recoveryOf(placements.apply(group.target().partitionId()))));
     copies.replaceAll(copy -> after(recoveryOf(placements.apply(copy.to().partitionId())), copy));
     for (Cut cut : recoveryOf(placements.apply(returnedPartitionId)).cuts()) {
       if (cut.savedOffset() < endOffset && endOffset < cut.resumeOffset()) {
@@ -143,21 +159,39 @@ public final class Ledger {
   }
 
   private Copy after(RecoveryPoint recovery, Copy copy) {
-    for (Cut cut : recovery.cuts()) {
-      if (copy.isShortenedBy(cut)) {
-        lossVersion = Math.max(lossVersion, recovery.version());
-        copy = copy.after(cut);
+    if (isLost(copy.to(), recovery)) {
+      for (Cut cut : recovery.cuts()) {
+        copy = copy.to().isShortenedBy(cut) ? copy.after(cut) : copy;
       }
     }
     return copy;
   }
 
+  /** Whether a returned partition may have lost some of these offsets, which is then noted. */
+  private boolean isLost(Span returned, RecoveryPoint recovery) {
+    boolean isLost = recovery.cuts().stream().anyMatch(returned::isShortenedBy);
+    lossVersion = isLost ? Math.max(lossVersion, recovery.version()) : lossVersion;
+    return isLost;
+  }
+
   /** The command that stores this as the next revision. */
   Command.PutValue nextRevision() {
-    var out = new Encoder().number(++revision).number(lossVersion);
+    revision++;
+    ByteBuffer value = encode();
+    while (value.remaining() > Command.MAX_VALUE_BYTES && !older.isEmpty()) {
+      OlderCopies.shorten(older);
+      value = encode();
+    }
+    return new Command.PutValue(key, value, false);
+  }
+
+  private ByteBuffer encode() {
+    var out = new Encoder().number(revision).number(lossVersion);
     out.list(copies, copy -> copy.write(out)).list(unclaimed, out::bits);
     out.number(returnedPartitionId).number(endOffset).number(appendedOffset).number(originOffset);
-    return new Command.PutValue(key, out.end().written(), false);
+    out.ignorable(1, markVersion, 0L, out::number);
+    out.ignorable(2, older, List.of(), _ -> out.list(older, group -> group.write(out)));
+    return out.end().written();
   }
 
   boolean hasAppendBegun() {
@@ -198,7 +232,7 @@ public final class Ledger {
 
   boolean has(Span span) {
     Span first = firstPlaceOf(span);
-    return copies.stream().anyMatch(copy -> copy.has(first));
+    return copies.stream().anyMatch(copy -> copy.has(first)) || older.stream().anyMatch(group -> group.has(first));
   }
 
   /** What a returned partition lost can come back from its own disks, and from its origin's. */
@@ -229,7 +263,9 @@ public final class Ledger {
     Optional<Copy> before = copies.stream().filter(known -> known.isFollowedBy(copy)).findFirst();
     before.ifPresent(copies::remove);
     copies.add(before.map(known -> known.joinedWith(copy)).orElse(copy));
-    keepLast(copies, MAX_COPIES);
+    if (copies.size() > MAX_COPIES) {
+      OlderCopies.add(copies.removeFirst(), older);
+    }
     return isNew;
   }
 

@@ -74,6 +74,11 @@ final class LostCommits {
     returnedEndOffsets.add(kept.span().endOffset());
   }
 
+  /** Whether other nodes' files may have batches that only these markers commit. */
+  boolean concernsOthers() {
+    return followsAGap && !byProducer.isEmpty();
+  }
+
   private Stream<Transaction> ofProducer(long producerId) {
     return Stream.ofNullable(byProducer.get(producerId)).flatMap(Set::stream);
   }

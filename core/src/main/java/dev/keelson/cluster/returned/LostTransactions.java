@@ -47,7 +47,11 @@ final class LostTransactions {
   private final Coordinators coordinators;
   private final LostCommits lostCommits;
   private final SetAsideFiles.Part part;
+  private final boolean isForMarkers;
   private final Consumer<List<Parcel.Item>> done;
+
+  /** The end offsets of the batches that a marker in the partition has committed. */
+  private final Set<Long> committedInPartition = new HashSet<>();
 
   /** By their end offsets. */
   private final SortedMap<Long, Parcel.Item> lost = new TreeMap<>();
@@ -66,12 +70,14 @@ final class LostTransactions {
   private final SortedMap<Long, Commit> commitsOfKept = new TreeMap<>();
   private final Map<Long, Boolean> commitsByEndOffset = new HashMap<>();
 
+  /** With {@code isForMarkers}, only the batches that the partition commits are found. */
   LostTransactions(
       StreamComparison comparison,
       SetAsideFiles folder,
       Coordinators coordinators,
       LostCommits lostCommits,
       SetAsideFiles.Part part,
+      boolean isForMarkers,
       Consumer<List<Parcel.Item>> done) {
     this.comparison = comparison;
     attempt = comparison.attempt();
@@ -80,6 +86,7 @@ final class LostTransactions {
     this.coordinators = coordinators;
     this.lostCommits = lostCommits;
     this.part = part;
+    this.isForMarkers = isForMarkers;
     this.done = done;
   }
 
@@ -225,6 +232,8 @@ final class LostTransactions {
     Transaction transaction = TransactionalBatches.transactionOf(marker);
     if (markersDue.contains(transaction) && !TransactionalBatches.commits(marker)) {
       abortedByDecision.add(transaction);
+    } else if (TransactionalBatches.commits(marker)) {
+      onMarker(marker).forEach(item -> committedInPartition.add(item.span().endOffset()));
     } else {
       onMarker(marker);
     }
@@ -290,7 +299,7 @@ final class LostTransactions {
                     file.name(),
                     each.producerId()));
     List<Parcel.Item> settled =
-        lost.values().stream().map(this::settled).filter(Objects::nonNull).toList();
+        lost.values().stream().filter(item -> !isForMarkers || committedInPartition.contains(item.span().endOffset())).map(this::settled).filter(Objects::nonNull).toList();
     done.accept(
         settled.stream().anyMatch(item -> Chunks.messagesIn(item.batch()) > 0)
             ? settled

@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Goes through this node's set-aside files, a chunk at a time, and sends the batches that a stream
  * has lost to its returned stream. A batch may be sent any number of times, so after a crash or a
- * further recovery a file is simply gone through again.
+ * further recovery a file is simply gone through again. So it is once another node has written lost
+ * commit markers to the partition, but then only for the batches that the partition commits.
  */
 final class SetAsideSender {
   private static final Logger LOG = LoggerFactory.getLogger(SetAsideSender.class);
@@ -46,10 +47,16 @@ final class SetAsideSender {
 
   private static final long AT_END = -1;
 
-  /** How far a file has been compared with its partition as that recovery left it. */
-  private record Progress(long recoveryVersion, long position, LostCommits commits) {
+  /**
+   * How far a file has been compared with its partition as that recovery left it.
+   *
+   * @param version what the file is marked with at the end
+   * @param isForMarkers whether all but the markers that were written again has been dealt with
+   */
+  private record Progress(
+      long recoveryVersion, long version, boolean isForMarkers, long position, LostCommits commits) {
     Progress at(long next) {
-      return new Progress(recoveryVersion, next, commits);
+      return new Progress(recoveryVersion, version, isForMarkers, next, commits);
     }
   }
 
@@ -124,7 +131,11 @@ final class SetAsideSender {
   }
 
   private boolean isDue(Name file) {
-    return originOf(file) != null && file.comparedVersion() != lastLossOf(file);
+    return originOf(file) != null && file.comparedVersion() != lastChangeOf(file);
+  }
+
+  private long lastChangeOf(Name file) {
+    return Math.max(lastLossOf(file), ledgerOf(file).markVersion);
   }
 
   /** The version of the last recovery that may have given up messages that the file has. */
@@ -133,8 +144,15 @@ final class SetAsideSender {
   }
 
   private Ledger ledgerOf(Name file) {
-    long origin = requireNonNull(originOf(file)).partitionId(partitionOf(file));
-    return new Ledger(cluster.metadata(), origin, -1);
+    Topic origin = requireNonNull(originOf(file));
+    int partition = partitionOf(file);
+    return new Ledger(
+        cluster.metadata(),
+        origin.partitionId(partition),
+        ReturnedStreams.of(origin, cluster.metadata())
+            .filter(returned -> partition < returned.partitions())
+            .map(returned -> returned.partitionId(partition))
+            .orElse(-1L));
   }
 
   private int partitionOf(Name file) {
@@ -181,12 +199,19 @@ final class SetAsideSender {
             file,
             known != null && known.recoveryVersion == version
                 ? known
-                : new Progress(version, 0, newCommitsOf(file)),
+                : newProgressOf(file, version),
             () -> sendFiles(left, -1, done));
         return;
       }
     }
     done.run();
+  }
+
+  private Progress newProgressOf(Name file, long recoveryVersion) {
+    long version = lastChangeOf(file);
+    long compared = file.comparedVersion();
+    boolean isForMarkers = recoveryVersion <= compared && compared < version;
+    return new Progress(recoveryVersion, version, isForMarkers, 0, newCommitsOf(file));
   }
 
   private LostCommits newCommitsOf(Name file) {
@@ -207,15 +232,21 @@ final class SetAsideSender {
   private void sendFrom(Attempt attempt, Name file, Progress from, Runnable done) {
     progress.put(file, from);
     if (from.position == AT_END) {
-      from.commits.settle(
-          attempt,
-          coordinators,
-          (items, sent) -> send(attempt, file, items, sent),
+      Runnable end =
           () -> {
             obstacles.remove(file.log());
             progress.remove(file);
-            folder.markCompared(file, from.recoveryVersion, done);
-          });
+            folder.markCompared(file, from.version, done);
+          };
+      if (from.isForMarkers) {
+        end.run();
+      } else {
+        from.commits.settle(
+            attempt,
+            coordinators,
+            (items, sent) -> send(attempt, file, items, sent),
+            from.commits.concernsOthers() ? () -> announceMarkers(attempt, file, end) : end);
+      }
       return;
     }
     Consumer<SetAsideFiles.Part> goOnAfter =
@@ -250,9 +281,21 @@ final class SetAsideSender {
                   coordinators,
                   from.commits,
                   part.get(),
+                  from.isForMarkers,
                   lost -> send(attempt, file, lost, () -> goOnAfter.accept(part.get())))
               .settle(files);
         });
+  }
+
+  /** Other nodes may have gone through their files before the partition had those markers. */
+  private void announceMarkers(Attempt attempt, Name file, Runnable done) {
+    if (originOf(file) == null) {
+      attempt.fail("The stream is gone.");
+      return;
+    }
+    Ledger ledger = ledgerOf(file);
+    ledger.markVersion = Math.max(ledger.markVersion, cluster.metadata().version()) + 1;
+    attempt.submit(ledger.nextRevision(), done);
   }
 
   private void send(Attempt attempt, Name file, List<Parcel.Item> lost, Runnable done) {

@@ -290,9 +290,7 @@ class ReturnedMessagesTest {
     assertThat(cluster.readAll(stream)).isEmpty();
   }
 
-  /** Only a marker shows that a transaction has committed, and a file is gone through once. */
   @Test
-  @KnownBug(id = "J4", failsWith = "what is returned")
   void committedMessageReturnsThoughItsMarkerComesAfterIt() {
     var spare = new ArrayList<SimNode>();
     commitBesideASpare(
@@ -307,6 +305,45 @@ class ReturnedMessagesTest {
     cluster.runFor(seconds(10));
 
     assertThat(operator.returnedOf(stream)).as("what is returned").containsExactly("committed");
+  }
+
+  /** Node 5's file and the partition are just as they would be after an abort. */
+  @Test
+  @KnownBug(id = "J4", failsWith = "what is returned")
+  void committedMessageReturnsThoughEveryMarkerIsLost() {
+    var spare = new ArrayList<SimNode>();
+    commitBesideASpare(
+        () -> {
+          spare.add(new Cover(cluster).spareOf(stream));
+          spare.forEach(SimNode::crash);
+        });
+
+    cluster.node(5).start();
+    cluster.runFor(seconds(20));
+
+    assertThat(operator.returnedOf(stream)).as("what is returned").containsExactly("committed");
+  }
+
+  /** The open transaction's batches split the others into more ranges than a ledger has lines. */
+  @Test
+  void messagesBetweenThoseOfAnOpenTransactionReturnOnceFromTwoDisks() {
+    cluster = Simulation.setup(5).withoutSpares().start();
+    operator = new Operator(cluster);
+    create(TopicSettings.DEFAULT);
+    List<String> texts = IntStream.range(0, 400).mapToObj(i -> "plain " + i).toList();
+    giveUp(
+        () -> {
+          for (int i = 0; i < texts.size(); i++) {
+            saveInTransaction(0, SimBatches.transactional(16, (short) 0, i, 0, "open " + i));
+            saveAtOnce(List.of(texts.get(i)));
+          }
+        });
+
+    cluster.node(4).start();
+    cluster.runFor(seconds(10));
+    bringBack();
+
+    assertThat(operator.returnedOf(stream)).isEqualTo(texts);
   }
 
   /** Node 5 has only the message, the spare only its marker, and node 4 both. */
