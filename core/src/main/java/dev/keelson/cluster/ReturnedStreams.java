@@ -59,6 +59,11 @@ public final class ReturnedStreams {
     return origin != null && topic.id().equals(APPEND_ORDERS.get(values, origin.name()));
   }
 
+  /** For a node that cannot be asked. Given-up nodes may not have heard of their recovery. */
+  public static boolean mayHaveMessagesToReturn(int node, Metadata metadata) {
+    return metadata.lastRecoveryVersion() > 0 || ValueFamily.HAS_SET_ASIDE.has(metadata, node);
+  }
+
   /** Whether the value is a ledger that was not made from the one that it would replace. */
   public static boolean isStale(String key, ByteBuffer value, MetadataDelta delta) {
     return LEDGERS.owns(key) && revisionOf(value) != revisionOf(delta.value(key)) + 1;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.http.SimHttp;
 import dev.keelson.raft.Message;
 import dev.keelson.raft.Raft;
@@ -76,6 +77,29 @@ class DivergenceTest {
     }
 
     assertThat(http.metric(follower, "partitions_diverged")).isEqualTo(1);
+  }
+
+  @Test
+  void aDownNodeWithMessagesToReturnIsNotRemovedThoughThereWasNoRecovery() {
+    cluster.addNode();
+    cluster.runFor(seconds(5));
+    follower.allowDivergence();
+    forgeConflict();
+    cluster.runFor(seconds(5));
+    assertThat(Operator.setAsideOn(follower)).isNotEmpty();
+    String node = "/v1/nodes/" + follower.id();
+    http.connect(leader).call("PUT " + node + "/drain", "");
+    cluster.await("the drain", () -> cluster.metadata().partitionsOn(follower.id()) == 0);
+    follower.crash();
+    cluster.runFor(seconds(5));
+
+    assertThat(http.connect(leader).call("DELETE " + node, "").body())
+        .as("the removal")
+        .contains("only copies of set-aside messages");
+
+    http.connect(leader).call("PUT " + node + "/dead", "");
+    assertThat(http.connect(leader).call("DELETE " + node, "").status()).isEqualTo(204);
+    assertThat(ValueFamily.HAS_SET_ASIDE.names(cluster.metadata())).isEmpty();
   }
 
   @Test

@@ -5,7 +5,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
@@ -168,25 +167,6 @@ class StatusTest {
     assertThat(http.connect(cluster.node(1)).call("DELETE /v1/nodes/4", "").status())
         .as("the removal of a node that is gone for good")
         .isEqualTo(204);
-  }
-
-  @Test
-  @KnownBug(id = "TL4", failsWith = "the removal.*204")
-  void aDownNodeWithMessagesToReturnIsNotRemovedThoughThereWasNoRecovery() {
-    cluster.addNode();
-    cluster.runFor(seconds(5));
-    http.connect(cluster.node(1)).call("PUT /v1/nodes/4/drain", "");
-    cluster.await("the drain", () -> cluster.metadata().partitionsOn(4) == 0);
-    var waiting = new TreeMap<>(Map.of("s0", "A transaction has yet to end."));
-    http.notices.addAll(ReturnedNotices.of(4, cluster.metadata(), waiting));
-    cluster.runFor(seconds(5));
-    cluster.node(4).crash();
-    http.notices.clear(); // The other nodes would report them too.
-    cluster.runFor(seconds(5));
-
-    assertThat(http.connect(cluster.node(1)).call("DELETE /v1/nodes/4", "").status())
-        .as("the removal")
-        .isEqualTo(409);
   }
 
   @Test

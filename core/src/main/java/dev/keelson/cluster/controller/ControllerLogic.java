@@ -795,6 +795,9 @@ final class ControllerLogic {
       return Verdict.NOT_DRAINED;
     }
     deletions.remove(node);
+    if (ValueFamily.HAS_SET_ASIDE.has(delta, id)) {
+      delta.add(ValueFamily.HAS_SET_ASIDE.delete(id));
+    }
     return Verdict.DONE;
   }
 

@@ -156,6 +156,10 @@ public final class ValueFamily<V> {
   public static final ValueFamily<ByteBuffer> LEDGERS =
       of("returned/", Codec.BYTES, MergeRule.OF_ONE_HISTORY);
 
+  /** {@code NODE}: it has set files aside, though the cluster had had no recovery. */
+  public static final ValueFamily<Boolean> HAS_SET_ASIDE =
+      of("set-aside/", Codec.MARK, MergeRule.OF_ONE_HISTORY);
+
   /** {@code STREAM}: the id of a returned stream that 0.5.0 or older began to append to it. */
   public static final ValueFamily<UUID> APPEND_ORDERS =
       of("append-returned/", Codec.ID, MergeRule.OF_ONE_HISTORY);

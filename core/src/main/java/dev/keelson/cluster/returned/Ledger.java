@@ -129,7 +129,8 @@ public final class Ledger {
     older.addAll(in.tagged(2, () -> in.list(() -> OlderCopies.read(in)), List.of()));
     in.end();
     older.removeIf(
-        group -> isLost(group.target(), recoveryOf(placements.apply(group.target().partitionId()))));
+        group ->
+            isLost(group.target(), recoveryOf(placements.apply(group.target().partitionId()))));
     copies.replaceAll(copy -> after(recoveryOf(placements.apply(copy.to().partitionId())), copy));
     for (Cut cut : recoveryOf(placements.apply(returnedPartitionId)).cuts()) {
       if (cut.savedOffset() < endOffset && endOffset < cut.resumeOffset()) {
@@ -232,7 +233,8 @@ public final class Ledger {
 
   boolean has(Span span) {
     Span first = firstPlaceOf(span);
-    return copies.stream().anyMatch(copy -> copy.has(first)) || older.stream().anyMatch(group -> group.has(first));
+    return copies.stream().anyMatch(copy -> copy.has(first))
+        || older.stream().anyMatch(group -> group.has(first));
   }
 
   /** What a returned partition lost can come back from its own disks, and from its origin's. */

@@ -299,7 +299,11 @@ final class LostTransactions {
                     file.name(),
                     each.producerId()));
     List<Parcel.Item> settled =
-        lost.values().stream().filter(item -> !isForMarkers || committedInPartition.contains(item.span().endOffset())).map(this::settled).filter(Objects::nonNull).toList();
+        lost.values().stream()
+            .filter(item -> !isForMarkers || committedInPartition.contains(item.span().endOffset()))
+            .map(this::settled)
+            .filter(Objects::nonNull)
+            .toList();
     done.accept(
         settled.stream().anyMatch(item -> Chunks.messagesIn(item.batch()) > 0)
             ? settled

@@ -43,7 +43,8 @@ final class OlderCopies {
   }
 
   private boolean hasLeadersOf(OlderCopies other) {
-    return source.equals(other.source) && target.withOffsets(0, 0).equals(other.target.withOffsets(0, 0));
+    return source.equals(other.source)
+        && target.withOffsets(0, 0).equals(other.target.withOffsets(0, 0));
   }
 
   private void join(long from, long end) {

@@ -1,7 +1,11 @@
 package dev.keelson.cluster.returned;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -43,8 +47,16 @@ public final class ReturnedMessages {
             loop,
             this::hasRetained,
             done -> retained.sendFiles(sender.files().iterator(), () -> sender.listFiles(done)));
+    var marking =
+        new Rounds(
+            loop,
+            () ->
+                !ReturnedStreams.mayHaveMessagesToReturn(cluster.self(), cluster.metadata())
+                    && !waiting().isEmpty(),
+            done -> markNode(cluster, done));
     Runnable wake =
         () -> {
+          marking.wake();
           sending.wake();
           retaining.wake();
         };
@@ -55,6 +67,13 @@ public final class ReturnedMessages {
           listing.ask();
         });
     cluster.onChange(wake);
+  }
+
+  /** Keeps the node from being removed while it is down, and so cannot say what it has. */
+  private static void markNode(Cluster cluster, Runnable done) {
+    ValueFamily<Boolean> marks = ValueFamily.HAS_SET_ASIDE;
+    var mark = new Command.PutValue(marks.key(cluster.self()), marks.encode(true), true);
+    cluster.submit(Actor.KEELSON, mark, _ -> done.run());
   }
 
   private void listAdded(Runnable done) {

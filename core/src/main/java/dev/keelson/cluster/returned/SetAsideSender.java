@@ -54,7 +54,11 @@ final class SetAsideSender {
    * @param isForMarkers whether all but the markers that were written again has been dealt with
    */
   private record Progress(
-      long recoveryVersion, long version, boolean isForMarkers, long position, LostCommits commits) {
+      long recoveryVersion,
+      long version,
+      boolean isForMarkers,
+      long position,
+      LostCommits commits) {
     Progress at(long next) {
       return new Progress(recoveryVersion, version, isForMarkers, next, commits);
     }

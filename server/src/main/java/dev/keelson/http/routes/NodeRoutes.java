@@ -5,6 +5,7 @@ import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.Unheard;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.http.etag.EntityTag;
@@ -128,11 +129,11 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
     }
     boolean hasAnswered = node.disk() != null;
     return hasAnswered
-            || cluster.metadata().lastRecoveryVersion() == 0
+            || !ReturnedStreams.mayHaveMessagesToReturn(node.id(), cluster.metadata())
             || ValueFamily.DEAD_NODES.has(cluster.metadata(), node.id())
         ? Optional.empty()
         : Optional.of(
-            "Node %1$d does not answer, and may have the only copies of messages that a recovery gave up. Start it, or if it is gone for good, first run 'keelson node dead %1$d'."
+            "Node %1$d does not answer, and may have the only copies of set-aside messages. Start it, or if it is gone for good, first run 'keelson node dead %1$d'."
                 .formatted(node.id()));
   }
 
