@@ -30,9 +30,10 @@ It asks the leader of each of the node's partitions, and then every node, with t
 | a leader's report | It is at most 200 ms old, or 20 µs for each replica if that is more. If a shard does not answer in time, no follower counts as caught up. |
 | a node that has just died, or begun to stop | The nodes are asked last, and one that is silent is unsound. |
 | the links among a leader's followers, which only its successor needs | Each node names its links. Before, a leader whose followers could not reach each other was called safe. A node of 0.5.0 names none, and is believed. |
+| another check at the same time | Each [claims its stop](bugs/k14-two-checks-say-safe.md), and then asks the nodes again. |
 | a leader of 0.5.0, which gives only the backlog | A follower counts if its backlog is at most 100 entries, and gossip does not call it behind. The answer says so. |
 
 A stream with fewer than three replicas is never safe. To ignore it would be a wrong answer, and to refuse for good would block every upgrade, so the operator accepts it with a flag.
 
-**Not built.** A lock, which would make two simultaneous checks safe: it needs a stored lease, and a way to break it. A readiness probe that fails while the node is behind: that would take a node with a slow disk out of the clients' service.
+**Not built.** A readiness probe that fails while the node is behind: that would take a node with a slow disk out of the clients' service.
 So Kubernetes has a `preStop` hook, which can only delay.

@@ -4,7 +4,6 @@ import static java.util.function.Predicate.not;
 
 import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.cluster.metadata.Node;
-import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Room;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
@@ -19,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -118,13 +116,13 @@ public record ClusterStatus(
       AskedNode askedNode,
       FeatureStatus features,
       List<NodeSummary> members,
-      Map<Placement, Integer> shapes,
+      List<Votes> votes,
       RackAudit racks,
       ExposedStreams exposed,
       Room room,
       boolean wasRecovered,
       List<NodeReport> reports) {
-    int partitions = shapes.values().stream().mapToInt(Integer::intValue).sum();
+    int partitions = votes.stream().mapToInt(Votes::partitions).sum();
     var heard = new TreeMap<Integer, NodeStatus>();
     var latencies = new DurationHistogram();
     var waitMillisByNode = new TreeMap<Integer, Long>();
@@ -170,7 +168,7 @@ public record ClusterStatus(
     var counts =
         new PartitionCounts(
             partitions,
-            leaderless(shapes, nodes, heard),
+            leaderless(votes, nodes, heard),
             // The count is capped at the total, but the controller's partition, which is not in the
             // total, must show even in a cluster with no streams.
             (int) Math.min(Math.max(partitions, 1), sum(heard, NodeStatus::underReplicated)),
@@ -195,7 +193,7 @@ public record ClusterStatus(
             askedNode,
             nodes,
             counts,
-            withoutRoom(shapes, nodes),
+            withoutRoom(votes, nodes),
             awaitedDisks,
             waitMillisByNode,
             racks,
@@ -242,21 +240,21 @@ public record ClusterStatus(
    * replicas' nodes did not answer while one is down.
    */
   private static int leaderless(
-      Map<Placement, Integer> shapes, List<NodeView> nodes, Map<Integer, NodeStatus> heard) {
+      List<Votes> votes, List<NodeView> nodes, Map<Integer, NodeStatus> heard) {
     boolean replicasDown = nodes.stream().anyMatch(node -> !node.up() && node.replicas() > 0);
     long unclaimed = -sum(heard, NodeStatus::leads);
     long suspected = sum(heard, NodeStatus::leaderless);
-    for (var shape : shapes.entrySet()) {
-      unclaimed += shape.getValue();
-      if (replicasDown && !hasMajority(shape.getKey(), heard::containsKey)) {
-        suspected += shape.getValue();
+    for (Votes each : votes) {
+      unclaimed += each.partitions();
+      if (replicasDown && !each.haveMajorityOn(heard::containsKey)) {
+        suspected += each.partitions();
       }
     }
     return (int) Math.clamp(unclaimed, 0, suspected);
   }
 
   /** Counts the partitions that have a majority up, but no majority with room on its disks. */
-  private static int withoutRoom(Map<Placement, Integer> shapes, List<NodeView> nodes) {
+  private static int withoutRoom(List<Votes> votes, List<NodeView> nodes) {
     var up = new HashSet<Integer>();
     var withRoom = new HashSet<Integer>();
     for (NodeView node : nodes) {
@@ -267,18 +265,11 @@ public record ClusterStatus(
         }
       }
     }
-    return shapes.entrySet().stream()
+    return votes.stream()
         .filter(
-            shape ->
-                hasMajority(shape.getKey(), up::contains)
-                    && !hasMajority(shape.getKey(), withRoom::contains))
-        .mapToInt(Map.Entry::getValue)
+            each -> each.haveMajorityOn(up::contains) && !each.haveMajorityOn(withRoom::contains))
+        .mapToInt(Votes::partitions)
         .sum();
-  }
-
-  static boolean hasMajority(Placement placement, IntPredicate nodes) {
-    long among = placement.allSlots().stream().filter(slot -> nodes.test(slot.node())).count();
-    return 2 * among > placement.slots().size();
   }
 
   /** Their messages may have been given up, and the node sets those aside before it drops them. */

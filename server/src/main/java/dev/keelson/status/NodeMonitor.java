@@ -318,7 +318,8 @@ public final class NodeMonitor {
             publishes.usualLongestWaitMillis(),
             status.waiting().awaiting() > 0 ? cluster.recoveries().doubtedStart() : "",
             mqttRules,
-            cluster.linkedNodes());
+            cluster.linkedNodes(),
+            null);
     staleAtNanos =
         loop.nanos() + Math.max(FRESH_NANOS, replicas().size() * FRESH_NANOS_PER_REPLICA);
     return report;

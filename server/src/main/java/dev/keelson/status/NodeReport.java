@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param doubtedStart see {@link dev.keelson.cluster.Recoveries#doubtedStart}
  * @param mqttRules the digest of the node's rules, or null if it does not listen for MQTT
  * @param linkedNodes null from a node of 0.5.0
+ * @param isStopClaimed see {@link StopClaim}; null from a node of 0.6.0
  */
 record NodeReport(
     NodeStatus status,
@@ -37,11 +38,25 @@ record NodeReport(
     long waitMillis,
     String doubtedStart,
     @Nullable Long mqttRules,
-    @Nullable List<Integer> linkedNodes) {
+    @Nullable List<Integer> linkedNodes,
+    @Nullable Boolean isStopClaimed) {
   private static final int NOTICES_TAG = 7;
 
   NodeReport(NodeStatus status, DurationHistogram latencies, String divergence) {
-    this(status, latencies, divergence, List.of(), 0, "", null, null);
+    this(status, latencies, divergence, List.of(), 0, "", null, null, null);
+  }
+
+  NodeReport withStopClaimed(boolean isClaimed) {
+    return new NodeReport(
+        status,
+        latencies,
+        divergence,
+        notices,
+        waitMillis,
+        doubtedStart,
+        mqttRules,
+        linkedNodes,
+        isClaimed);
   }
 
   /** What the nodes have to say, and what shows only when their reports are compared. */
@@ -107,6 +122,7 @@ record NodeReport(
         Map.<Integer, ReplicaTally>of(),
         all -> out.list(all.entrySet(), each -> each.getValue().write(out.number(each.getKey()))));
     out.ignorable(62, linkedNodes, null, nodes -> out.list(nodes, node -> out.number(node)));
+    out.ignorable(63, isStopClaimed, null, out::flag);
     return out.end().written();
   }
 
@@ -153,6 +169,7 @@ record NodeReport(
     var replicasByNode = new TreeMap<Integer, ReplicaTally>();
     tallies.forEach(each -> replicasByNode.put(each.getKey(), each.getValue()));
     List<Integer> linkedNodes = in.tagged(62, () -> in.list(in::integer));
+    Boolean isStopClaimed = in.tagged(63, in::flag);
     in.end();
     return new NodeReport(
         new NodeStatus(
@@ -177,7 +194,8 @@ record NodeReport(
         waitMillis,
         doubtedStart,
         mqttRules,
-        linkedNodes);
+        linkedNodes,
+        isStopClaimed);
   }
 
   private static void write(Encoder out, Event event) {

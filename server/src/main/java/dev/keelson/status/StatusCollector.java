@@ -32,6 +32,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.agrona.collections.LongHashSet;
 
@@ -45,6 +47,8 @@ public final class StatusCollector {
   private static final byte PARTITIONS = 1;
   private static final byte HISTORY = 2;
   private static final byte SUSPECTS = 3;
+  private static final byte CLAIM_STOP = 4;
+  private static final byte WITHDRAW_STOP = 5;
 
   private static final int PARTITIONS_PER_QUESTION = 10_000;
   private static final int ROUNDS_FOR_HAND_OFFS = 3;
@@ -66,6 +70,7 @@ public final class StatusCollector {
   private final NodeMonitor monitor;
   private final ConfirmedEnds confirmedEnds;
   private final ClusterQuery query;
+  private final StopClaim stopClaim;
   private final boolean faults;
   private final Map<Byte, ClusterQuery.Responder> responders = new HashMap<>();
 
@@ -85,6 +90,7 @@ public final class StatusCollector {
     this.cluster = cluster;
     this.monitor = monitor;
     this.faults = faults;
+    this.stopClaim = new StopClaim(loop);
     this.confirmedEnds = new ConfirmedEnds(loop, partitions);
     this.query = new ClusterQuery(loop, peers, Service.STATUS, cluster::neighbours, this::decode);
   }
@@ -139,8 +145,7 @@ public final class StatusCollector {
                       || ValueFamily.ARCHIVE.has(cluster.metadata(), ValueFamily.ONLY));
           List<NodeSummary> members = members();
           Map<Placement, Integer> all = cluster.metadata().shapes();
-          var ofTopics = new HashMap<>(all);
-          ofTopics.keySet().removeIf(each -> each.partitionId() == Cluster.CONTROLLER_PARTITION);
+          List<Votes> ofTopics = Votes.ofTopicsIn(cluster);
           Supplier<ExposedStreams> exposed = ExposedStreams.in(cluster.metadata());
           FeatureStatus features = FeatureStatus.of(cluster.metadata());
           Room room = monitor.room();
@@ -185,7 +190,9 @@ public final class StatusCollector {
                   .toList();
           List<Placement> allPlacements = cluster.metadata().placements();
           offLoop.run(
-              () -> Suspects.of(ClusterQuery.split(answers), allTopics, allPlacements),
+              () ->
+                  Suspects.of(
+                      ClusterQuery.split(answers), allTopics, allPlacements, cluster::rosterOf),
               suspects -> {
                 if (suspects.chosen().isEmpty()) {
                   done.accept(() -> new TroubledPartitions(List.of(), false));
@@ -206,38 +213,109 @@ public final class StatusCollector {
         done);
   }
 
-  /** The caller has had the metadata confirmed, so that no partition of the node is overlooked. */
+  /**
+   * The caller has had the metadata confirmed, so that no partition of the node is overlooked.
+   *
+   * @param claims whether the answer "safe" must come with a {@link StopClaim}
+   */
   public void checkStop(
       int node,
       boolean allowsFewReplicas,
+      boolean claims,
       BooleanSupplier abandoned,
       OffLoop offLoop,
-      Consumer<Supplier<StopCheck>> done) {
+      Consumer<StopCheck> done) {
     List<Placement> all = cluster.metadata().placements();
     offLoop.run(
         () -> all.stream().filter(placement -> placement.slotOf(node) != null).toList(),
         held -> {
-          var led = new HashMap<Long, ReplicaStatus>();
-          // The nodes are asked last, so that one which has just died or begun to stop is noticed.
-          Runnable askNodes =
-              () ->
-                  query.ask(
-                      ByteBuffer.wrap(new byte[] {STATUS}),
-                      abandoned,
-                      answers ->
-                          done.accept(
-                              () -> {
-                                var judge =
-                                    new StopJudge(node, allowsFewReplicas, reportsIn(answers));
-                                for (Placement each : held) {
-                                  long id = each.partitionId();
-                                  judge.add(each, led.get(id), cluster.replicasBehind(id));
-                                }
-                                return judge.verdict();
-                              }));
-          gatherClaimsInPages(
-              held.stream().map(Placement::partitionId).toList(), led, abandoned, askNodes);
+          var check = new Check(node, allowsFewReplicas, held, abandoned, offLoop);
+          check.look(
+              verdict -> {
+                if (claims && verdict.safe()) {
+                  check.claim(done);
+                } else {
+                  done.accept(verdict);
+                }
+              });
         });
+  }
+
+  /** One check of whether a node is safe to stop. */
+  private final class Check {
+    private final int node;
+    private final boolean allowsFewReplicas;
+    private final List<Placement> held;
+    private final BooleanSupplier abandoned;
+    private final OffLoop offLoop;
+    private final Map<Long, ReplicaStatus> led = new HashMap<>();
+
+    Check(
+        int node,
+        boolean allowsFewReplicas,
+        List<Placement> held,
+        BooleanSupplier abandoned,
+        OffLoop offLoop) {
+      this.node = node;
+      this.allowsFewReplicas = allowsFewReplicas;
+      this.held = held;
+      this.abandoned = abandoned;
+      this.offLoop = offLoop;
+    }
+
+    /** The nodes are asked last, so that one which has just died or begun to stop is noticed. */
+    void look(Consumer<StopCheck> done) {
+      gatherClaimsInPages(
+          held.stream().map(Placement::partitionId).toList(),
+          led,
+          abandoned,
+          () -> askNodes(this::judge, done));
+    }
+
+    /** The nodes are asked again, since another check may have made its claim meanwhile. */
+    void claim(Consumer<StopCheck> done) {
+      long id = loop.random().nextLong();
+      Consumer<StopCheck> conclude =
+          verdict -> {
+            if (!verdict.safe()) {
+              tellNode(WITHDRAW_STOP, id, () -> {});
+            }
+            done.accept(verdict);
+          };
+      tellNode(CLAIM_STOP, id, () -> askNodes(this::judgeClaimed, conclude));
+    }
+
+    private void tellNode(byte kind, long id, Runnable done) {
+      query.ask(
+          ByteBuffer.allocate(13).put(kind).putInt(node).putLong(id).flip(),
+          abandoned,
+          _ -> done.run());
+    }
+
+    private void askNodes(Function<List<NodeReport>, StopCheck> judge, Consumer<StopCheck> done) {
+      query.ask(
+          ByteBuffer.wrap(new byte[] {STATUS}),
+          abandoned,
+          answers -> offLoop.run(() -> judge.apply(reportsIn(answers)), done));
+    }
+
+    /** A node that does not answer needs no claim, since other checks count it as gone. */
+    private StopCheck judgeClaimed(List<NodeReport> reports) {
+      return reports.stream()
+              .anyMatch(
+                  each ->
+                      each.status().node() == node && Boolean.FALSE.equals(each.isStopClaimed()))
+          ? StopCheck.cannotTell(node, "it was out of reach a moment ago")
+          : judge(reports);
+    }
+
+    private StopCheck judge(List<NodeReport> reports) {
+      var judge = new StopJudge(node, allowsFewReplicas, reports);
+      for (Placement each : held) {
+        judge.add(each, led.get(each.partitionId()), cluster.replicasBehind(each.partitionId()));
+      }
+      return judge.verdict();
+    }
   }
 
   private static List<NodeReport> reportsIn(ByteBuffer answers) {
@@ -317,13 +395,16 @@ public final class StatusCollector {
 
   private boolean mayBeLed(long partitionId) {
     Placement placement = cluster.metadata().placement(partitionId);
-    return placement != null && ClusterStatus.hasMajority(placement, cluster::isUp);
+    return placement != null && placement.hasMajority(cluster.rosterOf(partitionId), cluster::isUp);
   }
 
   private ClusterQuery.Answer decode(ByteBuffer question) {
     byte kind = question.get();
     return switch (kind) {
-      case STATUS -> fromMonitor(() -> monitor.report().encode());
+      case STATUS ->
+          fromMonitor(() -> monitor.report().withStopClaimed(stopClaim.stands()).encode());
+      case CLAIM_STOP -> ifForThisNode(question, stopClaim::make);
+      case WITHDRAW_STOP -> ifForThisNode(question, stopClaim::withdraw);
       case PARTITIONS -> {
         var wanted = new LongHashSet(question.remaining() / 4);
         while (question.hasRemaining()) {
@@ -352,6 +433,17 @@ public final class StatusCollector {
           responders
               .getOrDefault(kind, _ -> reply -> reply.accept(ByteBuffer.allocate(0)))
               .decode(question.slice());
+    };
+  }
+
+  private ClusterQuery.Answer ifForThisNode(ByteBuffer question, LongConsumer action) {
+    int node = question.getInt();
+    long check = question.getLong();
+    return reply -> {
+      if (node == cluster.self()) {
+        action.accept(check);
+      }
+      reply.accept(ByteBuffer.allocate(0));
     };
   }
 

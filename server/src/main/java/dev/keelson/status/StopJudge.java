@@ -32,6 +32,7 @@ final class StopJudge {
     DOWN("is down or out of reach", "are down or out of reach"),
     SILENT("does not answer", "do not answer"),
     STOPPING("is stopping", "are stopping"),
+    CLAIMED("has just been told that it may stop", "have just been told that they may stop"),
     FULL("has a full disk", "have full disks"),
     SLOW("has a slow disk", "have slow disks"),
     SICK("is sick", "are sick"),
@@ -51,6 +52,7 @@ final class StopJudge {
   private final boolean allowsFewReplicas;
   private final Map<Integer, NodeStatus.Disk> disks = new HashMap<>();
   private final Map<Integer, List<Integer>> linkedNodes = new HashMap<>();
+  private final Set<Integer> claimed = new TreeSet<>();
   private final Map<Flaw, Set<Integer>> flawedNodes = new EnumMap<>(Flaw.class);
   private final Set<Integer> earlierLeaders = new TreeSet<>();
   private final Set<Integer> withoutHistory = new TreeSet<>();
@@ -67,6 +69,9 @@ final class StopJudge {
     this.allowsFewReplicas = allowsFewReplicas;
     for (NodeReport report : reports) {
       disks.put(report.status().node(), report.status().disk());
+      if (Boolean.TRUE.equals(report.isStopClaimed()) && report.status().node() != stopped) {
+        claimed.add(report.status().node());
+      }
       if (report.linkedNodes() != null) {
         linkedNodes.put(report.status().node(), report.linkedNodes());
       }
@@ -85,6 +90,7 @@ final class StopJudge {
       if (holdsScarceHistory(placement, led)) {
         withScarceHistory++;
         withoutHistory.addAll(led.withoutHistory());
+        withoutHistory.addAll(claimedBesideSpare(placement, led));
       } else if (StreamView.hasVotingSpare(led, placement)) {
         withSpare++;
       }
@@ -105,9 +111,15 @@ final class StopJudge {
 
   /** A spare makes a majority, but is no copy of the messages from before its start. */
   private boolean holdsScarceHistory(Placement placement, ReplicaStatus led) {
-    return !led.withoutHistory().isEmpty()
+    return !(led.withoutHistory().isEmpty() && claimedBesideSpare(placement, led).isEmpty())
         && !led.withoutHistory().contains(stopped)
         && !placement.hasSpareOn(stopped);
+  }
+
+  private List<Integer> claimedBesideSpare(Placement placement, ReplicaStatus led) {
+    return StreamView.hasVotingSpare(led, placement)
+        ? placement.replicas().stream().filter(claimed::contains).toList()
+        : List.of();
   }
 
   /** While a move shares one vote between two replicas both count, which only asks for more. */
@@ -180,6 +192,8 @@ final class StopJudge {
     NodeStatus.Disk disk = disks.get(node);
     if (disk == null) {
       return Flaw.SILENT;
+    } else if (claimed.contains(node)) {
+      return Flaw.CLAIMED;
     }
     return switch (disk.fitness()) {
       case LEAVING -> Flaw.STOPPING;
@@ -208,7 +222,7 @@ final class StopJudge {
     }
     if (withScarceHistory > 0) {
       findings.add(
-          "in %s it holds older messages that a spare lacks, and %s %s down or %s yet to copy them"
+          "in %s it holds older messages that a spare lacks, and %s %s down or about to stop, or %s yet to copy them"
               .formatted(
                   share(withScarceHistory),
                   Words.nodes(List.copyOf(withoutHistory)),

@@ -4,6 +4,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.partition.Roster;
 import dev.keelson.status.streams.StreamView;
 import dev.keelson.status.streams.StreamView.Condition;
 import dev.keelson.status.streams.StreamView.Log;
@@ -47,7 +48,11 @@ public record TroubledPartitions(List<Entry> partitions, boolean more) {
      * Combines the nodes' answers. A partition is also a suspect if most of its nodes did not
      * answer, since none may be left to name it.
      */
-    static Suspects of(List<ByteBuffer> answers, List<Topic> topics, List<Placement> placements) {
+    static Suspects of(
+        List<ByteBuffer> answers,
+        List<Topic> topics,
+        List<Placement> placements,
+        LongFunction<Roster> rosters) {
       var heard = new HashSet<Integer>();
       var conditions = new HashMap<Long, Condition>();
       for (ByteBuffer in : answers) {
@@ -57,7 +62,7 @@ public record TroubledPartitions(List<Entry> partitions, boolean more) {
         }
       }
       for (Placement placement : placements) {
-        if (!ClusterStatus.hasMajority(placement, heard::contains)) {
+        if (!placement.hasMajority(rosters.apply(placement.partitionId()), heard::contains)) {
           conditions.put(placement.partitionId(), Condition.NO_LEADER);
         }
       }

@@ -55,7 +55,7 @@ class CertificateStatusTest {
             List.of(
                 new NodeSummary(
                     1, "", Node.State.ACTIVE, true, 1, "", "", Release.ofThisBuild("test"))),
-            Map.of(),
+            List.of(),
             RackAudit.of(new Racks(List.of()), Map.of()),
             new ExposedStreams(0, List.of()),
             new Room(0, 0),

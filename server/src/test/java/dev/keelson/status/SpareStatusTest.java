@@ -73,6 +73,20 @@ class SpareStatusTest {
   }
 
   @Test
+  void twoOfTheThreeWithTheHistoryAreNotBothToldThatTheyMayStop() {
+    cluster.producer("scans").sendSteadily(50, 100);
+    cluster.runFor(seconds(16));
+    bad.disk().setSyncNanos(seconds(2));
+    cluster.runFor(seconds(15));
+
+    String claim = "POST /v1/nodes/" + bad.id() + "/check";
+    assertThat(http.connect(leader).call(claim, "").text("/safe")).isEqualTo("true");
+
+    assertThat(checkOf(leader).text("/reason")).contains("holds older messages that a spare lacks");
+    assertThat(checkOf(leader).text("/safe")).isEqualTo("false");
+  }
+
+  @Test
   void aNeighbourOfADeadNodeIsNotSafeToStopThoughASpareVotes() {
     cluster.producer("scans").sendSteadily(50, 100);
     cluster.runFor(seconds(16));

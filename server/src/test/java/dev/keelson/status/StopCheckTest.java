@@ -4,15 +4,16 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
+import dev.keelson.http.SimHttpClient;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -185,6 +186,57 @@ class StopCheckTest {
         .isPositive();
   }
 
+  @Test
+  void twoNodesOfThreeAreNotBothToldThatTheyMayStop() {
+    cluster.runFor(seconds(20));
+
+    assertThat(verdictIn(claim(1, 2).answer())).startsWith("true");
+
+    assertThat(verdictIn(claim(3, 3).answer()))
+        .startsWith("false")
+        .endsWith("node 2 has just been told that it may stop");
+    assertThat(check(3)).startsWith("false");
+    assertThat(verdictIn(claim(3, 2).answer())).as("the same node again").startsWith("true");
+    cluster.runFor(seconds(StopCheck.CLAIM_SECONDS));
+    assertThat(verdictIn(claim(3, 3).answer())).as("since node 2 never stopped").startsWith("true");
+  }
+
+  @Test
+  void ofThreeChecksAtOnceAtMostOneSaysSafeAndOnlyThatLeavesAClaim() {
+    for (int gapMillis = 0; gapMillis <= 400; gapMillis += 40) {
+      cluster.runFor(seconds(StopCheck.CLAIM_SECONDS));
+      var asking = new ArrayList<SimHttpClient>();
+      for (int node = 1; node <= 3; node++) {
+        asking.add(claim(node, node));
+        cluster.runFor(millis(gapMillis));
+      }
+
+      List<Boolean> told =
+          asking.stream().map(each -> verdictIn(each.answer()).startsWith("true")).toList();
+
+      assertThat(told).filteredOn(isSafe -> isSafe).hasSizeLessThanOrEqualTo(1);
+      for (int node = 1; node <= 3; node++) {
+        assertThat(check(node)).startsWith("" + (told.get(node - 1) || !told.contains(true)));
+      }
+    }
+  }
+
+  @Test
+  void aRestartEndsTheClaimAtOnce() {
+    cluster.runFor(seconds(2));
+    assertThat(verdictIn(claim(1, 2).answer())).startsWith("true");
+
+    cluster.node(2).restart();
+    cluster.runFor(seconds(5));
+
+    assertThat(verdictIn(claim(1, 3).answer())).startsWith("true");
+  }
+
+  private SimHttpClient claim(int asked, int node) {
+    return http.connect(cluster.node(asked))
+        .send(SimHttpClient.request("POST /v1/nodes/" + node + "/check", ""));
+  }
+
   private long backlogOf(SimNode node) {
     return get("/v1/status")
         .json()
@@ -200,20 +252,14 @@ class StopCheckTest {
   }
 
   private String check(int node) {
-    ReceivedResponse check = get("/v1/nodes/" + node + "/check");
+    return verdictIn(get("/v1/nodes/" + node + "/check"));
+  }
+
+  private static String verdictIn(ReceivedResponse check) {
     return check.text("/safe") + ": " + check.text("/reason");
   }
 
   private ReceivedResponse get(String path) {
     return http.connect(cluster.node(1)).get(path);
-  }
-
-  @Test
-  @KnownBug(id = "K14", failsWith = "the second check")
-  void twoNodesOfThreeAreNotBothToldThatTheyMayStop() {
-    cluster.runFor(seconds(20));
-
-    assertThat(check(2)).startsWith("true");
-    assertThat(check(3)).as("the second check").startsWith("false");
   }
 }

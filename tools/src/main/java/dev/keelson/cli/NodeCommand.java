@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -83,7 +84,9 @@ final class NodeCommand {
   @Command(
       name = "check",
       description =
-          "Say whether a node is safe to stop: whether its partitions would go on at full speed.",
+          "Say whether a node is safe to stop: whether its partitions would go on at full speed. If so, other checks count it as gone for "
+              + StopCheck.CLAIM_SECONDS
+              + " s, or until it has restarted.",
       exitCodeListHeading = "%nExit codes:%n",
       exitCodeList = {
         "0:safe to stop",
@@ -113,10 +116,10 @@ final class NodeCommand {
     ApiClient client = api.client();
     String path = "/v1/nodes/" + node + "/check?allowFewReplicas=" + allowsFewReplicas;
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
-    for (String reported = ""; ; Thread.sleep(POLL_PAUSE)) {
+    for (String reported = ""; ; pauseAtRandom()) {
       String obstacle;
       try {
-        JsonNode answer = client.get(path);
+        JsonNode answer = claimStop(client, path);
         StopCheck check = ApiClient.as(StopCheck.class, answer);
         obstacle = check.reason();
         if (check.safe() || System.nanoTime() - deadlineNanos >= 0) {
@@ -141,6 +144,24 @@ final class NodeCommand {
         api.err().println("Waiting to stop node " + node + ": " + obstacle);
         reported = obstacle;
       }
+    }
+  }
+
+  /** Two checks at once can refuse each other, and must not stay in step. */
+  private static void pauseAtRandom() throws InterruptedException {
+    Thread.sleep(
+        POLL_PAUSE.toMillis() / 2 + ThreadLocalRandom.current().nextLong(POLL_PAUSE.toMillis()));
+  }
+
+  /** A node of 0.6.0 can only look. */
+  private static JsonNode claimStop(ApiClient client, String path) throws IOException {
+    try {
+      return client.send("POST", path, null);
+    } catch (ApiException refusal) {
+      if (refusal.is(Problem.Kind.METHOD_NOT_ALLOWED)) {
+        return client.get(path);
+      }
+      throw refusal;
     }
   }
 

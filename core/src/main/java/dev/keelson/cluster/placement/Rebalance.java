@@ -2,6 +2,7 @@ package dev.keelson.cluster.placement;
 
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.placement.Layout.CopysetLoad;
+import dev.keelson.partition.Roster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -81,11 +82,6 @@ public final class Rebalance {
         .toList();
   }
 
-  private boolean hasMajorityUp(Placement placement) {
-    long up = placement.allSlots().stream().filter(slot -> isUp.test(slot.node())).count();
-    return up > placement.slots().size() / 2;
-  }
-
   private void findMovables() {
     var badlySpread = new ArrayList<Movable>();
     var others = new ArrayList<Movable>();
@@ -103,7 +99,7 @@ public final class Rebalance {
           (layout.racks.couldSpreadBetter(nodes) ? badlySpread : others)
               .add(new Movable(placement, layout.countedAt(placement)));
         }
-      } else if (hasMajorityUp(placement)
+      } else if (placement.hasMajority(Roster.ALL_WELL, isUp)
           && !(placement.isMoving() && outOfService.stream().allMatch(keepsUp::test))) {
         // A move that is under way is replaced by a new one only if it cannot finish.
         movables.add(new Movable(placement, nodes));

@@ -31,8 +31,8 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
   public List<Route> routes() {
     return List.of(
         Route.of("GET /v1/nodes", Route.onCluster(DESCRIBE), this::list),
-        Route.of("GET /v1/nodes/*/check", Route.onCluster(DESCRIBE), this::check)
-            .taking("allowFewReplicas"),
+        checking("GET /v1/nodes/*/check", false),
+        checking("POST /v1/nodes/*/check", true),
         changing("PUT /v1/nodes/*/drain", Command.DrainNode::new),
         changing("DELETE /v1/nodes/*/drain", Command.ResumeNode::new),
         Route.of("PUT /v1/nodes/*/dead", Route.onCluster(ALTER), this::declareDead),
@@ -61,7 +61,13 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
     exchange.replyFromWorker(() -> EntityTag.json(answer, tag));
   }
 
-  private void check(Exchange exchange) {
+  /** A claim only delays other checks, so a pod's hook needs no right to alter the cluster. */
+  private Route checking(String line, boolean claims) {
+    return Route.of(line, Route.onCluster(DESCRIBE), exchange -> check(exchange, claims))
+        .taking("allowFewReplicas");
+  }
+
+  private void check(Exchange exchange, boolean claims) {
     int node = nodeIn(exchange.request());
     boolean allowsFewReplicas = exchange.request().flag("allowFewReplicas");
     if (!cluster.isReady()) {
@@ -78,9 +84,10 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
           collector.checkStop(
               node,
               allowsFewReplicas,
+              claims,
               exchange::isAbandoned,
               exchange::offLoop,
-              check -> exchange.replyFromWorker(() -> Response.json(check.get())));
+              check -> exchange.reply(Response.json(check)));
         },
         () -> exchange.reply(Response.json(StopCheck.cannotTell(node, why))));
   }

@@ -1153,7 +1153,7 @@ paths:
       summary: Say whether a node is safe to stop
       description: >-
         It is safe if each of its partitions has, without it, a majority of voters that are up and caught up,
-        and neither slow, full, sick nor stopping. This is no lock, so check and stop one node at a time.
+        and neither slow, full, sick nor stopping. This only looks. Before you stop the node, ask with POST.
       x-needs: DESCRIBE on the cluster
       parameters:
         - {name: allowFewReplicas, in: query, description: Accept that partitions with fewer than three replicas stop with the node., schema: {type: boolean, default: false}}
@@ -1162,14 +1162,23 @@ paths:
           description: The verdict, whether safe or not. What cannot be found out counts as not safe.
           content:
             application/json:
-              schema:
-                type: object
-                properties:
-                  node: {type: integer}
-                  safe: {type: boolean}
-                  reason: {type: string}
-                  partitions: {type: integer, description: "Those that the node holds, the controller's included. 0 if that is not known."}
-                  atRisk: {type: integer, description: Those of them that stand in the way.}
+              schema: {$ref: "#/components/schemas/StopCheck"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: claimNodeStop
+      summary: Say whether a node is safe to stop, and keep it so
+      description: >-
+        As GET, but after the answer "safe" every other check counts the node as gone, for 30 s or until it has restarted.
+        So begin the stop within that time. Two calls at once can both be refused: repeat after a random pause.
+      x-needs: DESCRIBE on the cluster
+      parameters:
+        - {name: allowFewReplicas, in: query, description: Accept that partitions with fewer than three replicas stop with the node., schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The verdict, whether safe or not. What cannot be found out counts as not safe.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/StopCheck"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/nodes/{id}/drain:
@@ -1717,6 +1726,14 @@ components:
     Problem: {description: "An error. Only 500 and 504 leave the outcome open.", content: *problem}
 
   schemas:
+    StopCheck:
+      type: object
+      properties:
+        node: {type: integer}
+        safe: {type: boolean}
+        reason: {type: string}
+        partitions: {type: integer, description: "Those that the node holds, the controller's included. 0 if that is not known."}
+        atRisk: {type: integer, description: Those of them that stand in the way.}
     RecoveryPlan:
       type: object
       properties:
