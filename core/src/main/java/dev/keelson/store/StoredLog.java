@@ -81,6 +81,13 @@ public interface StoredLog extends Log {
     void onDamage(long index);
   }
 
+  /**
+   * How a log sheds commands.
+   *
+   * @param replicatedIndex as for a {@link Compaction}
+   */
+  record Shedding(RecordFormat format, LongSupplier replicatedIndex) {}
+
   /** The committed entries that are in memory, for any loop to read in place. */
   interface Recent {
     /** See {@link StoredLog#startOffset}. */
@@ -226,9 +233,15 @@ public interface StoredLog extends Log {
 
   /**
    * Sets the retention: whole segments are {@link #due} to go once they are older than {@code
-   * ageMillis}, or beyond the newest {@code bytes}. -1 means no limit.
+   * ageMillis}, or beyond the newest {@code bytes} of messages. -1 means no limit.
    */
   void retain(long ageMillis, long bytes);
+
+  /**
+   * Lets old segments that are mostly commands become retained data, which has only their messages.
+   * Null ends that.
+   */
+  void shedCommands(@Nullable Shedding shedding);
 
   /**
    * Lets the segments below an offset go, soon, as far as {@code local} does not keep them. A

@@ -81,6 +81,7 @@ public final class Cleanup {
     if (replica.isDeleted() || replica.assignment() == null || leader < 0) {
       return;
     }
+    replica.reviewShedding();
     if (replica.raft().isLeader()) {
       if (replica.log().commitIndex() >= proposedIndex) {
         decideOnceCommitsFlow(withReports(due()));

@@ -1,5 +1,6 @@
 package dev.keelson.store.checkpoint;
 
+import dev.keelson.schema.Feature;
 import dev.keelson.store.CleanerMarks;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Snapshot;
@@ -66,7 +67,7 @@ public final class CheckpointCodec {
   }
 
   static void writeSection(
-      Checkpoint checkpoint, FolderFingerprint fingerprint, DataOutputStream out)
+      Checkpoint checkpoint, FolderFingerprint fingerprint, int level, DataOutputStream out)
       throws IOException {
     writeNode(out, checkpoint, fingerprint, checkpoint.notes());
     out.writeInt(checkpoint.deletedLogs().size());
@@ -78,25 +79,25 @@ public final class CheckpointCodec {
     for (LogChanges.Change log : checkpoint.logs()) {
       out.writeLong(log.image().id());
       if (log.image().snapshot().state().length > LogChanges.MAX_COMPARED_BYTES) {
-        Patch.writeWhole(to -> writeHead(to, log.image()), out);
+        Patch.writeWhole(to -> writeHead(to, log.image(), level), out);
       } else {
-        Patch.write(headOf(log.previous(), scratch), headOf(log.image(), scratch), out);
+        Patch.write(headOf(log.previous(), level, scratch), headOf(log.image(), level, scratch), out);
       }
       write(out, log.image().tail());
     }
   }
 
   /** All of a log but its tail. */
-  private static void writeHead(DataOutputStream out, LogState.Image log) throws IOException {
+  private static void writeHead(DataOutputStream out, LogState.Image log, int level) throws IOException {
     write(out, AgeNotes.of(log));
-    write(out, log);
+    writeLog(out, log, level);
   }
 
-  private static byte[] headOf(LogState.@Nullable Image log, ByteArrayOutputStream scratch)
+  private static byte[] headOf(LogState.@Nullable Image log, int level, ByteArrayOutputStream scratch)
       throws IOException {
     scratch.reset();
     if (log != null) {
-      writeHead(new DataOutputStream(scratch), log);
+      writeHead(new DataOutputStream(scratch), log, level);
     }
     return scratch.toByteArray();
   }
@@ -121,7 +122,7 @@ public final class CheckpointCodec {
     }
   }
 
-  private static void write(DataOutputStream out, LogState.Image log) throws IOException {
+  private static void writeLog(DataOutputStream out, LogState.Image log, int level) throws IOException {
     Base base = log.base();
     write(out, log.id(), log.generation(), base.index(), base.term(), base.offset());
     write(out, log.commitIndex(), log.snapshot().index());
@@ -135,7 +136,7 @@ public final class CheckpointCodec {
     for (Terms.Run run : runs) {
       write(out, run.firstIndex(), run.term());
     }
-    write(out, log.segments());
+    writeSegments(out, log.segments(), level >= Feature.COMMAND_BYTES.level());
   }
 
   private static void write(DataOutputStream out, Bodies tail) throws IOException {
@@ -157,24 +158,29 @@ public final class CheckpointCodec {
     write(
         out,
         retained.isMissing() ? retained.missingFromOffset() : segments.getFirst().firstOffset());
-    write(out, segments);
+    writeSegments(out, segments, false);
     write(out, retained.marks().cleanedOffset(), retained.marks().purgedOffset());
     write(out, retained.agingOffset(), retained.agingSinceMillis());
   }
 
-  /** A packed segment has its serial inverted, and three more fields. */
-  private static void write(DataOutputStream out, List<Segment> segments) throws IOException {
+  /** A packed segment has its serial inverted, and three more fields. One with a count of its commands has its start inverted, and that count last. */
+  private static void writeSegments(DataOutputStream out, List<Segment> segments, boolean countsCommands) throws IOException {
     out.writeInt(segments.size());
     for (Segment segment : segments) {
       Point end = segment.end();
       Packing packing = segment.packing();
       write(out, packing == null ? segment.serial() : ~segment.serial());
       write(out, end.position(), end.index(), end.offset(), end.maxTimeMillis());
-      write(out, segment.start().position(), segment.createdMillis(), segment.writtenMillis());
+      boolean hasCount = countsCommands && segment.commandBytes() > 0;
+      long start = segment.start().position();
+      write(out, hasCount ? ~start : start, segment.createdMillis(), segment.writtenMillis());
       if (packing != null) {
         out.writeInt(packing.marker());
         out.writeLong(packing.fileBytes());
         out.writeBoolean(packing.isCut());
+      }
+      if (hasCount) {
+        out.writeLong(segment.commandBytes());
       }
     }
   }
@@ -340,8 +346,9 @@ public final class CheckpointCodec {
       long serial = first < 0 ? ~first : first;
       Point end = new Point(in.readLong(), in.readLong(), in.readLong(), in.readLong());
       require(Checksum.arePlausible(serial, end.position(), end.index(), end.offset()));
-      Point start = new Point(in.readLong(), index, offset, Long.MIN_VALUE);
-      require(start.position() >= 0 && end.position() > start.position());
+      long from = in.readLong();
+      Point start = new Point(from < 0 ? ~from : from, index, offset, Long.MIN_VALUE);
+      require(end.position() > start.position());
       require(end.index() > index && end.offset() >= offset);
       segments.add(
           new Segment(
@@ -351,7 +358,8 @@ public final class CheckpointCodec {
               end,
               in.readLong(),
               in.readLong(),
-              first < 0 ? readPacking(in) : null));
+              first < 0 ? readPacking(in) : null, from < 0 ? in.readLong() : 0));
+      require(segments.getLast().commandBytes() >= 0 && segments.getLast().messageBytes() >= 0);
       index = areRetained ? firstIndex : end.index();
       offset = end.offset();
     }

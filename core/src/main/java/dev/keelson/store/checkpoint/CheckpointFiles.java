@@ -162,7 +162,7 @@ public final class CheckpointFiles {
           new DataOutputStream(
               new BufferedOutputStream(new CheckedOutputStream(files, crc), bufferBytes));
       files.write(new byte[Long.BYTES]);
-      CheckpointCodec.writeSection(checkpoint, fingerprint, out);
+      CheckpointCodec.writeSection(checkpoint, fingerprint, level, out);
       out.flush();
       files.writeAt(
           sectionAt,

@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compacts one shard's logs as far as they are allowed, one at a time, and begins rebuilds. The
+ * Compacts one shard's logs as far as they are allowed, or has them shed commands, one at a time, and begins rebuilds. The
  * shards take turns, since they share the {@link CleanerThread} and its map of keys.
  *
  * <p>A few small batches can unpack to hours of work. A log that turns out to have such batches is
@@ -86,7 +86,7 @@ public final class Cleaner {
   public void cleanDueLogs(Runnable whenOver) {
     if (!stuck.isEmpty() || !heavy.isEmpty()) {
       Set<Long> ids =
-          contents.compactedLogs().stream().map(DiskLog::id).collect(Collectors.toSet());
+          contents.cleanedLogs().stream().filter(log -> log.compaction() != null).map(DiskLog::id).collect(Collectors.toSet());
       stuck.retainAll(ids);
       heavy.retainAll(ids);
       bookmarks.keySet().retainAll(stuck);
@@ -94,9 +94,9 @@ public final class Cleaner {
     }
     Slices.forEach(
         loop,
-        contents.compactedLogs(),
+        contents.cleanedLogs(),
         log -> {
-          if (plan(log) != null) {
+          if (plan(log) != null || !segmentsToShed(log).isEmpty()) {
             due.add(log);
           }
         },
@@ -110,7 +110,11 @@ public final class Cleaner {
       return;
     }
     Runnable next = () -> cleanNext(whenOver);
-    if (heavy.contains(log.id())) {
+    if (plan(log) == null) {
+      if (beginShedding(log, next)) {
+        return;
+      }
+    } else if (heavy.contains(log.id())) {
       beginInSideLane(log);
     } else if (begin(log, CleanerThread.MAIN_LANE, next)) {
       return;
@@ -143,6 +147,39 @@ public final class Cleaner {
     new CleaningPass(context, log, compaction, plan.inputs, plan.toOffset, bookmark, lane, done)
         .start(compaction.settler());
     return true;
+  }
+
+  /** False if the log is no longer due. */
+  private boolean beginShedding(DiskLog log, Runnable whenOver) {
+    List<Segment> inputs = segmentsToShed(log);
+    if (inputs.isEmpty()) {
+      return false;
+    }
+    busy.add(log.id());
+    new SheddingPass(context, log, inputs, isComplete -> {
+      rest(log.id(), isComplete ? 0 : INTERVALS_AFTER_FAILURE);
+      whenOver.run();
+    }).start();
+    return true;
+  }
+
+  /** The oldest segments of the Raft log if they have too many commands, and otherwise none. */
+  private List<Segment> segmentsToShed(DiskLog log) {
+    StoredLog.Shedding shedding = log.shedding();
+    LogState state = log.state();
+    if (shedding == null || !isFree(log)) {
+      return List.of();
+    }
+    List<Segment> old =
+        state.segments().stream()
+            .takeWhile(each -> !state.isLast(each) && timing.mayLeaveRaftLog(each, shedding.replicatedIndex()))
+            .toList();
+    long commandBytes = old.stream().mapToLong(Segment::commandBytes).sum();
+    return commandBytes > log.retention().keptCommandBytes(state, settings.segmentBytes()) ? old : List.of();
+  }
+
+  private boolean isFree(DiskLog log) {
+    return !log.lacksRetainedData() && !log.state().isRebuilding() && !busy.contains(log.id());
   }
 
   private void noteEnd(long logId, CleaningPass pass, int lane) {
@@ -179,10 +216,7 @@ public final class Cleaner {
   private @Nullable Plan plan(DiskLog log) {
     StoredLog.Compaction compaction = log.compaction();
     LogState state = log.state();
-    if (compaction == null
-        || log.lacksRetainedData()
-        || state.isRebuilding()
-        || busy.contains(log.id())) {
+    if (compaction == null || !isFree(log)) {
       return null;
     }
     long toOffset = state.aimCleaningAt(log.allowed().compactBelow());

@@ -258,7 +258,7 @@ final class CleaningPass {
     firstUnreplaced = input;
     if (state.isRetained(segment)
         && !isLast(input)
-        && !mayMerge(segment.bytes(), segment.createdMillis(), inputs.get(input + 1))) {
+        && !context.mayMerge(log, segment.bytes(), segment.createdMillis(), inputs.get(input + 1))) {
       lookForChange(input, segment.start());
     } else {
       beginRewrite(input);
@@ -308,7 +308,7 @@ final class CleaningPass {
                   segment.writtenMillis(),
                   ifWritten(() -> rewriteFrom(input, scanned.checked.upTo()))));
     } else if (!isLast(input)
-        && mayMerge(output.bytes(), output.createdMillis(), inputs.get(input + 1))) {
+        && context.mayMerge(log, output.bytes(), output.createdMillis(), inputs.get(input + 1))) {
       rewriteFrom(input + 1, inputs.get(input + 1).start());
     } else {
       output.finish(
@@ -320,15 +320,6 @@ final class CleaningPass {
     return input == inputs.size() - 1
         || (inputs.get(input).end().offset() >= mapToOffset
             && mapToOffset < inputs.getLast().end().offset());
-  }
-
-  /** Retention deletes whole segments, so it limits how much one may span. */
-  private boolean mayMerge(long bytes, long createdMillis, Segment next) {
-    return log.retention()
-        .mayMerge(
-            bytes,
-            context.thread().settings.segmentBytes() / 2,
-            next.writtenMillis() - createdMillis);
   }
 
   private void replaceThrough(int input, Replacement output) {

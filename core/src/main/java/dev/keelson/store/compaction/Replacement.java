@@ -1,5 +1,7 @@
 package dev.keelson.store.compaction;
 
+import dev.keelson.store.segment.Segment;
+import dev.keelson.store.log.DiskLog;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.RecordFormat;
 import dev.keelson.store.disk.FreeSpace;
@@ -17,7 +19,12 @@ final class Replacement extends NewSegments {
   private static final long MAX_GAP = 1 << 30;
 
   /** Where replacements get their files, their space and their thread. */
-  record Context(CleanerThread thread, StoreContents contents, FreeSpace space) {}
+  record Context(CleanerThread thread, StoreContents contents, FreeSpace space) {
+    /** Retention deletes whole segments, so it limits how much one may span. */
+    boolean mayMerge(DiskLog log, long bytes, long createdMillis, Segment next) {
+      return log.retention().mayMerge(bytes, thread.settings.segmentBytes() / 2, next.writtenMillis() - createdMillis);
+    }
+  }
 
   private final RecordFormat format;
   private final long fromOffset;

@@ -1,5 +1,6 @@
 package dev.keelson.store.log;
 
+import java.util.function.LongSupplier;
 import dev.keelson.loop.Nanos;
 import dev.keelson.store.CompactionPolicy;
 import dev.keelson.store.StoreSettings;
@@ -82,11 +83,15 @@ public final class CompactionTiming {
 
   /** Whether followers have had their time to fetch the segment's entries. */
   public boolean mayLeaveRaftLog(LogState state, Compaction compaction, Segment segment) {
+    return state.isRetained(segment) || mayLeaveRaftLog(segment, compaction.replicatedIndex());
+  }
+
+  /** The same, for a segment of the Raft log. */
+  public boolean mayLeaveRaftLog(Segment segment, LongSupplier replicatedIndex) {
     long ageMillis = age(segment.writtenMillis());
-    return state.isRetained(segment)
-        || ageMillis >= millis(INTERVALS_FOR_A_FOLLOWER)
+    return ageMillis >= millis(INTERVALS_FOR_A_FOLLOWER)
         || (ageMillis >= millis(INTERVALS_FOR_ANY_SEGMENT)
-            && segment.lastIndex() <= compaction.replicatedIndex().getAsLong());
+            && segment.lastIndex() <= replicatedIndex.getAsLong());
   }
 
   /**

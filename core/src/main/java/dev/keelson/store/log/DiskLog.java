@@ -39,6 +39,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
   private @Nullable Owner owner;
   private Retention retention = Retention.KEEP_ALL;
   private @Nullable Compaction compaction;
+  private @Nullable Shedding shedding;
   private long durableIndex;
   private long resetEndPosition;
   private long agesNotedAtIndex = -1;
@@ -532,7 +533,17 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
   public void compact(@Nullable Compaction value) {
     compaction = deleted ? null : value;
     setRetention(retention.with(value == null ? null : value.policy()));
-    contents.setCompacted(this, compaction != null);
+    shedCommands(shedding);
+  }
+
+  public @Nullable Shedding shedding() {
+    return shedding;
+  }
+
+  @Override
+  public void shedCommands(@Nullable Shedding value) {
+    shedding = deleted || settingAside ? null : value;
+    contents.setCleaned(this, compaction != null || shedding != null);
   }
 
   @Override

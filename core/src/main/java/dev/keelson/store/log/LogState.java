@@ -95,6 +95,9 @@ public final class LogState {
   private long segmentFileBytes;
   private long unflushedBytes;
 
+  /** The entries that hold no message, in the segments and in the tail. */
+  private long commandBytes;
+
   /** No entry after this one holds a message. */
   private long lastMessageIndex;
 
@@ -471,6 +474,10 @@ public final class LogState {
     return retainedBytes + segmentBytes + unflushedBytes;
   }
 
+  public long messageBytes() {
+    return sizeBytes() - commandBytes;
+  }
+
   long diskBytes() {
     return retainedFileBytes + segmentFileBytes + unflushedBytes;
   }
@@ -535,6 +542,7 @@ public final class LogState {
     endOffset += records;
     lastMessageIndex = records > 0 ? lastIndex() : lastMessageIndex;
     unflushedBytes += Segment.RECORD_HEADER_BYTES + bodyBytes;
+    commandBytes += records > 0 ? 0 : Segment.RECORD_HEADER_BYTES + bodyBytes;
   }
 
   /**
@@ -553,9 +561,11 @@ public final class LogState {
   public void truncateAfter(long index) {
     beforeChange();
     if (index < lastIndex()) {
-      endOffset = tail.offset(index + 1);
-      for (long dropped = index + 1; dropped <= lastIndex(); dropped++) {
-        unflushedBytes -= Segment.RECORD_HEADER_BYTES + tail.length(dropped);
+      for (long dropped = lastIndex(); dropped > index; dropped--) {
+        long bytes = Segment.RECORD_HEADER_BYTES + tail.length(dropped);
+        unflushedBytes -= bytes;
+        commandBytes -= tail.offset(dropped) == endOffset ? bytes : 0;
+        endOffset = tail.offset(dropped);
       }
       tail.dropAfter(index);
       terms.dropAfter(index);
@@ -615,6 +625,7 @@ public final class LogState {
       segments.subList(0, count).clear();
       segmentBytes -= dropped.stream().mapToLong(Segment::bytes).sum();
       segmentFileBytes -= fileBytesOf(dropped);
+      commandBytes -= dropped.stream().mapToLong(Segment::commandBytes).sum();
     }
   }
 
@@ -707,6 +718,7 @@ public final class LogState {
     terms.dropAfter(commitIndex);
     segmentBytes = segments.stream().mapToLong(Segment::bytes).sum();
     segmentFileBytes = fileBytesOf(segments);
+    commandBytes = segments.stream().mapToLong(Segment::commandBytes).sum();
     unflushedBytes = 0;
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.store.log;
 
+import java.util.function.ToLongFunction;
 import dev.keelson.store.CompactionPolicy;
 import dev.keelson.store.LocalRetention;
 import dev.keelson.store.segment.Segment;
@@ -35,12 +36,19 @@ public record Retention(
 
   private static final long SHORT_MILLIS = 3_600_000;
 
-  /** The end of the oldest messages that are beyond the limit on age or on size, or 0. */
+  /**
+   * The end of the oldest messages that are beyond the limit on age or on size, or 0. Commands do
+   * not count, or whoever may take a queue's jobs could delete its stream's messages.
+   */
   long dueOffset(LogState log, long nowMillis) {
-    long keptBytes = log.sizeBytes();
+    return dueOffset(log, log.messageBytes(), Segment::messageBytes, nowMillis);
+  }
+
+  private long dueOffset(LogState log, long allBytes, ToLongFunction<Segment> bytesOf, long nowMillis) {
+    long keptBytes = allBytes;
     long offset = 0;
     for (Segment segment : oldestFirst(log)) {
-      keptBytes -= segment.bytes();
+      keptBytes -= bytesOf.applyAsLong(segment);
       if (!isTooOld(segment, nowMillis) && (bytes < 0 || keptBytes < bytes)) {
         break;
       }
@@ -100,7 +108,7 @@ public record Retention(
         ? 0
         : Math.min(
             releasedBelow,
-            withLimits(local.ageMillis(), local.bytes(), 0).dueOffset(log, nowMillis));
+            withLimits(local.ageMillis(), local.bytes(), 0).dueOffset(log, log.sizeBytes(), Segment::bytes, nowMillis));
   }
 
   private static List<Segment> oldestFirst(LogState log) {
@@ -153,6 +161,15 @@ public record Retention(
               Math.clamp(compaction.segmentBytes(), 1, maxBytes / COMPACTED_SEGMENTS_PER_SEGMENT));
     }
     return (isCrowded ? Math.max(limit, smallBytes) : limit) - segment.bytes();
+  }
+
+  /**
+   * How many bytes of old commands a log keeps. It sheds no fewer than it has of messages, since it
+   * must rewrite those, and a follower that is far behind must then copy them.
+   */
+  public long keptCommandBytes(LogState log, long maxBytes) {
+    long allowedBytes = bytes < 0 ? maxBytes : Math.clamp(bytes, maxBytes / SMALL_SEGMENTS_PER_SEGMENT, maxBytes);
+    return Math.max(allowedBytes, log.messageBytes());
   }
 
   /** Whether a segment of retained data may take in more, and so come to span that much time. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** One shard's part of the store: its logs, and the segments that they have discarded. */
 public final class StoreContents {
   private final NavigableMap<Long, DiskLog> logs = new TreeMap<>();
-  private final NavigableMap<Long, DiskLog> compactedLogs = new TreeMap<>();
+  private final NavigableMap<Long, DiskLog> cleanedLogs = new TreeMap<>();
 
   private final List<Segment> discarded = new ArrayList<>();
   private final ServiceClock clock;
@@ -37,16 +37,16 @@ public final class StoreContents {
     return Collections.unmodifiableCollection(logs.values());
   }
 
-  /** A live view of those that have a compaction policy, in order of ID. */
-  public Collection<DiskLog> compactedLogs() {
-    return Collections.unmodifiableCollection(compactedLogs.values());
+  /** A live view of those that are compacted or shed commands, in order of ID. */
+  public Collection<DiskLog> cleanedLogs() {
+    return Collections.unmodifiableCollection(cleanedLogs.values());
   }
 
-  void setCompacted(DiskLog log, boolean isCompacted) {
-    if (isCompacted) {
-      compactedLogs.put(log.id(), log);
+  void setCleaned(DiskLog log, boolean isCleaned) {
+    if (isCleaned) {
+      cleanedLogs.put(log.id(), log);
     } else {
-      compactedLogs.remove(log.id(), log);
+      cleanedLogs.remove(log.id(), log);
     }
   }
 

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     by these and not by the times in messages, so that a device with a wrong clock can neither
  *     lose its messages nor keep them for ever.
  * @param packing null for a plain segment
+ * @param commandBytes how much of it is entries that hold no message. It is too high after a cut,
+ *     and lacks what was written before the folder's last start below feature level 8.
  */
 public record Segment(
     long log,
@@ -29,13 +31,19 @@ public record Segment(
     Point end,
     long createdMillis,
     long writtenMillis,
-    @Nullable Packing packing) {
+    @Nullable Packing packing,
+    long commandBytes) {
   public static final int RECORD_HEADER_BYTES = 8;
 
   private static final Pattern NAME =
       Pattern.compile("stream-?[0-9]+-[0-9]+\\.(segment|index|patch|patched)");
   private static final Pattern SEGMENT_NAME =
       Pattern.compile("stream(\\d{1,18})-(\\d{1,18})\\.segment");
+
+  /** A segment of which nothing counts as commands. */
+  public Segment(long log, long serial, Point start, Point end, long createdMillis, long writtenMillis, @Nullable Packing packing) {
+    this(log, serial, start, end, createdMillis, writtenMillis, packing, 0);
+  }
 
   /**
    * The place just before an entry.
@@ -113,6 +121,10 @@ public record Segment(
     return end.position();
   }
 
+  public long messageBytes() {
+    return bytes() - commandBytes;
+  }
+
   public long fileBytes() {
     return packing == null ? bytes() : packing.fileBytes();
   }
@@ -134,17 +146,18 @@ public record Segment(
     return end.index() - 1;
   }
 
-  Segment grownTo(Point point, @Nullable Packing grown, long nowMillis) {
-    return new Segment(log, serial, start, point, createdMillis, nowMillis, grown);
+  Segment grownTo(Point point, @Nullable Packing grown, long moreCommandBytes, long nowMillis) {
+    long commands = Math.min(commandBytes + moreCommandBytes, point.position());
+    return new Segment(log, serial, start, point, createdMillis, nowMillis, grown, commands);
   }
 
   public Segment cutAt(Point point) {
     Packing cut = packing == null ? null : new Packing(packing.marker(), fileBytes(), true, 0);
-    return grownTo(point, cut, writtenMillis);
+    return grownTo(point, cut, 0, writtenMillis);
   }
 
   public Segment startingAt(Point point) {
-    return new Segment(log, serial, point, end, createdMillis, writtenMillis, packing);
+    return new Segment(log, serial, point, end, createdMillis, writtenMillis, packing, commandBytes);
   }
 
   /** Mixes in the serial, so that bytes which belong in another segment do not pass. */

@@ -35,6 +35,9 @@ final class SegmentWriter {
   private final int chunkBytes;
   private final int blockBytes;
 
+  /** Of the entries that have been laid out. */
+  private long commandBytes;
+
   SegmentWriter(Disk disk, StoreSettings settings, Segment segment) {
     this.disk = disk;
     this.segment = segment;
@@ -46,10 +49,8 @@ final class SegmentWriter {
   Segment append(Bodies bodies, ByteBuffer buffer, long nowMillis) throws IOException {
     Packing packing = segment.packing();
     if (packing == null) {
-      return segment.grownTo(
-          writePlain(segment.end(), bodies, buffer, file -> (run, at, _) -> file.write(run, at)),
-          null,
-          nowMillis);
+      Point end = writePlain(segment.end(), bodies, buffer, file -> (run, at, _) -> file.write(run, at));
+      return segment.grownTo(end, null, commandBytes, nowMillis);
     }
     try (Disk.File file = disk.openOrCreate(segment.fileName())) {
       var blocks =
@@ -64,7 +65,7 @@ final class SegmentWriter {
       blocks.flush();
       index.write(blocks.places());
       var grown = new Packing(packing.marker(), blocks.fileEnd(), false, blocks.unshrunkBytes());
-      return segment.grownTo(end, grown, nowMillis);
+      return segment.grownTo(end, grown, commandBytes, nowMillis);
     }
   }
 
@@ -188,6 +189,7 @@ final class SegmentWriter {
       } else {
         after = layOutInPieces(at, bodies, i, buffer, sink);
       }
+      commandBytes += after.offset() == at.offset() ? size : 0;
       index.pass(at, after);
       at = after;
     }

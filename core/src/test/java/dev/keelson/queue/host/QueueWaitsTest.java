@@ -141,16 +141,11 @@ class QueueWaitsTest {
   }
 
   @Test
-  @KnownBug(id = "J26", failsWith = "the jobs, which are far below the limit")
   void whatWorkersSayDoesNotCountTowardsTheRetention() {
     QueueRig rig =
         queueOn(Simulation.ofNodes(3), SettingEdit.set(TopicSetting.RETENTION_BYTES, 10_000));
     rig.publish("held", "waiting");
-    Job held = rig.takeOne();
-    for (int i = 0; i < 1_000; i++) {
-      rig.say(Kind.RENEW, held);
-      rig.cluster.runFor(millis(10));
-    }
+    renewOften(rig, rig.takeOne(), 1_000);
     rig.publish("last");
     rig.cluster.runFor(seconds(10));
 
@@ -174,6 +169,56 @@ class QueueWaitsTest {
       Topic used = requireNonNull(lone.metadata().topic(JOBS + day));
       lone.submit(new Command.DeleteTopics(List.of(used.id())));
       lone.runFor(seconds(2));
+    }
+  }
+
+  @Test
+  void whatWorkersSaidBeforeARestartDoesNotCountEither() {
+    QueueRig rig =
+        queueOn(Simulation.ofNodes(3), SettingEdit.set(TopicSetting.RETENTION_BYTES, 10_000));
+    rig.publish("held");
+    Job held = rig.takeOne();
+    for (int i = 0; i < 8; i++) {
+      rig.publish("x".repeat(800));
+    }
+    renewOften(rig, held, 80);
+    rig.cluster.runFor(seconds(20));
+    rig.cluster.nodes().forEach(SimNode::restart);
+    rig.cluster.awaitReady();
+    rig.publish("x".repeat(2_000));
+    rig.cluster.runFor(seconds(10));
+
+    assertThat(rig.cluster.readAll(JOBS)).hasSize(10);
+  }
+
+  @Test
+  void whatWorkersSayFillsNoDiskAndAnAbsentReplicaStillCatchesUp() {
+    var rig = new QueueRig();
+    rig.set(QueueSetting.SHARE_RECORD_LOCK_DURATION_MS, 600_000);
+    rig.publish("held", "waiting");
+    Job held = rig.takeOne();
+    SimNode absent = rig.cluster.followersOf(JOBS).getLast();
+    absent.crash();
+    renewOften(rig, held, 2_000);
+    rig.publish("last");
+    rig.cluster.runFor(seconds(40));
+
+    assertThat(requireNonNull(rig.leader().log(rig.partition())).sizeBytes()).isLessThan(50_000);
+
+    absent.start();
+    rig.cluster.runFor(seconds(10));
+    rig.leader().crash();
+    rig.via.restart();
+    rig.cluster.runFor(seconds(10));
+    assertThat(rig.cluster.readAll(JOBS)).containsExactly("held", "waiting", "last");
+    assertThat(rig.say(Kind.ACCEPT, held)).isEqualTo(QueueOutcome.DONE);
+    assertThat(QueueRig.texts(List.of(rig.takeOne(), rig.takeOne()))).containsExactly("waiting", "last");
+  }
+
+  private static void renewOften(QueueRig rig, Job held, int times) {
+    for (int i = 0; i < times; i++) {
+      rig.say(Kind.RENEW, held);
+      rig.cluster.runFor(millis(10));
     }
   }
 

@@ -490,6 +490,11 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
+  public void shedCommands(@Nullable Shedding shedding) {
+    log.shedCommands(shedding);
+  }
+
+  @Override
   public void retain(long ageMillis, long bytes) {
     // Wall clocks jump, so nothing can be demanded of a partition that is kept by age.
     if (ageMillis >= 0 && ageMillis < Simulation.MAX_CLOCK_ERROR_MILLIS) {

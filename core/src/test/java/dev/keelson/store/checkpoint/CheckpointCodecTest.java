@@ -1,5 +1,6 @@
 package dev.keelson.store.checkpoint;
 
+import dev.keelson.schema.Feature;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -38,7 +39,7 @@ class CheckpointCodecTest {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
 
-    CheckpointCodec.writeSection(checkpoint, new FolderFingerprint(1, 1), out);
+    CheckpointCodec.writeSection(checkpoint, new FolderFingerprint(1, 1), Feature.LEVELS.max(), out);
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(2 << 20);
   }

@@ -1,0 +1,21 @@
+# J26: Takes and elections counted towards `retention.bytes`
+
+It was a stated limit. So a user who might only take jobs could delete a stream's messages, by renewing one lock.
+
+**Cause.** The limit went by segments' lengths, and a segment has every entry of the Raft log.
+
+**Fix.** It has two parts.
+
+- A segment knows how much of it is commands, and `retention.bytes` leaves that out. From level 8 a checkpoint has the count. `local.retention.bytes` still counts everything, since it deletes no message.
+- Commands then need a bound of their own. In a partition that has had a queue, each replica turns old segments into retained data, which has only the batches (`SheddingPass`).
+  It does so once they have more commands than the log has messages, and more than `retention.bytes` or one full segment, whichever is less. As in compaction, a follower has five minutes to fetch them first.
+
+| not chosen | why |
+|---|---|
+| let commands beyond an allowance count again | The same deletion, a little later. |
+| refuse takes beyond an allowance | A take and its acknowledgment are longer than many a job, so a sound queue would stop until its stream expires. |
+
+**Tests.** `QueueWaitsTest.whatWorkersSayDoesNotCountTowardsTheRetention`, `whatWorkersSaidBeforeARestartDoesNotCountEither`, `whatWorkersSayFillsNoDiskAndAnAbsentReplicaStillCatchesUp`. Queues' random runs shed too.
+
+**Cost.** A queue's partition can take twice its `retention.bytes` on disk, with five minutes of commands on top while a follower is away. Shedding rewrites fewer bytes than it frees.
+A follower that is away for longer copies all the partition's messages, which are fewer bytes than the commands that it missed or had. Below level 8, a restart makes earlier commands count again.
