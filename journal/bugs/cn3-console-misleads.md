@@ -15,4 +15,4 @@
 
 **Cost.** None.
 
-**Left.** CN1, CN2, CN5, CN7, CN8 and CN11 are among the known issues. A simulated cluster with a bucket and a slow disk did not show CN11.
+**Left.** CN2, CN5, CN7, CN8 and CN11 are among the known issues. A simulated cluster with a bucket and a slow disk did not show CN11.

@@ -66,7 +66,10 @@ public final class ConnectedClient {
     bytesIn += bytes;
   }
 
-  public void fetched(long messages, long bytes) {
+  public void fetched(String stream, long messages, long bytes) {
+    if (messages > 0 || bytes > 0) {
+      all.streamReads().add(stream, messages, bytes);
+    }
     messagesOut += messages;
     bytesOut += bytes;
   }

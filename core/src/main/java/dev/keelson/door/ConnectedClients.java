@@ -49,6 +49,7 @@ public final class ConnectedClients {
 
   private final Loop control;
   private final Map<ConnectedClient, Entry> entries = new LinkedHashMap<>();
+  private final StreamReads streamReads = new StreamReads();
   private Map<String, Rates> countsByUser = new HashMap<>();
 
   ConnectedClients(Loop control) {
@@ -76,6 +77,11 @@ public final class ConnectedClients {
             credit(entry, counts);
           }
         });
+  }
+
+  /** Any loop may call. */
+  public StreamReads streamReads() {
+    return streamReads;
   }
 
   public Collection<Entry> all() {

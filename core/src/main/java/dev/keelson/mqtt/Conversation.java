@@ -818,9 +818,13 @@ public final class Conversation {
 
     @Override
     public boolean send(
-        int packetId, ApplicationMessage message, boolean isRepeat, List<Integer> subscriptionIds) {
+        String stream,
+        int packetId,
+        ApplicationMessage message,
+        boolean isRepeat,
+        List<Integer> subscriptionIds) {
       door.quota().chargeFetched(message.contentBytes());
-      door.client().fetched(1, message.contentBytes());
+      door.client().fetched(stream, 1, message.contentBytes());
       broker.delivered.increment();
       return peer.deliver(packetId, message, isRepeat, subscriptionIds);
     }

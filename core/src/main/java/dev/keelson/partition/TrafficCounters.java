@@ -11,7 +11,6 @@ public final class TrafficCounters {
   private long fetches;
   private long fetchedBytes;
   private long publishedMessages;
-  private long fetchedMessages;
 
   public void published(int messages, int bytes) {
     publishedMessages += messages;
@@ -19,18 +18,13 @@ public final class TrafficCounters {
     publishedBytes += bytes;
   }
 
-  public void fetched(long messages, long bytes) {
-    fetchedMessages += messages;
+  public void fetched(long bytes) {
     fetches++;
     fetchedBytes += bytes;
   }
 
   public long publishedMessages() {
     return publishedMessages;
-  }
-
-  public long fetchedMessages() {
-    return fetchedMessages;
   }
 
   public Traffic total() {

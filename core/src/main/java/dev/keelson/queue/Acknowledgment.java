@@ -1,5 +1,7 @@
 package dev.keelson.queue;
 
+import java.util.List;
+
 /** What a worker says of some jobs that it holds, from the first offset to the last. */
 public record Acknowledgment(long firstOffset, long lastOffset, Kind kind) {
   /** The ordinal is sent between nodes. The first five are Kafka's numbers. */
@@ -15,5 +17,16 @@ public record Acknowledgment(long firstOffset, long lastOffset, Kind kind) {
     RENEW,
     /** No worker has seen it, so this delivery does not count. */
     GIVE_BACK
+  }
+
+  /** For the jobs from this offset on, which no worker has seen. */
+  public static List<Acknowledgment> givingBack(List<Taken.Locked> locked, long fromOffset) {
+    return locked.stream()
+        .filter(range -> range.lastOffset() >= fromOffset)
+        .map(
+            range ->
+                new Acknowledgment(
+                    Math.max(fromOffset, range.firstOffset()), range.lastOffset(), Kind.GIVE_BACK))
+        .toList();
   }
 }

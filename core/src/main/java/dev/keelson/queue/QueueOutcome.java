@@ -26,7 +26,9 @@ public sealed interface QueueOutcome {
     NAME_TOO_LONG("A queue's group may have a name of 255 characters at most."),
 
     /** A door's own refusal, which no leader sends. */
-    TOO_MANY_TAKES("This node has too many takes under way. Try again, or try another.");
+    TOO_MANY_TAKES("This node has too many takes under way. Try again, or try another."),
+    /** A door's word for a leader's {@code Unreadable}. */
+    UNREADABLE("Jobs are waiting, but cannot be read now. The bucket or a disk may be away.");
 
     private final String message;
 

@@ -10,13 +10,14 @@ import dev.keelson.loop.Slices;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.TrafficCounters;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the counters of this node's clients, and of the partitions that it leads, into rates for
- * each user and each stream. Those that were idle in the last period have none.
+ * each user and each stream. A stream's publishes count at its leaders, and its reads at the
+ * clients' nodes. Those that were idle in the last period have none.
  */
 public final class TrafficMeter {
   public static final long PERIOD_NANOS = Nanos.seconds(5);
@@ -33,10 +34,7 @@ public final class TrafficMeter {
     Rates counts() {
       TrafficCounters counters = leadership.traffic();
       return new Rates(
-          (double) counters.publishedMessages(),
-          (double) counters.total().publishedBytes(),
-          (double) counters.fetchedMessages(),
-          (double) counters.total().fetchedBytes());
+          (double) counters.publishedMessages(), (double) counters.total().publishedBytes(), 0, 0);
     }
   }
 
@@ -71,9 +69,15 @@ public final class TrafficMeter {
     long periodNanos = loop.nanos() - sampledNanos;
     sampledNanos = loop.nanos();
     clients.sample(periodNanos, byUser -> users = byUser);
-    var byStream = new HashMap<String, Rates>();
+    Map<String, Rates> byStream = clients.streamReads().take();
+    byStream.keySet().removeIf(name -> !isShown(cluster.metadata().topic(name)));
+    byStream.replaceAll((_, counts) -> counts.over(periodNanos));
     Slices.forEach(
         loop, led.values(), each -> add(each, periodNanos, byStream), () -> streams = byStream);
+  }
+
+  private static boolean isShown(@Nullable Topic topic) {
+    return topic != null && !topic.settings().internal();
   }
 
   private void add(Led partition, long periodNanos, Map<String, Rates> byStream) {
@@ -84,7 +88,7 @@ public final class TrafficMeter {
       led.remove(partitionId, partition);
     }
     Topic topic = gain.bytes() == 0 ? null : cluster.metadata().topicOf(partitionId);
-    if (topic != null && !topic.settings().internal()) {
+    if (topic != null && isShown(topic)) {
       partition.counted = total;
       byStream.merge(topic.name(), gain.over(periodNanos), Rates::plus);
     }

@@ -20,7 +20,11 @@ public final class TrafficMetrics {
   private TrafficMetrics() {}
 
   public static void register(Metrics metrics, TrafficMeter meter) {
-    register(metrics, "stream", "in the partitions led here", meter::streams);
+    register(
+        metrics,
+        "stream",
+        "into the partitions led here, and out through this node",
+        meter::streams);
     register(metrics, "user", "through this node", meter::users);
   }
 

@@ -274,6 +274,7 @@ final class Outflow {
       unacknowledged.markSent(left);
       left.filter = own.filterFor(stored.message().topic());
       send(
+          stored.place().stream(),
           left.packetId,
           message.as(left.qos, left.retained != null || keepsFlag(stored, interests)),
           true,
@@ -349,6 +350,7 @@ final class Outflow {
       packetId = sent.packetId;
     }
     send(
+        stored.place().stream(),
         packetId,
         message.as(qos, cursor == null || keepsFlag(stored, interests)),
         false,
@@ -356,12 +358,16 @@ final class Outflow {
   }
 
   private void send(
-      int packetId, ApplicationMessage message, boolean isRepeat, List<Interest> interests) {
+      String stream,
+      int packetId,
+      ApplicationMessage message,
+      boolean isRepeat,
+      List<Interest> interests) {
     hasSent = true;
     List<Integer> ids = interests.stream().map(Interest::id).filter(id -> id > 0).toList();
     Runnable send =
         () -> {
-          if (client.send(packetId, message, isRepeat, ids)) {
+          if (client.send(stream, packetId, message, isRepeat, ids)) {
             return;
           }
           // It is too large, and counts as sent [MQTT-3.1.2-25]. But the client may hold the

@@ -13,7 +13,11 @@ public interface Recipient extends Executor {
 
   /** Sends a PUBLISH. False if it is longer than the client takes, and so is not sent. */
   boolean send(
-      int packetId, ApplicationMessage message, boolean isRepeat, List<Integer> subscriptionIds);
+      String stream,
+      int packetId,
+      ApplicationMessage message,
+      boolean isRepeat,
+      List<Integer> subscriptionIds);
 
   /** Sends a PUBREL. */
   void release(int packetId, ReasonCode reason);

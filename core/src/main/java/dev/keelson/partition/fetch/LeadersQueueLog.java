@@ -1,6 +1,7 @@
 package dev.keelson.partition.fetch;
 
 import dev.keelson.archive.ArchiveIndex;
+import dev.keelson.archive.ArchivedObject;
 import dev.keelson.partition.OffsetJump;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.produce.LeaderAppender;
@@ -51,6 +52,18 @@ record LeadersQueueLog(
   @Override
   public long messagesBetween(long fromOffset, long toOffset) {
     return OffsetJump.messagesBetween(ReplicaJumps.of(replica), fromOffset, toOffset);
+  }
+
+  @Override
+  public long latestMillisIfArchived(long offset) {
+    if (!replica.tiered().isOnlyArchived(offset)) {
+      return -1;
+    }
+    return replica.state().archive().roots().stream()
+        .filter(root -> root.endOffset() > offset)
+        .mapToLong(ArchivedObject::maxTimeMillis)
+        .findFirst()
+        .orElse(-1);
   }
 
   @Override

@@ -378,7 +378,7 @@ final class ReplicaReader implements PartitionReader {
       recent.visit(offset, readableIndex, visit);
     }
     if (visit.bytes > 0) {
-      traffic.fetched(visit.messages, visit.bytes);
+      traffic.fetched(visit.bytes);
     }
     return visit.nextOffset;
   }
@@ -389,7 +389,6 @@ final class ReplicaReader implements PartitionReader {
     private final int maxBytes;
     private final BatchSink sink;
     private long nextOffset;
-    private long messages;
     private long bytes;
 
     Visit(long offset, long endOffset, int maxBytes, BatchSink sink) {
@@ -408,7 +407,6 @@ final class ReplicaReader implements PartitionReader {
           return false;
         }
         bytes += length;
-        messages += Payload.messages(payload);
         sink.add(payload, payload.position() + Payload.BATCH, length);
         nextOffset = Payload.baseOffset(payload) + entry.records();
       }
@@ -450,9 +448,7 @@ final class ReplicaReader implements PartitionReader {
     if (payloads == null) {
       done.accept(new ReadResult.Unavailable());
     } else {
-      traffic.fetched(
-          payloads.stream().mapToLong(Payload::messages).sum(),
-          payloads.stream().mapToLong(each -> each.remaining() - Payload.BATCH).sum());
+      traffic.fetched(payloads.stream().mapToLong(each -> each.remaining() - Payload.BATCH).sum());
       show(payloads, true, isolation, done);
     }
   }

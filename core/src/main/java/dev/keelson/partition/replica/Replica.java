@@ -538,7 +538,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   void reviewShedding() {
     if (state.queues().changes() > 0) {
       boolean mustWait = lacksHistory() || voterWithoutHistory() != null;
-      log.shedCommands(mustWait ? null : new StoredLog.Shedding(BatchFilter.INSTANCE, this::replicatedIndex));
+      log.shedCommands(
+          mustWait ? null : new StoredLog.Shedding(BatchFilter.INSTANCE, this::replicatedIndex));
     }
   }
 

@@ -32,6 +32,12 @@ public interface QueueLog {
   /** The most messages that there can be from one offset to below the other. */
   long messagesBetween(long fromOffset, long toOffset);
 
+  /**
+   * A timestamp that the message at this offset does not exceed, if only the bucket has the
+   * message, and otherwise -1. It takes no read.
+   */
+  long latestMillisIfArchived(long offset);
+
   /** The lowest offset to which an undone retention could take the partition's start back. */
   long lowestStartOffset();
 

@@ -60,16 +60,7 @@ public final class WorkerPoll implements Queues.Poll {
 
   /** Returns the jobs from this offset on. No worker has seen them, so they lose no delivery. */
   public void giveBack(Taken.Jobs jobs, long fromOffset) {
-    List<Acknowledgment> unseen =
-        jobs.locked().stream()
-            .filter(range -> range.lastOffset() >= fromOffset)
-            .map(
-                range ->
-                    new Acknowledgment(
-                        Math.max(fromOffset, range.firstOffset()),
-                        range.lastOffset(),
-                        Acknowledgment.Kind.GIVE_BACK))
-            .toList();
+    List<Acknowledgment> unseen = Acknowledgment.givingBack(jobs.locked(), fromOffset);
     if (!unseen.isEmpty()) {
       directory
           .queues()

@@ -28,6 +28,8 @@ final class JobLane {
 
   private static final long MAX_PAUSE_NANOS = Nanos.millis(250);
   private static final QueueOutcome.Refused NO_LEADER = new QueueOutcome.Refused(Reason.NO_LEADER);
+  private static final QueueOutcome.Refused UNREADABLE =
+      new QueueOutcome.Refused(Reason.UNREADABLE);
 
   final String group;
   final long partitionId;
@@ -49,6 +51,10 @@ final class JobLane {
   private long claimed;
   private boolean isWatched;
   private boolean isUnsure = true;
+
+  /** Only a lock finds that out, so it holds until the next one, or until no job waits. */
+  private boolean isUnreadable;
+
   private long pauseNanos;
   private QueueOutcome.@Nullable Refused refusal;
 
@@ -84,6 +90,11 @@ final class JobLane {
   /** Why the last request failed, if it did. */
   QueueOutcome.@Nullable Refused refusal() {
     return refusal;
+  }
+
+  /** Why a poll may have got none of this lane's jobs, if there is a reason. */
+  QueueOutcome.@Nullable Refused obstacle() {
+    return refusal == null && isUnreadable ? UNREADABLE : refusal;
   }
 
   boolean isUnused() {
@@ -179,11 +190,12 @@ final class JobLane {
         0,
         reply -> {
           claimed -= claim;
+          isUnreadable = reply instanceof QueueReply.Unreadable;
           hear(reply);
           if (reply instanceof QueueReply.Offer) {
             pauseNanos = 0;
           } else if (reply instanceof QueueReply.Waiting(long jobs) && jobs > 0) {
-            pause(); // The leader has jobs, and cannot read or send them now.
+            pause(); // The leader has jobs, and cannot send them now.
           }
           done.accept(reply);
           wake();
@@ -198,7 +210,9 @@ final class JobLane {
       case QueueReply.Waiting(long jobs) -> {
         waiting = Math.max(0, jobs - claimed);
         pauseNanos = jobs == 0 ? 0 : pauseNanos;
+        isUnreadable &= jobs > 0;
       }
+      case QueueReply.Unreadable() -> pause();
       case QueueReply.Ended(QueueOutcome.Refused refused) -> {
         // A missing queue may be opened at any moment, so each poll finds that out for itself.
         isUnsure = refused.reason() == Reason.NO_QUEUE;

@@ -104,7 +104,8 @@ final class JobPicker {
     fresh.dropBelow(rules.window().nextOffset());
     long waiting = waiting(rules.window(), rules.settings());
     if (offer.count == 0) {
-      return isReading ? null : new QueueReply.Waiting(waiting);
+      QueueReply none = waiting == 0 ? new QueueReply.Waiting(0) : new QueueReply.Unreadable();
+      return isReading ? null : none;
     }
     offer.endBatch();
     var jobs =

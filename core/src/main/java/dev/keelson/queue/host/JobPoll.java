@@ -306,13 +306,7 @@ final class JobPoll implements Runnable, JobLane.Prober {
 
   /** Any loop may call. */
   void giveBack(Taken.Jobs unseen) {
-    List<Acknowledgment> all =
-        unseen.locked().stream()
-            .map(
-                each ->
-                    new Acknowledgment(
-                        each.firstOffset(), each.lastOffset(), Acknowledgment.Kind.GIVE_BACK))
-            .toList();
+    List<Acknowledgment> all = Acknowledgment.givingBack(unseen.locked(), 0);
     calls.change(
         take.group(),
         unseen.partitionId(),
@@ -331,7 +325,7 @@ final class JobPoll implements Runnable, JobLane.Prober {
     cancel(overdueTimer);
     var all = new TreeMap<>(refusals);
     for (JobLane lane : lanes) {
-      QueueOutcome.Refused refusal = lane.refusal();
+      QueueOutcome.Refused refusal = lane.obstacle();
       if (refusal != null
           && jobs.stream().noneMatch(got -> got.partitionId() == lane.partitionId)) {
         all.putIfAbsent(lane.partitionId, refusal);

@@ -13,9 +13,11 @@ import dev.keelson.partition.window.Holder;
 import dev.keelson.partition.window.QueueLog.Readiness;
 import dev.keelson.partition.window.QueueWindow;
 import dev.keelson.partition.window.WindowEdit;
+import dev.keelson.queue.Acknowledgment;
 import dev.keelson.queue.QueueCounts;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.QueueOutcome.Reason;
+import dev.keelson.queue.Taken;
 import dev.keelson.queue.host.QueueRequest.Change;
 import dev.keelson.queue.host.QueueRequest.LockJobs;
 import dev.keelson.record.RecordBatches;
@@ -84,6 +86,11 @@ final class LedQueue {
   private boolean isDecisionDue;
   private boolean areLocksDue;
   private long takenAtNanos;
+  private long slowUntilNanos = Long.MIN_VALUE;
+
+  /** Those that an outlet has dropped, and whose locks have yet to commit. */
+  private int droppedParcels;
+
   private long chargedBytes;
   private long readAheadBytes;
   private long receiptBytes;
@@ -231,7 +238,7 @@ final class LedQueue {
     QueueWindow window = editor.window();
     takenAtNanos = loop.nanos();
     Outlet outlet = asked.outlet;
-    if (outlet != null && outlet.isFull()) {
+    if (outlet != null && !hasRoomIn(outlet)) {
       asked.reply.accept(NOT_NOW);
       return;
     }
@@ -247,17 +254,49 @@ final class LedQueue {
       lockTimes.onSaving(lock);
       Consumer<QueueReply> answer =
           asked.reply.andThen(_ -> lockTimes.onAnswered(lock, leadership.queues().nowMillis()));
-      if (outlet != null) {
-        long bytes = offer.jobs().sizeBytes();
-        outlet.charge(bytes);
-        answer = answer.andThen(_ -> outlet.charge(-bytes));
-      }
-      answers.add(new Answer(reply, answer));
+      answers.add(
+          outlet == null
+              ? new Answer(offer, answer)
+              : answerThrough(outlet, offer, request.holder(), answer));
     } else if (reply == null && loop.nanos() - asked.sinceNanos < READ_WAIT_NANOS) {
       inbox.add(asked);
     } else {
-      asked.reply.accept(reply == null ? NOT_NOW : reply);
+      asked.reply.accept(reply == null ? new QueueReply.Unreadable() : reply);
     }
+  }
+
+  /** Only a quick partition displaces others' jobs, or slow ones would displace each other's. */
+  private boolean hasRoomIn(Outlet outlet) {
+    if (droppedParcels == 0 && loop.nanos() >= slowUntilNanos) {
+      outlet.makeRoom(loop.nanos());
+    }
+    return droppedParcels == 0 && !outlet.isFull();
+  }
+
+  /** Only the parcel refers to the jobs' bytes. If it is dropped, they lose no delivery. */
+  private Answer answerThrough(
+      Outlet outlet, QueueReply.Offer offer, Holder holder, Consumer<QueueReply> reply) {
+    long sinceNanos = loop.nanos();
+    List<Taken.Locked> locked = offer.jobs().locked();
+    Outlet.Parcel parcel = outlet.hold(offer, sinceNanos, () -> droppedParcels++);
+    return new Answer(
+        QueueReply.DONE,
+        outcome -> {
+          long tookNanos = loop.nanos() - sinceNanos;
+          if (tookNanos >= Outlet.STALL_NANOS) {
+            slowUntilNanos = loop.nanos() + 2 * tookNanos;
+          }
+          QueueReply.Offer kept = parcel.take();
+          if (kept == null) {
+            droppedParcels--;
+            var order = new QueueRequest.Acknowledge(holder, Acknowledgment.givingBack(locked, 0));
+            submit(new Change(group, loop.random().nextLong(), false, order), null, _ -> {});
+          }
+          reply.accept(
+              outcome.equals(QueueReply.DONE)
+                  ? Objects.requireNonNullElse(kept, NOT_NOW)
+                  : outcome);
+        });
   }
 
   private QueueReply carryOut(Change change) {
@@ -392,7 +431,7 @@ final class LedQueue {
   /** Looks up the oldest job's time, unless that is known. */
   void findOldest(Runnable done) {
     QueueWindow window = editor.window();
-    long offset = window == null ? -1 : Math.max(startOf(window), leadership.startOffset());
+    long offset = window == null ? -1 : oldestOffsetOf(window);
     if (window == null || offset >= leadership.endOffset()) {
       oldestOffset = -1;
       oldestMillis = -1;
@@ -410,6 +449,18 @@ final class LedQueue {
       return;
     }
     done.run();
+  }
+
+  private long oldestOffsetOf(QueueWindow window) {
+    return Math.max(startOf(window), leadership.startOffset());
+  }
+
+  /** While the bucket does not give the job, its index says how old the job is at least. */
+  private long oldestMillisOf(QueueWindow window) {
+    long offset = oldestOffsetOf(window);
+    long latestMillis =
+        offset == oldestOffset ? -1 : leadership.queues().latestMillisIfArchived(offset);
+    return latestMillis < 0 ? oldestMillis : latestMillis;
   }
 
   private long startOf(QueueWindow window) {
@@ -442,7 +493,7 @@ final class LedQueue {
             window.dying(),
             window.dead(),
             window.expired(),
-            waiting + window.unfinished() == 0 ? -1 : oldestMillis,
+            waiting + window.unfinished() == 0 ? -1 : oldestMillisOf(window),
             loop.nanos() - workedAtNanos,
             window.dying() == 0 ? "" : deadLetters.obstacle(),
             window.nextOffset() - window.unfinished() - restored));

@@ -23,6 +23,9 @@ sealed interface QueueReply {
   /** No job was locked, and so many could be. */
   record Waiting(long jobs) implements QueueReply {}
 
+  /** No job was locked, since none could be read. 0.6.0 takes it for one that is waiting. */
+  record Unreadable() implements QueueReply {}
+
   /**
    * Jobs have been locked.
    *
@@ -48,6 +51,7 @@ sealed interface QueueReply {
       case Ended(QueueOutcome.Unknown()) -> out.number(2);
       case Ended(QueueOutcome.Refused(Reason reason)) -> out.number(3).constant(reason);
       case Waiting(long jobs) -> out.number(4).number(jobs);
+      case Unreadable() -> out.number(4).number(1).ignorable(1, true, false, out::flag);
       case Offer(Taken.Jobs jobs, long waiting, boolean isAlone) ->
           writeJobs(jobs, out.number(5)).number(waiting).flag(isAlone);
       case Described(var queues) -> out.number(6).list(queues, each -> writeCounts(each, out));
@@ -64,13 +68,18 @@ sealed interface QueueReply {
           case 1 -> DONE;
           case 2 -> new Ended(new QueueOutcome.Unknown());
           case 3 -> refused(in.constant(Reason.values()));
-          case 4 -> new Waiting(in.number());
+          case 4 -> readWaiting(in);
           case 5 -> new Offer(readJobs(in), in.number(), in.flag());
           case 6 -> new Described(in.list(() -> readCounts(in)));
           case 7 -> new EndedSessions(in.list(() -> Holder.read(in)));
           case 8 -> new SavedBelow(in.number());
           default -> throw new TooNewException("reply for a queue " + kind);
         });
+  }
+
+  private static QueueReply readWaiting(Decoder in) {
+    long jobs = in.number();
+    return in.tagged(1, in::flag, false) ? new Unreadable() : new Waiting(jobs);
   }
 
   private static Encoder writeJobs(Taken.Jobs jobs, Encoder out) {

@@ -81,20 +81,22 @@ public final class CheckpointCodec {
       if (log.image().snapshot().state().length > LogChanges.MAX_COMPARED_BYTES) {
         Patch.writeWhole(to -> writeHead(to, log.image(), level), out);
       } else {
-        Patch.write(headOf(log.previous(), level, scratch), headOf(log.image(), level, scratch), out);
+        Patch.write(
+            headOf(log.previous(), level, scratch), headOf(log.image(), level, scratch), out);
       }
       write(out, log.image().tail());
     }
   }
 
   /** All of a log but its tail. */
-  private static void writeHead(DataOutputStream out, LogState.Image log, int level) throws IOException {
+  private static void writeHead(DataOutputStream out, LogState.Image log, int level)
+      throws IOException {
     write(out, AgeNotes.of(log));
     writeLog(out, log, level);
   }
 
-  private static byte[] headOf(LogState.@Nullable Image log, int level, ByteArrayOutputStream scratch)
-      throws IOException {
+  private static byte[] headOf(
+      LogState.@Nullable Image log, int level, ByteArrayOutputStream scratch) throws IOException {
     scratch.reset();
     if (log != null) {
       writeHead(new DataOutputStream(scratch), log, level);
@@ -122,7 +124,8 @@ public final class CheckpointCodec {
     }
   }
 
-  private static void writeLog(DataOutputStream out, LogState.Image log, int level) throws IOException {
+  private static void writeLog(DataOutputStream out, LogState.Image log, int level)
+      throws IOException {
     Base base = log.base();
     write(out, log.id(), log.generation(), base.index(), base.term(), base.offset());
     write(out, log.commitIndex(), log.snapshot().index());
@@ -163,8 +166,12 @@ public final class CheckpointCodec {
     write(out, retained.agingOffset(), retained.agingSinceMillis());
   }
 
-  /** A packed segment has its serial inverted, and three more fields. One with a count of its commands has its start inverted, and that count last. */
-  private static void writeSegments(DataOutputStream out, List<Segment> segments, boolean countsCommands) throws IOException {
+  /**
+   * A packed segment has its serial inverted, and three more fields. One with a count of its
+   * commands has its start inverted, and that count last.
+   */
+  private static void writeSegments(
+      DataOutputStream out, List<Segment> segments, boolean countsCommands) throws IOException {
     out.writeInt(segments.size());
     for (Segment segment : segments) {
       Point end = segment.end();
@@ -358,7 +365,8 @@ public final class CheckpointCodec {
               end,
               in.readLong(),
               in.readLong(),
-              first < 0 ? readPacking(in) : null, from < 0 ? in.readLong() : 0));
+              first < 0 ? readPacking(in) : null,
+              from < 0 ? in.readLong() : 0));
       require(segments.getLast().commandBytes() >= 0 && segments.getLast().messageBytes() >= 0);
       index = areRetained ? firstIndex : end.index();
       offset = end.offset();

@@ -25,8 +25,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compacts one shard's logs as far as they are allowed, or has them shed commands, one at a time, and begins rebuilds. The
- * shards take turns, since they share the {@link CleanerThread} and its map of keys.
+ * Compacts one shard's logs as far as they are allowed, or has them shed commands, one at a time,
+ * and begins rebuilds. The shards take turns, since they share the {@link CleanerThread} and its
+ * map of keys.
  *
  * <p>A few small batches can unpack to hours of work. A log that turns out to have such batches is
  * <i>heavy</i>. It is compacted in a side lane, with a small map of its own, and nobody waits for
@@ -86,7 +87,10 @@ public final class Cleaner {
   public void cleanDueLogs(Runnable whenOver) {
     if (!stuck.isEmpty() || !heavy.isEmpty()) {
       Set<Long> ids =
-          contents.cleanedLogs().stream().filter(log -> log.compaction() != null).map(DiskLog::id).collect(Collectors.toSet());
+          contents.cleanedLogs().stream()
+              .filter(log -> log.compaction() != null)
+              .map(DiskLog::id)
+              .collect(Collectors.toSet());
       stuck.retainAll(ids);
       heavy.retainAll(ids);
       bookmarks.keySet().retainAll(stuck);
@@ -156,10 +160,15 @@ public final class Cleaner {
       return false;
     }
     busy.add(log.id());
-    new SheddingPass(context, log, inputs, isComplete -> {
-      rest(log.id(), isComplete ? 0 : INTERVALS_AFTER_FAILURE);
-      whenOver.run();
-    }).start();
+    new SheddingPass(
+            context,
+            log,
+            inputs,
+            isComplete -> {
+              rest(log.id(), isComplete ? 0 : INTERVALS_AFTER_FAILURE);
+              whenOver.run();
+            })
+        .start();
     return true;
   }
 
@@ -172,10 +181,14 @@ public final class Cleaner {
     }
     List<Segment> old =
         state.segments().stream()
-            .takeWhile(each -> !state.isLast(each) && timing.mayLeaveRaftLog(each, shedding.replicatedIndex()))
+            .takeWhile(
+                each ->
+                    !state.isLast(each) && timing.mayLeaveRaftLog(each, shedding.replicatedIndex()))
             .toList();
     long commandBytes = old.stream().mapToLong(Segment::commandBytes).sum();
-    return commandBytes > log.retention().keptCommandBytes(state, settings.segmentBytes()) ? old : List.of();
+    return commandBytes > log.retention().keptCommandBytes(state, settings.segmentBytes())
+        ? old
+        : List.of();
   }
 
   private boolean isFree(DiskLog log) {

@@ -258,7 +258,8 @@ final class CleaningPass {
     firstUnreplaced = input;
     if (state.isRetained(segment)
         && !isLast(input)
-        && !context.mayMerge(log, segment.bytes(), segment.createdMillis(), inputs.get(input + 1))) {
+        && !context.mayMerge(
+            log, segment.bytes(), segment.createdMillis(), inputs.get(input + 1))) {
       lookForChange(input, segment.start());
     } else {
       beginRewrite(input);

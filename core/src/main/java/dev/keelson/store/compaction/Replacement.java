@@ -1,12 +1,12 @@
 package dev.keelson.store.compaction;
 
-import dev.keelson.store.segment.Segment;
-import dev.keelson.store.log.DiskLog;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.RecordFormat;
 import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.log.DiskLog;
 import dev.keelson.store.log.StoreContents;
 import dev.keelson.store.segment.EntryBody;
+import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.Segment.Point;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,7 +22,9 @@ final class Replacement extends NewSegments {
   record Context(CleanerThread thread, StoreContents contents, FreeSpace space) {
     /** Retention deletes whole segments, so it limits how much one may span. */
     boolean mayMerge(DiskLog log, long bytes, long createdMillis, Segment next) {
-      return log.retention().mayMerge(bytes, thread.settings.segmentBytes() / 2, next.writtenMillis() - createdMillis);
+      return log.retention()
+          .mayMerge(
+              bytes, thread.settings.segmentBytes() / 2, next.writtenMillis() - createdMillis);
     }
   }
 

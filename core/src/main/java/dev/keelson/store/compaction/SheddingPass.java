@@ -33,7 +33,8 @@ final class SheddingPass {
   private int firstUnreplaced;
 
   /** {@code done} is told whether the pass got to its end. */
-  SheddingPass(Replacement.Context context, DiskLog log, List<Segment> oldest, Consumer<Boolean> done) {
+  SheddingPass(
+      Replacement.Context context, DiskLog log, List<Segment> oldest, Consumer<Boolean> done) {
     this.context = context;
     this.log = log;
     this.done = done;
@@ -43,7 +44,11 @@ final class SheddingPass {
     // Otherwise each pass could leave one more small segment.
     List<Segment> retained = state.retained().segments();
     if (!retained.isEmpty()
-        && context.mayMerge(log, retained.getLast().bytes(), retained.getLast().createdMillis(), oldest.getFirst())) {
+        && context.mayMerge(
+            log,
+            retained.getLast().bytes(),
+            retained.getLast().createdMillis(),
+            oldest.getFirst())) {
       inputs.add(retained.getLast());
     }
     inputs.addAll(oldest);
@@ -51,7 +56,8 @@ final class SheddingPass {
 
   void start() {
     Segment first = inputs.get(firstUnreplaced);
-    var output = new Replacement(context, format, log.id(), first.firstOffset(), first.createdMillis());
+    var output =
+        new Replacement(context, format, log.id(), first.firstOffset(), first.createdMillis());
     copy(firstUnreplaced, first.start(), output);
   }
 
@@ -63,7 +69,10 @@ final class SheddingPass {
         && context.mayMerge(log, output.bytes(), output.createdMillis(), inputs.get(input + 1))) {
       copy(input + 1, inputs.get(input + 1).start(), output);
     } else {
-      output.finish(from.offset(), segment.writtenMillis(), ifWritten(output, () -> replaceThrough(input, output)));
+      output.finish(
+          from.offset(),
+          segment.writtenMillis(),
+          ifWritten(output, () -> replaceThrough(input, output)));
     }
   }
 
@@ -71,7 +80,10 @@ final class SheddingPass {
     CleanerThread thread = context.thread();
     var batches = new ArrayList<ByteBuffer>();
     Checked checked =
-        thread.files.visit(segment, from, thread.settings.chunkBytes(),
+        thread.files.visit(
+            segment,
+            from,
+            thread.settings.chunkBytes(),
             entry -> {
               if (entry.kind() == Entry.Kind.DATA) {
                 batches.add(entry.payload());
@@ -90,13 +102,18 @@ final class SheddingPass {
       log.foundDamage(segment, upTo);
       giveUp(output);
     } else {
-      output.add(scanned.batches, segment.writtenMillis(), ifWritten(output, () -> copy(input, upTo, output)));
+      output.add(
+          scanned.batches,
+          segment.writtenMillis(),
+          ifWritten(output, () -> copy(input, upTo, output)));
     }
   }
 
   private void replaceThrough(int input, Replacement output) {
     Retained before = state.retained();
-    var retained = new Retained(output.segments(), -1, before.marks(), before.agingOffset(), before.agingSinceMillis());
+    var retained =
+        new Retained(
+            output.segments(), -1, before.marks(), before.agingOffset(), before.agingSinceMillis());
     if (isStale() || !log.replace(inputs.subList(firstUnreplaced, input + 1), retained)) {
       giveUp(output);
     } else if (input + 1 == inputs.size()) {

@@ -1,11 +1,11 @@
 package dev.keelson.store.log;
 
-import java.util.function.LongSupplier;
 import dev.keelson.loop.Nanos;
 import dev.keelson.store.CompactionPolicy;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog.Compaction;
 import dev.keelson.store.segment.Segment;
+import java.util.function.LongSupplier;
 
 /** Says when a log is due to be compacted, and when its tombstones are old enough to go. */
 public final class CompactionTiming {

@@ -1,11 +1,11 @@
 package dev.keelson.store.log;
 
-import java.util.function.ToLongFunction;
 import dev.keelson.store.CompactionPolicy;
 import dev.keelson.store.LocalRetention;
 import dev.keelson.store.segment.Segment;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,8 @@ public record Retention(
     return dueOffset(log, log.messageBytes(), Segment::messageBytes, nowMillis);
   }
 
-  private long dueOffset(LogState log, long allBytes, ToLongFunction<Segment> bytesOf, long nowMillis) {
+  private long dueOffset(
+      LogState log, long allBytes, ToLongFunction<Segment> bytesOf, long nowMillis) {
     long keptBytes = allBytes;
     long offset = 0;
     for (Segment segment : oldestFirst(log)) {
@@ -108,7 +109,8 @@ public record Retention(
         ? 0
         : Math.min(
             releasedBelow,
-            withLimits(local.ageMillis(), local.bytes(), 0).dueOffset(log, log.sizeBytes(), Segment::bytes, nowMillis));
+            withLimits(local.ageMillis(), local.bytes(), 0)
+                .dueOffset(log, log.sizeBytes(), Segment::bytes, nowMillis));
   }
 
   private static List<Segment> oldestFirst(LogState log) {
@@ -168,7 +170,8 @@ public record Retention(
    * must rewrite those, and a follower that is far behind must then copy them.
    */
   public long keptCommandBytes(LogState log, long maxBytes) {
-    long allowedBytes = bytes < 0 ? maxBytes : Math.clamp(bytes, maxBytes / SMALL_SEGMENTS_PER_SEGMENT, maxBytes);
+    long allowedBytes =
+        bytes < 0 ? maxBytes : Math.clamp(bytes, maxBytes / SMALL_SEGMENTS_PER_SEGMENT, maxBytes);
     return Math.max(allowedBytes, log.messageBytes());
   }
 

@@ -41,7 +41,14 @@ public record Segment(
       Pattern.compile("stream(\\d{1,18})-(\\d{1,18})\\.segment");
 
   /** A segment of which nothing counts as commands. */
-  public Segment(long log, long serial, Point start, Point end, long createdMillis, long writtenMillis, @Nullable Packing packing) {
+  public Segment(
+      long log,
+      long serial,
+      Point start,
+      Point end,
+      long createdMillis,
+      long writtenMillis,
+      @Nullable Packing packing) {
     this(log, serial, start, end, createdMillis, writtenMillis, packing, 0);
   }
 
@@ -157,7 +164,8 @@ public record Segment(
   }
 
   public Segment startingAt(Point point) {
-    return new Segment(log, serial, point, end, createdMillis, writtenMillis, packing, commandBytes);
+    return new Segment(
+        log, serial, point, end, createdMillis, writtenMillis, packing, commandBytes);
   }
 
   /** Mixes in the serial, so that bytes which belong in another segment do not pass. */

@@ -49,7 +49,8 @@ final class SegmentWriter {
   Segment append(Bodies bodies, ByteBuffer buffer, long nowMillis) throws IOException {
     Packing packing = segment.packing();
     if (packing == null) {
-      Point end = writePlain(segment.end(), bodies, buffer, file -> (run, at, _) -> file.write(run, at));
+      Point end =
+          writePlain(segment.end(), bodies, buffer, file -> (run, at, _) -> file.write(run, at));
       return segment.grownTo(end, null, commandBytes, nowMillis);
     }
     try (Disk.File file = disk.openOrCreate(segment.fileName())) {

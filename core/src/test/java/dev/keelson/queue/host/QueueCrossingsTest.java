@@ -12,7 +12,6 @@ import static dev.keelson.queue.host.QueueRig.texts;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -211,7 +210,6 @@ class QueueCrossingsTest {
   }
 
   @Test
-  @KnownBug(id = "UR10", failsWith = "why the take got no job")
   void aTakeThatCannotReadItsJobsSaysSo() {
     holdJobsAndLoseTheBucket(0, false);
 
@@ -219,18 +217,6 @@ class QueueCrossingsTest {
 
     assertThat(taken.jobs()).isEmpty();
     assertThat(taken.refusals()).as("why the take got no job").isNotEmpty();
-  }
-
-  @Test
-  @KnownBug(id = "UR3", failsWith = "the messages that count as read")
-  void aStreamsRateCountsOnlyTheJobsThatWereHandedOut() {
-    rig.publish(numbered(500));
-    rig.takeOne();
-    rig.cluster.runFor(seconds(3));
-
-    assertThat(requireNonNull(rig.leader().leadership(rig.partition())).traffic().fetchedMessages())
-        .as("the messages that count as read")
-        .isOne();
   }
 
   @Test

@@ -212,7 +212,8 @@ class QueueWaitsTest {
     rig.cluster.runFor(seconds(10));
     assertThat(rig.cluster.readAll(JOBS)).containsExactly("held", "waiting", "last");
     assertThat(rig.say(Kind.ACCEPT, held)).isEqualTo(QueueOutcome.DONE);
-    assertThat(QueueRig.texts(List.of(rig.takeOne(), rig.takeOne()))).containsExactly("waiting", "last");
+    assertThat(QueueRig.texts(List.of(rig.takeOne(), rig.takeOne())))
+        .containsExactly("waiting", "last");
   }
 
   private static void renewOften(QueueRig rig, Job held, int times) {

@@ -19,7 +19,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.Partitions;
@@ -378,7 +377,6 @@ class QueuesTest {
 
   /** Node 1 leads all. The followers of partition 0 are frozen. */
   @Test
-  @KnownBug(id = "LD6", failsWith = "the sound partition's jobs")
   void largeJobsInAStalledPartitionStopNoOtherPartitionsTakes() {
     Simulation roomy = Simulation.setup(5).store(node -> SimDisk.settings(node, 64 << 20)).start();
     var placed =
@@ -396,11 +394,12 @@ class QueuesTest {
     List<Long> sound = rig.partitions().subList(1, 5);
     sound.forEach(id -> rig.publishTo(id, "small"));
     List.of(2, 3).forEach(id -> roomy.node(id).disk().freeze());
+    var handedOut = new ArrayList<Job>();
     for (int i = 0; i < 20; i++) {
       rig.nodes.take(
           rig.via,
           new Take(GROUP, rig.newToken(), List.of(rig.partition()), 1, false, 1, seconds(9)),
-          _ -> {});
+          handedOut::addAll);
     }
     roomy.runFor(seconds(1));
 
@@ -408,6 +407,11 @@ class QueuesTest {
             rig.ask(new Take(GROUP, rig.newToken(), sound, 4, false, 1 << 20, seconds(2))).jobs())
         .as("the sound partition's jobs")
         .hasSize(4);
+
+    List.of(2, 3).forEach(id -> roomy.node(id).disk().thaw());
+    roomy.runFor(seconds(10));
+    assertThat(rig.counts().held()).isEqualTo(handedOut.size()).isEqualTo(20);
+    assertThat(handedOut).extracting(Job::delivery).containsOnly(1);
   }
 
   // Kafka has had each of the bugs below.

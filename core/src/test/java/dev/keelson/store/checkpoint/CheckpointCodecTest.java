@@ -1,9 +1,9 @@
 package dev.keelson.store.checkpoint;
 
-import dev.keelson.schema.Feature;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.keelson.schema.Feature;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.log.LogChanges;
 import dev.keelson.store.log.LogState;
@@ -39,7 +39,8 @@ class CheckpointCodecTest {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
 
-    CheckpointCodec.writeSection(checkpoint, new FolderFingerprint(1, 1), Feature.LEVELS.max(), out);
+    CheckpointCodec.writeSection(
+        checkpoint, new FolderFingerprint(1, 1), Feature.LEVELS.max(), out);
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(2 << 20);
   }

@@ -251,7 +251,9 @@ public final class KeyRoutes {
           .session()
           .client()
           .fetched(
-              answer.messages().size(), answer.messages().isEmpty() ? 0 : text.readableBytes());
+              stream,
+              answer.messages().size(),
+              answer.messages().isEmpty() ? 0 : text.readableBytes());
       Reservation taken = Objects.requireNonNull(room);
       room = null;
       if (form == Form.EVENTS) {

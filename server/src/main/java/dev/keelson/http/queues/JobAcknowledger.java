@@ -133,7 +133,7 @@ final class JobAcknowledger {
     }
     Reason reason = refused.reason();
     return switch (reason) {
-      case NO_LEADER, TOO_MANY_TAKES -> Problem.unavailable(reason.message());
+      case NO_LEADER, TOO_MANY_TAKES, UNREADABLE -> Problem.unavailable(reason.message());
       case DISK_FULL -> new Problem(Problem.Kind.DISK_FULL, reason.message());
       case NOT_HELD, NO_QUEUE ->
           new Problem(

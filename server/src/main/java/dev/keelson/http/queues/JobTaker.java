@@ -106,7 +106,9 @@ final class JobTaker {
       throw TopicLookup.noSuchStream(stream.name());
     }
     for (Errors error : result.errors().values()) {
-      if (QueueErrors.explain(error) != null || result.errors().size() == stream.partitions()) {
+      if (QueueErrors.explain(error) != null
+          || QueueErrors.explainPassing(error) != null
+          || result.errors().size() == stream.partitions()) {
         throw QueueProblems.of(error);
       }
     }
@@ -148,7 +150,10 @@ final class JobTaker {
     exchange
         .session()
         .client()
-        .fetched(page.jobs(), page.jobs() == 0 ? 0 : page.text().readableBytes());
+        .fetched(
+            exchange.request().name(),
+            page.jobs(),
+            page.jobs() == 0 ? 0 : page.text().readableBytes());
     Reservation held = Objects.requireNonNull(room);
     room = null;
     held.shrinkTo(page.heldBytes());

@@ -3,7 +3,6 @@ package dev.keelson.http.queues;
 import dev.keelson.group.state.Caller;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
-import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
 import dev.keelson.queue.directory.QueueErrors;
 import dev.keelson.quota.Quotas;
@@ -29,8 +28,9 @@ final class QueueProblems {
   /** For an error of the directory that has changed nothing. */
   static Problem of(Errors error) {
     String lasting = QueueErrors.explain(error);
-    if (error == QueueErrors.TOO_MANY_TAKES) {
-      return Problem.unavailable(QueueOutcome.Reason.TOO_MANY_TAKES.message());
+    String passing = QueueErrors.explainPassing(error);
+    if (passing != null) {
+      return Problem.unavailable(passing);
     } else if (lasting == null) {
       return Problem.unavailable(
           "The group's coordinator, the controller or a partition's leader cannot answer now.");

@@ -495,7 +495,10 @@ public final class ReadRoutes {
       exchange
           .session()
           .client()
-          .fetched(page.messages(), page.isEmpty() ? 0 : page.text().readableBytes());
+          .fetched(
+              exchange.request().name(),
+              page.messages(),
+              page.isEmpty() ? 0 : page.text().readableBytes());
       if (!events) {
         replyOrSeekOn(page);
         return;

@@ -303,6 +303,10 @@ final class FetchCursor {
     return preferredReplica;
   }
 
+  String topicName() {
+    return topicName;
+  }
+
   long sendingMessages() {
     // A batch can stand for a recovery's jump, but has no more messages than bytes.
     return Math.clamp(nextOffset - stagedOffset, 0, sendingBytes());

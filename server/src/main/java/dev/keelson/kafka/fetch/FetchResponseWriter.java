@@ -45,7 +45,6 @@ final class FetchResponseWriter {
   private final List<Splice> splices = new ArrayList<>();
 
   private int topics;
-  private long messages;
   private int batchBytes;
   private int splicedBytes;
 
@@ -75,7 +74,7 @@ final class FetchResponseWriter {
       ByteBuffer out = written.nioBuffer(0, writtenBytes).slice();
       out.putInt(frameBytes - Integer.BYTES).putInt(call.correlationId());
       putNoTags(out);
-      out.putInt(call.chargeFetched(frameBytes, messages, batchBytes));
+      out.putInt(call.chargeFetched(frameBytes));
       if (version >= FetchVersions.SESSIONS) {
         out.putShort(Errors.NONE.code()).putInt(sessionId);
       }
@@ -126,7 +125,9 @@ final class FetchResponseWriter {
 
   private void measureBatches(FetchCursor cursor) {
     batchBytes += cursor.sendingBytes();
-    messages += cursor.sendingMessages();
+    call.session()
+        .client()
+        .fetched(cursor.topicName(), cursor.sendingMessages(), cursor.sendingBytes());
     KeptBatches kept = cursor.kept();
     if (kept != null && cursor.sendingBytes() > 0) {
       for (ByteBuffer piece : kept.pieces()) {

@@ -480,8 +480,7 @@ public final class Call extends Pipeline.Entry {
   }
 
   /** Charges a fetch's response to the user's quota, and returns its throttle time in ms. */
-  public int chargeFetched(int frameBytes, long messages, int batchBytes) {
-    connection.session.client().fetched(messages, batchBytes);
+  public int chargeFetched(int frameBytes) {
     return connection.quota().fetched(frameBytes);
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.kafka.share;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.QueueSettings;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.Routing;
@@ -216,14 +217,15 @@ final class ShareFetch {
     for (Taken.Jobs jobs : taken) {
       SharePartition partition = partitionWith(jobs.partitionId());
       // The client may have lost its right, or the stream its name, during the wait.
-      if (isWanted && session.resolve(call, partition).error() == Errors.NONE) {
+      Topic stream = shared.directory().cluster().metadata().topicOf(jobs.partitionId());
+      if (isWanted && stream != null && session.resolve(call, partition).error() == Errors.NONE) {
+        call.session().client().fetched(stream.name(), jobs.count(), jobs.sizeBytes());
         session.onSent(jobs);
         answer.add(partition, jobs);
       } else {
         Objects.requireNonNull(poll).giveBack(jobs, 0);
       }
     }
-    call.session().client().fetched(answer.jobCount(), answer.recordBytes());
     session.chargeJobs(answer.recordBytes());
     int lockMillis = taken.isEmpty() ? session.lockMillis() : taken.getFirst().lockMillis();
     Runnable reply = () -> call.reply(answer.response(lockMillis));

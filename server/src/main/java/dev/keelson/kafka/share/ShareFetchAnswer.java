@@ -23,7 +23,6 @@ final class ShareFetchAnswer {
   private final ShareFetchResponseData response = new ShareFetchResponseData();
   private final Map<SharePartition, PartitionData> partitions = new TreeMap<>();
   private int recordBytes;
-  private int jobCount;
 
   ShareFetchAnswer(Routing routing) {
     this.routing = routing;
@@ -55,8 +54,9 @@ final class ShareFetchAnswer {
    */
   void failed(SharePartition partition, Errors error) {
     String lasting = QueueErrors.explain(error);
-    if (lasting != null) {
-      of(partition).setErrorCode(Errors.UNKNOWN_SERVER_ERROR.code()).setErrorMessage(lasting);
+    String why = lasting == null ? QueueErrors.explainPassing(error) : lasting;
+    if (why != null) {
+      of(partition).setErrorCode(Errors.UNKNOWN_SERVER_ERROR.code()).setErrorMessage(why);
     } else if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
       refused(partition, error);
     }
@@ -83,7 +83,6 @@ final class ShareFetchAnswer {
   void add(SharePartition partition, Taken.Jobs jobs) {
     ByteBuffer batches = jobs.joinedBatches();
     recordBytes += batches.remaining();
-    jobCount += jobs.count();
     PartitionData data = of(partition).setRecords(MemoryRecords.readableRecords(batches));
     for (Taken.Locked range : jobs.locked()) {
       data.acquiredRecords()
@@ -93,10 +92,6 @@ final class ShareFetchAnswer {
                   .setLastOffset(range.lastOffset())
                   .setDeliveryCount((short) range.delivery()));
     }
-  }
-
-  int jobCount() {
-    return jobCount;
   }
 
   int recordBytes() {

@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -82,7 +81,20 @@ class ActivityRoutesTest {
   }
 
   @Test
-  @KnownBug(id = "CN1", failsWith = "messages out a second")
+  void aStreamsRateCountsOnlyTheJobsThatWereHandedOut() {
+    String messages = String.join(",", Collections.nCopies(500, "{\"value\":\"x\"}"));
+    operator.call("POST /v1/streams/scans/batches", "{\"messages\":[" + messages + "]}");
+    for (int i = 0; i < 12; i++) {
+      assertThat(operator.call("POST /v1/streams/scans/take?group=g", "").json().at("/jobs"))
+          .hasSize(1);
+      cluster.runFor(seconds(1));
+    }
+
+    assertThat(operator.get("/v1/traffic").json().at("/streams/0/perSecond/messagesOut").asDouble())
+        .isBetween(0.8, 1.2);
+  }
+
+  @Test
   void aPageCountsOnlyTheMessagesThatItHas() {
     String messages = String.join(",", Collections.nCopies(1_000, "{\"value\":\"x\"}"));
     operator.call("POST /v1/streams/scans/batches", "{\"messages\":[" + messages + "]}");

@@ -25,12 +25,19 @@ class QueueTroubleTest {
   private static final String QUEUE = "/v1/queues/dispatch";
 
   @Test
-  @KnownBug(id = "UR10", failsWith = "the oldest job's age")
   void aBacklogInABucketThatIsAwayDoesNotLookNew() {
     ReceivedResponse queue = withBacklogOutOfReach().get(QUEUE);
 
     assertThat(queue.text("/jobs/waiting")).isEqualTo("1");
     assertThat(queue.text("/jobs/oldestAgeMillis")).as("the oldest job's age").isNotEqualTo("0");
+  }
+
+  @Test
+  void aTakeWhoseJobsAreInABucketThatIsAwayIsToldSo() {
+    ReceivedResponse answer = withBacklogOutOfReach().call(TAKE + "dispatch", "");
+
+    assertThat(answer.status()).isEqualTo(503);
+    assertThat(answer.body()).contains("cannot be read now");
   }
 
   @Test
@@ -85,7 +92,7 @@ class QueueTroubleTest {
             .archive(true)
             .start()
             .withTopics(
-                List.of(new Command.NewTopic("jobs", 1, 3, TopicSettings.DEFAULT.with(brief))));
+                List.of(new Command.NewTopic("jobs", 2, 3, TopicSettings.DEFAULT.with(brief))));
     var http = new SimHttp(cluster);
     http.connect(cluster.node(1)).call(TAKE + "dispatch", "");
     new Operator(cluster).save("jobs", "old");
