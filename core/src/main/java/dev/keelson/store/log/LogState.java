@@ -562,7 +562,7 @@ public final class LogState {
     beforeChange();
     if (index < lastIndex()) {
       for (long dropped = lastIndex(); dropped > index; dropped--) {
-        long bytes = Segment.RECORD_HEADER_BYTES + tail.length(dropped);
+        int bytes = Segment.RECORD_HEADER_BYTES + tail.length(dropped);
         unflushedBytes -= bytes;
         commandBytes -= tail.offset(dropped) == endOffset ? bytes : 0;
         endOffset = tail.offset(dropped);
