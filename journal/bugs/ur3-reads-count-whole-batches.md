@@ -4,7 +4,7 @@ Models found both, testing 0.6.0 on real processes.
 
 **Cause.** The rate was what the partition's reader had read: whole batches, a queue's read-ahead, the look-up of its oldest job, and searches.
 
-**Fix.** It is counted where a user's rate is, as an answer goes to its client (`StreamReads`). So it also has reads from followers, and each MQTT delivery. The partition's own count remains, for the balancing of load.
+**Fix.** It is counted where a user's rate is, as an answer goes to its client (`SentCounts`). So it also has reads from followers, and each MQTT delivery. The partition's own count remains, for the balancing of load.
 
 **Tests.** `ActivityRoutesTest.aPageCountsOnlyTheMessagesThatItHas`, `aStreamsRateCountsOnlyTheJobsThatWereHandedOut`. The second replaces a test of the partition's counter, which no rate now uses.
 

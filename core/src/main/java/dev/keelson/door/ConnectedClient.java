@@ -68,7 +68,7 @@ public final class ConnectedClient {
 
   public void fetched(String stream, long messages, long bytes) {
     if (messages > 0 || bytes > 0) {
-      all.streamReads().add(stream, messages, bytes);
+      all.sentCounts().add(stream, messages, bytes);
     }
     messagesOut += messages;
     bytesOut += bytes;

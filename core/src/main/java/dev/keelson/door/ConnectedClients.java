@@ -49,7 +49,7 @@ public final class ConnectedClients {
 
   private final Loop control;
   private final Map<ConnectedClient, Entry> entries = new LinkedHashMap<>();
-  private final StreamReads streamReads = new StreamReads();
+  private final SentCounts sentCounts = new SentCounts();
   private Map<String, Rates> countsByUser = new HashMap<>();
 
   ConnectedClients(Loop control) {
@@ -80,8 +80,8 @@ public final class ConnectedClients {
   }
 
   /** Any loop may call. */
-  public StreamReads streamReads() {
-    return streamReads;
+  public SentCounts sentCounts() {
+    return sentCounts;
   }
 
   public Collection<Entry> all() {

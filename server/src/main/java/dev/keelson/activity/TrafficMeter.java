@@ -69,7 +69,7 @@ public final class TrafficMeter {
     long periodNanos = loop.nanos() - sampledNanos;
     sampledNanos = loop.nanos();
     clients.sample(periodNanos, byUser -> users = byUser);
-    Map<String, Rates> byStream = clients.streamReads().take();
+    Map<String, Rates> byStream = clients.sentCounts().take();
     byStream.keySet().removeIf(name -> !isShown(cluster.metadata().topic(name)));
     byStream.replaceAll((_, counts) -> counts.over(periodNanos));
     Slices.forEach(

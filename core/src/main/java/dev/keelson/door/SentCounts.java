@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
  * What this node has sent its clients of each stream. A partition cannot count that, since it reads
  * whole batches, and also for caches and searches. Any loop may call.
  */
-public final class StreamReads {
+public final class SentCounts {
   private record Counts(LongAdder messages, LongAdder bytes) {}
 
   private final Map<String, Counts> byStream = new ConcurrentHashMap<>();
