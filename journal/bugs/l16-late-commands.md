@@ -58,3 +58,19 @@ A deletion of all records had been dated only by its arrival. Java's is now date
 A deletion up to a given offset removes only what its client named. Other clients' deletions of all records were not tried, and are as before.
 
 What is left is in [the guide](../../docs/compatibility.md#late-admin-calls), and stays a known issue. **Tests.** `LateConnectionTest`, `LateDeleteRecordsTest`.
+## Every client's first request is doubted
+
+A review proposed one rule: a request with no date is two minutes old. It is now in force for a topic's deletion and settings (`Call.submitDeletion`), with one addition.
+By its source, sarama 1.38.1 connects again for each of five attempts, 100 ms apart. Under the bare rule it could not delete a topic for two minutes after another connection had made it.
+So a refusal dates the same client's same change for 5 s, on any connection (`RefusedChanges`), and a client with no handshake is told of one stable controller.
+
+| part of the proposal | why not |
+|---|---|
+| two minutes for kafkajs's and kafka-python's default IDs too | They are doubted at any age, and for any number of copies. That would be given up. |
+| kafka-python's other calls | The trial above stands: it raises nothing at the refusal. |
+| grants and quotas | They delete no messages, and each refusal can fail a client that never retries. |
+
+**Cost.** A client with no handshake that does not retry, as sarama's `AlterConfig`, gets an error for a shorter retention within two minutes of another connection's change. A node that has started since, or has seen very many changes, counts earlier ones too.
+kafka-python with its own client ID finds that error only in its result. This was read in sarama's source and run in the simulator, and not with the real client.
+
+**What is left.** For these clients: a request that is held until two minutes after the later change, and two late copies within 5 s. The second is byte for byte sarama's retry.

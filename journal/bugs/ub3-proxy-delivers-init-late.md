@@ -16,3 +16,9 @@ It gets `COORDINATOR_LOAD_IN_PROGRESS`, which any client must expect from Kafka.
 **That rule first held for every client,** and a tester, a model, found that it locked sarama out. Before 1.46 sarama has no handshake by default, and it connects again after that error. With no fault, 1.38.1 could start only once under an ID.
 1.43.3 got through on three nodes. It asks any node for its coordinator, and so is sometimes answered on the right connection. sarama and kafkajs send the same version, so only the client ID tells them apart, and the rest is open.
 To refuse only an ID's first such request would serve both and keep out one late copy. It was not built. The tests are `aClientThatRetriesOnlyOnNewConnectionsTakesItsIdOver` and `aProducerIsNotFencedByALateInitWhateverItsClientId`, which is expected to fail.
+## Whatever the client ID
+
+Every InitProducerId that is first on its connection is now of any age, unless this node has refused the same within 5 s. [That refusal dates it](l16-late-commands.md#every-clients-first-request-is-doubted), so sarama passes on its next connection.
+The error is `COORDINATOR_NOT_AVAILABLE`. By its source, sarama 1.38.1 takes `COORDINATOR_LOAD_IN_PROGRESS` as fatal, so the account above of why it was locked out was only half right.
+
+**Cost.** A client with no handshake takes one back-off more to take an ID over. **Left:** two late copies within 5 s are the same bytes as that retry (`aProducerIsNotFencedByTwoLateInitsInARow`).

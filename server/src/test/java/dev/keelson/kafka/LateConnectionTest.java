@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,10 @@ import dev.keelson.sim.Simulation;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.Set;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsRequestData.AlterConfigsResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData.AlterableConfig;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -18,7 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LateConnectionTest {
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
   private final SimNode node = cluster.node(1);
-  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final KafkaListener listener = SimKafka.listenerOn(node);
+  private EmbeddedChannel channel = new EmbeddedChannel();
 
   @ParameterizedTest
   @ValueSource(strings = {"kafkajs", "kafka-python-2.0.2"})
@@ -30,16 +36,62 @@ class LateConnectionTest {
     assertThat(deleteAs(clientId)).as("a living client's retry").containsOnly(Errors.NONE);
   }
 
-  @Test
-  void clientThatWouldRetryOnAnotherConnectionIsNotRefused() {
+  @ParameterizedTest
+  @ValueSource(strings = {"sarama", "depot"})
+  void anyClientMustRepeatTheDeletionOfWhatHasJustChanged(String clientId) {
     connectLater();
+
+    assertThat(deleteAs(clientId)).containsOnly(Errors.NOT_CONTROLLER);
+    assertThat(cluster.metadata().topic("scans")).isNotNull();
+    connectAfter(millis(100));
+    assertThat(deleteAs(clientId)).as("a retry on a new connection").containsOnly(Errors.NONE);
+  }
+
+  @Test
+  void anOldRefusalDatesNoLateCopy() {
+    connectLater();
+    deleteAs("sarama");
+    connectAfter(seconds(6));
+
+    assertThat(deleteAs("sarama")).containsOnly(Errors.NOT_CONTROLLER);
+  }
+
+  @Test
+  void aShorterRetentionMustBeRepeatedButALongerOneNeedNot() {
+    connectLater();
+    assertThat(retainAs("sarama", 1_000_000_000_000L)).containsOnly(Errors.NONE);
+    connectLater();
+    assertThat(retainAs("sarama", 1_000)).containsOnly(Errors.NOT_CONTROLLER);
+    connectAfter(millis(100));
+    assertThat(retainAs("sarama", 1_000)).containsOnly(Errors.NONE);
+  }
+
+  @Test
+  void clientThatNeverRetriesDeletesWhatHasBeenLeftAlone() {
+    connectAfter(seconds(125));
 
     assertThat(deleteAs("sarama")).containsOnly(Errors.NONE);
   }
 
+  private Set<Errors> retainAs(String clientId, long millis) {
+    var resource =
+        new AlterConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName("scans");
+    resource.configs().add(new AlterableConfig().setName("retention.ms").setValue("" + millis));
+    var change = new AlterConfigsRequestData();
+    change.resources().add(resource);
+    return SimKafka.ask(node, channel, (short) 1, clientId, change).errorCounts().keySet();
+  }
+
   private void connectLater() {
-    cluster.runFor(seconds(5));
-    SimKafka.listenerOn(node).serve(channel);
+    connectAfter(seconds(5));
+  }
+
+  private void connectAfter(long nanos) {
+    cluster.runFor(nanos);
+    channel = new EmbeddedChannel();
+    listener.serve(channel);
   }
 
   private Set<Errors> deleteAs(String clientId) {

@@ -956,7 +956,6 @@ class TransactionApisTest {
   }
 
   @Test
-  @KnownBug(id = "UB3", failsWith = "after a late init")
   void aProducerIsNotFencedByALateInitWhateverItsClientId() {
     Client current = takeOverAndWait();
     var late = new EmbeddedChannel();
@@ -965,6 +964,21 @@ class TransactionApisTest {
     errorsOfInit(current, late, "depot");
 
     assertThat(current.errorsOf(5, ending(true))).as("after a late init").containsOnly(Errors.NONE);
+  }
+
+  @Test
+  @KnownBug(id = "UB3", failsWith = "after two late inits")
+  void aProducerIsNotFencedByTwoLateInitsInARow() {
+    Client current = takeOverAndWait();
+    for (int copy = 0; copy < 2; copy++) {
+      var late = new EmbeddedChannel();
+      current.listener.serve(late);
+      errorsOfInit(current, late, "depot");
+    }
+
+    assertThat(current.errorsOf(5, ending(true)))
+        .as("after two late inits")
+        .containsOnly(Errors.NONE);
   }
 
   /** sarama before 1.46 has no handshake by default, and closes its connection at each error. */
@@ -980,7 +994,7 @@ class TransactionApisTest {
       connection.close();
     }
 
-    assertThat(errors).contains(Errors.NONE);
+    assertThat(errors).containsExactly(Errors.COORDINATOR_NOT_AVAILABLE, Errors.NONE);
   }
 
   private Client takeOverAndWait() {

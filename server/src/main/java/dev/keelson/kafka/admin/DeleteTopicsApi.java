@@ -98,9 +98,8 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
       replyOnceHeard(call, response, deletions);
       return;
     }
-    cluster.submit(
-        call.actor(),
-        call.requester(),
+    call.submitDeletion(
+        cluster,
         new Command.DeleteTopics(doomed),
         result -> {
           for (int item = 0; item < answers.size(); item++) {

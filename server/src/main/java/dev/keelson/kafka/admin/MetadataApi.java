@@ -278,10 +278,11 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   /**
    * Any node can pass a command to the controller, so each node names itself as the controller. But
    * a client that repeats no change is kept at one node, or its own earlier changes, on other
-   * connections, would put the next in doubt.
+   * connections, would put the next in doubt. So is one with no handshake, whose retry is known as
+   * such only by the node that refused it.
    */
   private int controllerFor(Call call) {
-    return call.client().has(Quirk.CHANGES_METADATA_ONCE)
+    return call.client().has(Quirk.CHANGES_METADATA_ONCE) || !call.client().hasAskedForVersions()
         ? routing.gatewayFor(call)
         : cluster.self();
   }

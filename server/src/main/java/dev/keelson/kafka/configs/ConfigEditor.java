@@ -177,9 +177,8 @@ public final class ConfigEditor {
   private void submit(Call call, Order order, Target target, Command command, Countdown commands) {
     if (!order.validateOnly()) {
       commands.begin();
-      cluster.submit(
-          call.actor(),
-          call.requester(),
+      call.submitDeletion(
+          cluster,
           command,
           result -> {
             refuseIf(TopicRefusals.onItem(result, 0), target);

@@ -83,7 +83,7 @@ public enum Quirk {
 
   /**
    * A change can be the first request on its connection, and after a refusal it is repeated on one
-   * that has had an answer. sarama connects again for each attempt, and would never get past that.
+   * that has had an answer. So any number of late copies can be kept out.
    */
   REPEATS_FIRST_REQUEST,
 

@@ -2,7 +2,12 @@ package dev.keelson.kafka.network;
 
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Requester;
+import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.door.ClientSession;
 import dev.keelson.door.Confirmations;
 import dev.keelson.group.state.Caller;
@@ -45,6 +50,12 @@ public final class Call extends Pipeline.Entry {
 
   /** The age of a request that nothing dates. It is older than any change that is remembered. */
   private static final long ANY_AGE_NANOS = Long.MAX_VALUE / 4;
+
+  /**
+   * The age that is assumed where a refusal fails some clients, which never retry. They can then
+   * still change what has been left alone for so long.
+   */
+  private static final long ASSUMED_AGE_NANOS = Nanos.seconds(120);
 
   private final KafkaConnection connection;
   private final Loop loop;
@@ -292,10 +303,56 @@ public final class Call extends Pipeline.Entry {
     return isUndated() && clientHas(Quirk.REPEATS_FIRST_REQUEST);
   }
 
-  /** The client of a request that takes something over. */
-  public Requester requesterOfTakeOver() {
-    Requester requester = requester(List.of());
-    return mustBeRepeated() ? ofAnyAge(requester) : requester;
+  /** Submits a change that may delete messages, unless it may be late. */
+  public void submitDeletion(Cluster cluster, Command change, Consumer<CommandResult> done) {
+    // Those that spread their calls raise no error at a refusal.
+    Requester requester =
+        clientHas(Quirk.SPREADS_ADMIN_CALLS)
+            ? requester()
+            : dated(requester(), change, ASSUMED_AGE_NANOS);
+    cluster.submit(
+        actor(),
+        requester,
+        change,
+        result -> {
+          if (result instanceof CommandResult.Decided decided
+              && decided.verdicts().contains(Verdict.OVERTAKEN)) {
+            noteRefusalOf(change);
+          }
+          done.accept(result);
+        });
+  }
+
+  /**
+   * The client of a request that takes this ID over. Every client repeats that if it is refused.
+   */
+  public Requester requesterOfTakeOver(String id) {
+    return dated(requester(List.of()), id, ANY_AGE_NANOS);
+  }
+
+  private Requester dated(Requester requester, Object change, long assumedAgeNanos) {
+    if (!isUndated()) {
+      return requester;
+    } else if (mustBeRepeated()) {
+      return ofAnyAge(requester);
+    }
+    return requester.sentSince(
+        connection
+            .shared
+            .refusedChanges
+            .refusalOf(hashOf(change), startedNanos)
+            .orElse(earliestNanos - assumedAgeNanos));
+  }
+
+  /** The client is told to ask again for this deletion or take-over, and may connect afresh. */
+  public void noteRefusalOf(Object change) {
+    if (isUndated()) {
+      connection.shared.refusedChanges.note(hashOf(change), loop.nanos());
+    }
+  }
+
+  private long hashOf(Object change) {
+    return Hash.of(String.join("\0", client().user(), clientId, api.name, change.toString()));
   }
 
   private Requester ofAnyAge(Requester requester) {

@@ -47,6 +47,9 @@ public final class Connections {
   final ShardSeats seats;
   final int maxSendBytes;
 
+  /** Only for the control loop. */
+  final RefusedChanges refusedChanges = new RefusedChanges();
+
   private final Partitions partitions;
   private final Set<KafkaConnection> open = new LinkedHashSet<>();
 

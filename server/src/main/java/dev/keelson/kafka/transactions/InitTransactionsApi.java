@@ -1,5 +1,6 @@
 package dev.keelson.kafka.transactions;
 
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Holder;
@@ -31,15 +32,23 @@ record InitTransactionsApi(TransactionRelay relay) {
         reply ->
             call.reply(
                 new InitProducerIdResponseData()
-                    .setErrorCode(codeOf(call, reply.error()))
+                    .setErrorCode(codeOf(call, id, reply.error()))
                     .setProducerId(reply.current().producerId())
                     .setProducerEpoch(reply.current().epoch())));
   }
 
-  /** An undated request is refused even with no transaction open, so every client must retry it. */
-  private static short codeOf(Call call, Errors error) {
-    return error == Errors.CONCURRENT_TRANSACTIONS && call.isUndated()
-        ? Errors.COORDINATOR_LOAD_IN_PROGRESS.code()
-        : TransactionRelay.codeOf(error, call.version() >= 4);
+  /**
+   * An undated request is refused even with no transaction open, so every client must retry it.
+   * sarama 1.38 does so only if the coordinator is away.
+   */
+  private static short codeOf(Call call, String id, Errors error) {
+    if (error == Errors.CONCURRENT_TRANSACTIONS && call.isUndated()) {
+      call.noteRefusalOf(id);
+      return (call.clientHas(Quirk.REPEATS_FIRST_REQUEST)
+              ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+              : Errors.COORDINATOR_NOT_AVAILABLE)
+          .code();
+    }
+    return TransactionRelay.codeOf(error, call.version() >= 4);
   }
 }

@@ -122,7 +122,7 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
     Requester client =
         switch (request) {
           case TransactionRequest.End end when end.raisesEpoch() -> Requester.NONE;
-          case TransactionRequest.Init _ -> call.requesterOfTakeOver();
+          case TransactionRequest.Init init -> call.requesterOfTakeOver(init.holder().id());
           default -> call.requester(List.of());
         };
     if (!client.isWaiting().getAsBoolean()) {
