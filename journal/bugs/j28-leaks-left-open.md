@@ -9,6 +9,5 @@
 | J32: a writer of a whole stream forges `keelson-sender` | Refuse or replace the header for every user. | MirrorMaker and stream processors must copy it, as the guide promises. Every user's batch would have its headers compared. |
 | | Allow it only with a further right. | That right is a feature, and each existing copier would stop until it had it. |
 | J31: one user fills the room for streams | Give each user a share. | Streams have no owner, so that needs a format, and rules for handing streams over. A cluster with one ordinary user could no longer use its room. It takes the right to create streams under a prefix. |
-| K17: one user fills the room for queues | The same. | Queues have no owner either. A right to one named group makes one queue in a stream, so it takes a right to a prefix of groups. |
 
 **Tests.** These are expected to fail: `ShieldingTest.aNodeThatHasLongBeenCutOffServesNoDeletedUser` and `oneUserLeavesRoomForAnothersStream`, `ForgedSenderTest`, and `QueueTroubleTest.oneUserLeavesRoomForAnothersQueue`.

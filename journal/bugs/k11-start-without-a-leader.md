@@ -6,7 +6,10 @@ It was a stated limit, from [QU2's fix](qu2-late-opening-goes-by-timestamps.md).
 
 **Fix.** The partition's other replicas are asked how far they know it to be saved. That is no guess: all below is older than the first take's answer. A replica that lags gives the jobs that it lacks again. It needs wire version 8.
 
-**Left.** With every replica down, or with `by_duration`, the partition is still read from its start.
+With `by_duration` they are asked for their first batch of that age, or else their end (`aGroupThatBeginsByAgeWhileAPartitionHasNoMajorityGetsOnlyItsYoungJobs`).
+
+**Left.** With every replica out of reach, the partition is still read from its start. In one history its last job was saved before the group began, and the replicas then went down.
+In another they were only cut off from the other nodes, saved that job after the group began, and then went down. Only wall clocks tell these apart, and a wrong one would skip a job.
 
 | not chosen | why |
 |---|---|

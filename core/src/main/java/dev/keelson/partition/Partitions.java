@@ -6,6 +6,7 @@ import dev.keelson.peer.health.MajorityClock;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,11 +68,12 @@ public interface Partitions {
   void openFollower(long partitionId, Consumer<@Nullable PartitionReader> done);
 
   /**
-   * How far this node's replica knows the partition to be saved, or 0. It needs no leader. Only for
-   * the partition's shard.
+   * How far this node's replica knows the partition to be saved, or 0. Unless {@code timeMillis} is
+   * negative, that is no further than the first batch with such a time or a later one. It needs no
+   * leader. Only for the partition's shard.
    */
-  default long savedOffsetHere(long partitionId) {
-    return 0;
+  default void findSavedHere(long partitionId, long timeMillis, LongConsumer done) {
+    done.accept(0);
   }
 
   /**

@@ -65,14 +65,21 @@ public interface Queues {
   /**
    * Gives the group a queue, unless it has one. Jobs from {@code offset} on that have expired are
    * counted.
+   *
+   * @param user whose share of the room it takes, or empty
    */
-  void open(String group, long partitionId, long offset, Consumer<QueueOutcome> done);
+  void open(String group, String user, long partitionId, long offset, Consumer<QueueOutcome> done);
+
+  default void open(String group, long partitionId, long offset, Consumer<QueueOutcome> done) {
+    open(group, "", partitionId, offset, done);
+  }
 
   /**
-   * Makes every message from {@code offset} on a new job, and forgets all locks and counts. An
-   * offset outside the partition means its nearer end. The queue is opened if need be.
+   * Makes every message from {@code offset} on a new job, and forgets all but the count of expired
+   * jobs. An offset outside the partition means its nearer end. The queue is opened if need be.
    */
-  void moveStart(String group, long partitionId, long offset, Consumer<QueueOutcome> done);
+  void moveStart(
+      String group, String user, long partitionId, long offset, Consumer<QueueOutcome> done);
 
   /** Forgets the group in the partition. It is done too if there was nothing. */
   void delete(String group, long partitionId, Consumer<QueueOutcome> done);

@@ -8,6 +8,7 @@ public enum Feature {
   LETTER_RECEIPTS(8, "a dead letter that a recovery or a restore has lost is written again"),
   RESTORED_JOBS(8, "an undone retention gives queues their expired jobs back"),
   COMMAND_BYTES(8, "takes, acknowledgments and elections do not count towards retention.bytes"),
+  QUEUE_OWNERS(8, "one user's queues leave room for another's"),
   RETURNED_RETAINED(8, "a retained message that a recovery gave up comes back with its disk"),
   FIRST_PLACES(8, "returned messages can be read in the order that they first had"),
   FIRST_PASSWORD(8, "a restore onto nodes with new secrets keeps their administrator's password"),

@@ -435,6 +435,15 @@ public final class Simulation {
         .call(() -> scheduler.runUntil(done, limitNanos));
   }
 
+  /** Runs the task once, within 0.1 ms of when the condition first holds. */
+  public void when(BooleanSupplier condition, Runnable task) {
+    if (condition.getAsBoolean()) {
+      task.run();
+    } else {
+      after(100_000, () -> when(condition, task));
+    }
+  }
+
   /** Runs until {@code done}, which is asked each millisecond, or fails after some minutes. */
   public void await(String what, BooleanSupplier done) {
     long deadlineNanos = nanos() + PATIENCE_NANOS;

@@ -17,6 +17,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.Groups;
@@ -346,6 +349,49 @@ class ShareApisTest implements KafkaAuthorizer {
   }
 
   @Test
+  void aGroupThatBeginsByAgeWhileAPartitionHasNoMajorityGetsOnlyItsYoungJobs() {
+    SimNode door = leadTwoPartitionsOfFiveNodes();
+    var byAge = Map.of(QueueSetting.SHARE_AUTO_OFFSET_RESET.key(), "by_duration:PT1H");
+    cluster.submit(new Command.AlterQueueSettings(GROUP, byAge, List.of()));
+    publishDated(0, 1_000);
+    publishDated(0, door.loop().wallMillis());
+    cluster.node(4).crash();
+    cluster.node(5).crash();
+    cluster.runFor(seconds(10));
+    assertThat(new Client(door).fetched(fetch("m", 0, id(), 1))).isEmpty();
+    cluster.runFor(seconds(60));
+
+    cluster.node(4).start();
+    cluster.runFor(seconds(10));
+
+    assertThat(new Client(cluster.leaderOf(partitionId(0))).take()).containsExactly("1#1");
+  }
+
+  @Test
+  @KnownBug(id = "QE10", failsWith = "the jobs from before the group")
+  void aGroupSkipsNoJobThoughARecoveryHasLostItsStart() {
+    publish(1);
+    cluster.runFor(seconds(2));
+    SimNode survivor = cluster.node(3);
+    survivor.crash();
+    cluster.runFor(seconds(3));
+    var earliest = Map.of(QueueSetting.SHARE_AUTO_OFFSET_RESET.key(), "earliest");
+    cluster.submit(new Command.AlterQueueSettings(GROUP, earliest, List.of()));
+    List<SimNode> lost = List.of(cluster.node(1), cluster.node(2));
+    lost.forEach(SimNode::crash);
+    lost.forEach(SimNode::wipe);
+    survivor.start();
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recoverWithoutResuming(survivor, Scope.ALL);
+    lost.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    Client client = new Client(cluster.leaderOf("jobs"));
+    assertThat(client.take()).as("the jobs from before the group").containsExactly("0#1");
+  }
+
+  @Test
   void jobsDoNotWaitBehindTheSameFetchsStalledAcknowledgment() {
     Client client = new Client(leadTwoPartitionsOfFiveNodes());
     client.fetched(fetch("m", client.epoch++, id(), 0, 1));
@@ -612,7 +658,9 @@ class ShareApisTest implements KafkaAuthorizer {
     assertThat(client.take()).hasSize(2);
     assertThat(client.finish(0, 1, ACCEPT)).isEqualTo(Errors.NONE);
     cluster.runFor(seconds(5));
-    stuck.disk().freeze();
+    var log = requireNonNull(stuck.log(partitionId(1)));
+    long trialIndex = log.commitIndex() + 1;
+    cluster.when(() -> log.commitIndex() >= trialIndex, stuck.disk()::freeze);
 
     assertThat(
             new Client(door).errorOf(new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP))))

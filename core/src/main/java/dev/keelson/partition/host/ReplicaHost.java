@@ -44,6 +44,7 @@ import dev.keelson.peer.node.Links;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Raft;
 import dev.keelson.store.Store;
+import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -313,9 +314,34 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
-  public long savedOffsetHere(long partitionId) {
+  public void findSavedHere(long partitionId, long timeMillis, LongConsumer done) {
     Replica replica = shardOf(partitionId).replica(partitionId);
-    return replica == null ? 0 : replica.state().endOffset();
+    if (replica == null || (timeMillis >= 0 && replica.lacksHistory())) {
+      done.accept(0);
+      return;
+    }
+    long startOffset = replica.state().startOffset();
+    long endOffset = replica.state().endOffset();
+    if (timeMillis < 0) {
+      done.accept(endOffset);
+      return;
+    }
+    replica
+        .tiered()
+        .findByTime(
+            timeMillis,
+            Long.MAX_VALUE,
+            then -> replica.log().findByTime(timeMillis, startOffset, then),
+            read -> {
+              if (read instanceof StoredLog.Read.Entries(long offset, var found)) {
+                done.accept(
+                    found.isEmpty()
+                        ? endOffset
+                        : Math.min(Math.max(offset, startOffset), endOffset));
+              } else {
+                done.accept(0);
+              }
+            });
   }
 
   @Override

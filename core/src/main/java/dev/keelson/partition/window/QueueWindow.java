@@ -23,6 +23,9 @@ public final class QueueWindow {
   /** A run or a receipt, with its key and its place in a map. */
   private static final int ITEM_BYTES = 128;
 
+  /** Until there are so many, dying runs stay apart, since an unreadable job holds up its run. */
+  private static final int SEPARATE_DYING_RUNS = 1_000;
+
   /** By their first offsets. None is finished, and no two overlap. */
   private final TreeMap<Long, Run> runs = new TreeMap<>();
 
@@ -31,10 +34,12 @@ public final class QueueWindow {
 
   private final ExpiredJobs expiredJobs = new ExpiredJobs();
 
+  private String owner = "";
   private long nextOffset;
   private long available;
   private long held;
   private long dying;
+  private int dyingRuns;
   private long dead;
   private long expired;
 
@@ -55,7 +60,8 @@ public final class QueueWindow {
         window.dead += count.dead();
         window.expired += count.expired();
       }
-      case Run run when window != null -> window.put(run);
+      case Run run when window != null -> window.put(window.joinedIfCrowded(run));
+      case WindowEdit.Own(String user) when window != null -> window.owner = user;
       case Receipt receipt when window != null -> window.keep(receipt);
       case WindowEdit.DropReceipt(long first) when window != null -> window.receipts.remove(first);
       case WindowEdit.Expire(Run jobs, long forgottenBelow) when window != null -> {
@@ -63,9 +69,25 @@ public final class QueueWindow {
         window.expiredJobs.forget(0, forgottenBelow);
         window.expiredJobs.add(jobs);
       }
-      case WindowEdit.Count _, Run _, Receipt _, WindowEdit.DropReceipt _, WindowEdit.Expire _ -> {}
+      case WindowEdit.Count _,
+          Run _,
+          Receipt _,
+          WindowEdit.DropReceipt _,
+          WindowEdit.Expire _,
+          WindowEdit.Own _ -> {}
     }
     return window;
+  }
+
+  private Run joinedIfCrowded(Run run) {
+    if (!run.state().isDying() || dyingRuns < SEPARATE_DYING_RUNS) {
+      return run;
+    }
+    Run before = runAt(run.first() - 1);
+    Run after = runs.get(run.end());
+    return run.between(
+        before != null && before.isFollowedBy(run) ? before.first() : run.first(),
+        after != null && run.isFollowedBy(after) ? after.end() : run.end());
   }
 
   /** Replaces whatever was known of these offsets. */
@@ -110,7 +132,10 @@ public final class QueueWindow {
     switch (run.state()) {
       case AVAILABLE -> available += more;
       case HELD -> held += more;
-      case REJECTED, EXHAUSTED -> dying += more;
+      case REJECTED, EXHAUSTED -> {
+        dying += more;
+        dyingRuns += Long.signum(more);
+      }
       case FINISHED -> {}
     }
   }
@@ -189,6 +214,16 @@ public final class QueueWindow {
     return dying;
   }
 
+  /** No worker can split these, so each takes the memory of one job. */
+  public int dyingRuns() {
+    return dyingRuns;
+  }
+
+  /** Empty if no signed-in user is known to have opened it. */
+  public String owner() {
+    return owner;
+  }
+
   public long unfinished() {
     return available + held + dying;
   }
@@ -212,6 +247,7 @@ public final class QueueWindow {
 
   public QueueWindow copy() {
     var copy = new QueueWindow(nextOffset);
+    copy.owner = owner;
     copy.dead = dead;
     copy.expired = expired;
     runs.values().forEach(copy::add);
@@ -233,6 +269,7 @@ public final class QueueWindow {
             expiredJobs.allFrom(0),
             List.<Run>of(),
             all -> out.list(all, each -> each.writeFields(out)))
+        .tagged(3, owner, "", out::text)
         .end();
   }
 
@@ -245,6 +282,7 @@ public final class QueueWindow {
         .forEach(window::keep);
     in.tagged(2, () -> in.list(() -> Run.readFields(in)), List.<Run>of())
         .forEach(window.expiredJobs::add);
+    window.owner = in.tagged(3, in::text, "");
     return in.end(window);
   }
 }

@@ -12,6 +12,9 @@ public sealed interface WindowEdit {
 
   record Delete() implements WindowEdit {}
 
+  /** Names the user who has opened the queue, and whose share of the room it takes. */
+  record Own(String user) implements WindowEdit {}
+
   /** Adds to the counts of jobs that nobody has accepted. */
   record Count(long dead, long expired) implements WindowEdit {}
 
@@ -138,6 +141,7 @@ public sealed interface WindowEdit {
       case Receipt receipt -> receipt.writeFields(out.number(4));
       case DropReceipt(long first) -> out.number(5).number(first);
       case Expire(Run jobs, long below) -> jobs.writeFields(out.number(6)).number(below);
+      case Own(String user) -> out.number(7).text(user);
     };
   }
 
@@ -151,6 +155,7 @@ public sealed interface WindowEdit {
       case 4 -> Receipt.readFields(in);
       case 5 -> new DropReceipt(in.number());
       case 6 -> new Expire(Run.readFields(in), in.number());
+      case 7 -> new Own(in.text());
       default -> throw new TooNewException("edit of a queue " + kind);
     };
   }

@@ -14,6 +14,7 @@ import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.TopicIds;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.window.Holder;
 import dev.keelson.queue.QueueCounts;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
@@ -189,7 +190,9 @@ public final class QueueDirectory {
           } else {
             changeEach(
                 stream.partitionIds(),
-                (id, opened) -> queues.open(ask.group, id, starts.get(stream.numberOf(id)), opened),
+                (id, opened) ->
+                    queues.open(
+                        ask.group, ask.caller.user(), id, starts.get(stream.numberOf(id)), opened),
                 done);
           }
         };
@@ -433,7 +436,12 @@ public final class QueueDirectory {
             changeEach(
                 ids,
                 (id, moved) ->
-                    queues.moveStart(ask.group, id, Objects.requireNonNull(offsets.get(id)), moved),
+                    queues.moveStart(
+                        ask.group,
+                        ask.caller.user(),
+                        id,
+                        Objects.requireNonNull(offsets.get(id)),
+                        moved),
                 error -> {
                   if (error == Errors.NONE) {
                     count(ask.group, ids, found -> noteMoved(ask, streams, found, done));
@@ -441,7 +449,7 @@ public final class QueueDirectory {
                     done.accept(error);
                   }
                 });
-    Runnable note = () -> call(ask, request, 0, _ -> ifIdle(ask, ids, move, done), done);
+    Runnable note = () -> call(ask, request, 0, _ -> ifReady(ask, ids, move, done), done);
     groups.prepare(note);
   }
 
@@ -507,7 +515,29 @@ public final class QueueDirectory {
         () -> call(ask, ending, 0, _ -> changeEach(ids, deleteOne, thenForget), done);
     // A request that names no stream only asks whether the coordinator would object.
     var trial = new DeleteShareGroupOffsetsRequestData().setGroupId(ask.group);
-    ifAnyGroup(() -> call(ask, trial, 0, _ -> ifIdle(ask, ids, deleteAll, done), done), done);
+    ifAnyGroup(() -> call(ask, trial, 0, _ -> ifReady(ask, ids, deleteAll, done), done), done);
+  }
+
+  /**
+   * As {@link #ifIdle}, once each partition has saved a change that does nothing. A leader can
+   * answer though it commits nothing, and the real change would then reach only the others.
+   */
+  private void ifReady(Ask ask, List<Long> partitionIds, Runnable then, Consumer<Errors> refused) {
+    var nobody = new Holder(loop.loops().current().random().nextLong(), Holder.ANY_NODE);
+    Consumer<Errors> tried =
+        error -> {
+          if (error == Errors.NONE) {
+            ifIdle(ask, partitionIds, then, refused);
+          } else {
+            refused.accept(
+                error == Errors.REQUEST_TIMED_OUT ? Errors.COORDINATOR_LOAD_IN_PROGRESS : error);
+          }
+        };
+    Runnable tryAll =
+        () ->
+            changeEach(
+                partitionIds, (id, saved) -> queues.release(ask.group, id, nobody, saved), tried);
+    ifIdle(ask, partitionIds, tryAll, refused);
   }
 
   /** Runs {@code then} if all the leaders say that no job is held, and the client still waits. */

@@ -35,6 +35,9 @@ final class DeadLetters {
   /** Workers cause letters without the right to write, so the stream must have asked for them. */
   private static final TopicSetting CONSENT = TopicSetting.ERRORS_DEADLETTERQUEUE_GROUP_ENABLE;
 
+  private static final String PAUSED =
+      "a recovery or a restore may have lost the group's settings. Check them, and run `keelson recover --resume-cleanup`";
+
   private static final long RETRY_NANOS = Nanos.millis(500);
 
   /** Each attempt reads its job, so the more are postponed, the longer they wait. */
@@ -110,6 +113,11 @@ final class DeadLetters {
     this.onStored = onStored;
   }
 
+  /** Whether a round is under way, whose jobs must stay as they are. */
+  boolean isBusy() {
+    return isBusy;
+  }
+
   /** Why letters wait, or empty. */
   String obstacle() {
     return obstacle.isEmpty() ? whyPostponed : obstacle;
@@ -119,6 +127,10 @@ final class DeadLetters {
   void review() {
     QueueWindow window = editor.window();
     if (isBusy || window == null || window.dying() == 0 || loop.nanos() < retryAtNanos) {
+      return;
+    }
+    if (PausedCleanup.isOn(cluster.metadata())) {
+      fail(PAUSED);
       return;
     }
     var round = new Round(window, dueIn(window));
@@ -144,7 +156,10 @@ final class DeadLetters {
       postponed.clear();
     }
     var due = new ArrayList<Run>();
-    for (Run run : window.runsThat(each -> each.state().isDying())) {
+    QueueSettings settings = settings();
+    for (Run run :
+        window.runsThat(
+            each -> each.state().isDying() && !QueueRules.isReprieved(each, settings))) {
       long from = run.first();
       for (Long end; (end = postponed.get(from)) != null; ) {
         from = end;
@@ -171,11 +186,10 @@ final class DeadLetters {
             Math.max(Nanos.millis(2), waitedNanos / 2),
             () -> awaitSettings(round, isConfirmed, sinceNanos));
       }
+    } else if (PausedCleanup.isOn(cluster.metadata())) {
+      fail(PAUSED);
     } else if (!settings().deadLetterTopic().isEmpty()) {
       read(round, settings());
-    } else if (PausedCleanup.isOn(cluster.metadata())) {
-      fail(
-          "a recovery or a restore may have lost the name of its dead-letter stream. Set it again, or else run `keelson recover --resume-cleanup`");
     } else {
       succeed(new Stored(round, -1, -1));
     }

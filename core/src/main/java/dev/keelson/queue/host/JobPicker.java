@@ -71,8 +71,9 @@ final class JobPicker {
   private long roomIn(QueueWindow window, QueueSettings settings) {
     int most = room.isFull() ? QueueRoom.SURE_JOBS : Integer.MAX_VALUE;
     return Math.min(most, settings.maxLocks())
-        - window.unfinished()
-        + Math.min(window.dying(), room.spareDyingJobs());
+        - window.available()
+        - window.held()
+        - Math.max(0, window.dyingRuns() - room.spareDyingRuns());
   }
 
   /** Locks jobs. Null if the first of them is being read. */

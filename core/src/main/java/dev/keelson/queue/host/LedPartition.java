@@ -4,11 +4,13 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.window.QueueWindow;
 import dev.keelson.queue.QueueCounts;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ final class LedPartition {
   private final Map<String, LedQueue> queues = new TreeMap<>();
   private final Runnable watcher = this::onGrowth;
   private boolean isFindingOldest;
+  private boolean isDormant;
+  private long dormantBytes;
 
   LedPartition(
       Loop loop,
@@ -32,17 +36,44 @@ final class LedPartition {
     this.leadership = leadership;
     shared =
         new LedQueue.Shared(
-            loop, leadership, partitions, cluster, room, desk, sessions, this::hasRoom);
+            loop, leadership, partitions, cluster, room, desk, sessions, this::hasRoomFor);
+    loadQueues();
+    leadership.watch(watcher);
+  }
+
+  private void loadQueues() {
     leadership
         .queues()
         .copyWindows()
         .forEach((group, window) -> queues.put(group, new LedQueue(group, window, shared)));
-    leadership.watch(watcher);
   }
 
-  private boolean hasRoom() {
-    return queues.values().stream().filter(LedQueue::exists).count()
-        < QueueRoom.MAX_QUEUES_OF_PARTITION;
+  private List<QueueWindow> windows() {
+    return queues.values().stream().map(LedQueue::window).filter(Objects::nonNull).toList();
+  }
+
+  private boolean hasRoomFor(String user) {
+    return shared.room().admits(user, windows().stream().map(QueueWindow::owner).toList());
+  }
+
+  /** While its stream is deleted, and may be restored, the partition has no {@link LedQueue}s. */
+  private void followHiding() {
+    boolean isHidden = shared.cluster().metadata().isHidden(leadership.partitionId());
+    if (isHidden && !isDormant && queues.values().stream().allMatch(LedQueue::isSettled)) {
+      isDormant = true;
+      chargeDormant(QueueRoom.bytesForHidden(windows()));
+      queues.values().forEach(LedQueue::close);
+      queues.clear();
+    } else if (!isHidden && isDormant && !isOver()) {
+      isDormant = false;
+      chargeDormant(0);
+      loadQueues();
+    }
+  }
+
+  private void chargeDormant(long bytes) {
+    shared.room().charge(bytes - dormantBytes);
+    dormantBytes = bytes;
   }
 
   boolean isOver() {
@@ -54,6 +85,10 @@ final class LedPartition {
   }
 
   void serve(QueueRequest request, @Nullable Outlet outlet, Consumer<QueueReply> reply) {
+    if (isDormant) {
+      reply.accept(QueueReply.NOT_HERE);
+      return;
+    }
     switch (request) {
       case QueueRequest.LockJobs lock -> queueOf(lock.group()).submit(lock, outlet, reply);
       case QueueRequest.Change change -> queueOf(change.group()).submit(change, null, reply);
@@ -100,7 +135,8 @@ final class LedPartition {
   /** Returns whether there is nothing left to do here. It is then closed. */
   boolean tick() {
     queues.values().removeIf(LedQueue::isUnused);
-    if (isOver() || queues.isEmpty()) {
+    followHiding();
+    if (isOver() || (queues.isEmpty() && !isDormant)) {
       close();
       return true;
     }
@@ -109,6 +145,7 @@ final class LedPartition {
   }
 
   void close() {
+    chargeDormant(0);
     leadership.reader().unwatch(watcher);
     queues.values().forEach(LedQueue::close);
   }

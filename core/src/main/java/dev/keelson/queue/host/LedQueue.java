@@ -21,13 +21,14 @@ import dev.keelson.queue.Taken;
 import dev.keelson.queue.host.QueueRequest.Change;
 import dev.keelson.queue.host.QueueRequest.LockJobs;
 import dev.keelson.record.RecordBatches;
+import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,7 @@ final class LedQueue {
   /**
    * What a partition's queues share.
    *
-   * @param hasRoomForAnother whether the partition may have one more queue
+   * @param hasRoomFor whether a user may open one more queue here
    */
   record Shared(
       Loop loop,
@@ -48,7 +49,7 @@ final class LedQueue {
       QueueRoom room,
       DeadLetters.Desk desk,
       Sessions sessions,
-      BooleanSupplier hasRoomForAnother) {}
+      Predicate<String> hasRoomFor) {}
 
   /** A take waits this long for the disk or the bucket. Then its poll tries other partitions. */
   private static final long READ_WAIT_NANOS = Nanos.seconds(1);
@@ -85,6 +86,7 @@ final class LedQueue {
   private long settingsVersion;
   private boolean isDecisionDue;
   private boolean areLocksDue;
+  private boolean isClosed;
   private long takenAtNanos;
   private long slowUntilNanos = Long.MIN_VALUE;
 
@@ -92,6 +94,7 @@ final class LedQueue {
   private int droppedParcels;
 
   private long chargedBytes;
+  private String chargedOwner = "";
   private long readAheadBytes;
   private long receiptBytes;
 
@@ -146,8 +149,16 @@ final class LedQueue {
     return editor.window() != null;
   }
 
+  @Nullable QueueWindow window() {
+    return editor.window();
+  }
+
+  boolean isSettled() {
+    return inbox.isEmpty() && editor.isSettled();
+  }
+
   boolean isUnused() {
-    return !exists() && inbox.isEmpty() && watchers.isEmpty() && editor.isSettled();
+    return !exists() && watchers.isEmpty() && isSettled();
   }
 
   /** Takes a {@link LockJobs} or a {@link Change}. */
@@ -202,7 +213,7 @@ final class LedQueue {
 
   private @Nullable QueueReply refusal() {
     Readiness readiness = leadership.queues().readiness();
-    if (readiness == Readiness.BUSY) {
+    if (isClosed || readiness == Readiness.BUSY) {
       return QueueReply.NOT_HERE;
     }
     return readiness == Readiness.DISK_FULL ? QueueReply.refused(Reason.DISK_FULL) : null;
@@ -228,6 +239,9 @@ final class LedQueue {
             holder -> shared.sessions.hasEnded(holder) || endedElsewhere.contains(holder));
         endedElsewhere.clear();
         receipts.review(window);
+        if (!deadLetters.isBusy()) {
+          rules.reprieve();
+        }
       }
       rules.expire();
     }
@@ -324,20 +338,32 @@ final class LedQueue {
           rulesFor(window).releaseAll(holder, wereDelivered);
         }
       }
-      case QueueRequest.Open(long offset, boolean replaces, boolean countsExpired) -> {
-        if (window == null && (shared.room.isFull() || !shared.hasRoomForAnother.getAsBoolean())) {
+      case QueueRequest.Open open -> {
+        String user = shared.cluster.metadata().isOn(Feature.QUEUE_OWNERS) ? open.user() : "";
+        if (window == null && !shared.hasRoomFor.test(user)) {
           return Reason.NO_ROOM;
-        } else if (window == null || replaces) {
-          // An opening may come long after its start was decided. What has expired since is
-          // counted.
-          long lowest = countsExpired ? firstOffset() : leadership.startOffset();
-          editor.edit(new WindowEdit.Start(Math.clamp(offset, lowest, leadership.endOffset())));
-          rulesFor(Objects.requireNonNull(editor.window())).expire();
+        } else if (window == null) {
+          start(open, user, 0);
+        } else if (open.replaces()) {
+          start(open, window.owner(), window.expired());
         }
       }
       case QueueRequest.Delete() -> editor.edit(new WindowEdit.Delete());
     }
     return null;
+  }
+
+  private void start(QueueRequest.Open open, String owner, long expiredBefore) {
+    // An opening may come long after its start was decided. What has expired since is counted.
+    long lowest = open.countsExpired() ? firstOffset() : leadership.startOffset();
+    editor.edit(new WindowEdit.Start(Math.clamp(open.offset(), lowest, leadership.endOffset())));
+    if (!owner.isEmpty()) {
+      editor.edit(new WindowEdit.Own(owner));
+    }
+    if (expiredBefore > 0) {
+      editor.edit(new WindowEdit.Count(0, expiredBefore));
+    }
+    rulesFor(Objects.requireNonNull(editor.window())).expire();
   }
 
   /** Lower offsets were those of earlier streams with this one's name. */
@@ -504,9 +530,10 @@ final class LedQueue {
     long bytes = 0;
     long readBytes = 0;
     long ofReceipts = 0;
-    if (window != null && !leadership.isOver()) {
-      boolean isHidden = shared.cluster.metadata().isHidden(leadership.partitionId());
-      bytes = isHidden ? QueueRoom.bytesForHidden(window) : QueueRoom.bytesFor(window);
+    String owner = "";
+    if (window != null && !leadership.isOver() && !isClosed) {
+      owner = window.owner();
+      bytes = QueueRoom.bytesFor(window);
       readBytes = picker.sizeBytes();
       ofReceipts = QueueRoom.bytesForSpareReceipts(window);
     }
@@ -516,10 +543,16 @@ final class LedQueue {
     readAheadBytes = readBytes;
     shared.room.charge(bytes - chargedBytes);
     chargedBytes = bytes;
+    if (!owner.equals(chargedOwner)) {
+      shared.room.countQueues(chargedOwner, -1);
+      shared.room.countQueues(owner, 1);
+      chargedOwner = owner;
+    }
   }
 
-  /** The leadership is over. What has been appended is still answered when it commits. */
+  /** What has been appended is still answered when it commits. */
   void close() {
+    isClosed = true;
     charge();
     watchers.forEach(each -> each.reply.accept(QueueReply.NOT_HERE));
     watchers.clear();

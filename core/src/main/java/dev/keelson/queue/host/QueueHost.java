@@ -141,13 +141,15 @@ public final class QueueHost implements Queues {
   }
 
   @Override
-  public void open(String group, long partitionId, long offset, Consumer<QueueOutcome> done) {
-    change(group, partitionId, new QueueRequest.Open(offset, false, true), done);
+  public void open(
+      String group, String user, long partitionId, long offset, Consumer<QueueOutcome> done) {
+    change(group, partitionId, new QueueRequest.Open(offset, false, true, user), done);
   }
 
   @Override
-  public void moveStart(String group, long partitionId, long offset, Consumer<QueueOutcome> done) {
-    change(group, partitionId, new QueueRequest.Open(offset, true, false), done);
+  public void moveStart(
+      String group, String user, long partitionId, long offset, Consumer<QueueOutcome> done) {
+    change(group, partitionId, new QueueRequest.Open(offset, true, false, user), done);
   }
 
   @Override

@@ -22,8 +22,8 @@ sealed interface QueueRequest {
   /** The other way round: a leader asks the node to which these holders are tied. */
   record WhichHaveEnded(List<Holder> holders) implements QueueRequest {}
 
-  /** Asks any replica how far it knows the partition to be saved. */
-  record HowFarSaved() implements QueueRequest {}
+  /** Asks any replica where a queue begins, at the least. See {@code Queues.findStart}. */
+  record HowFarSaved(long fromMillis) implements QueueRequest {}
 
   /**
    * Changes a queue. It is repeated until a leader answers.
@@ -46,8 +46,9 @@ sealed interface QueueRequest {
    * @param replaces false if a queue that exists is to stay as it is
    * @param countsExpired whether what is gone from that offset on was the group's. 0.6.0 says 0 for
    *     "the earliest that is left", and lacks this field.
+   * @param user who asks, or empty
    */
-  record Open(long offset, boolean replaces, boolean countsExpired) implements Order {}
+  record Open(long offset, boolean replaces, boolean countsExpired, String user) implements Order {}
 
   record Delete() implements Order {}
 
@@ -58,7 +59,7 @@ sealed interface QueueRequest {
       case Watch(String group, long waitNanos) -> out.number(1).text(group).number(waitNanos);
       case Describe(var group) -> out.number(2).tagged(1, group, null, out::text);
       case WhichHaveEnded(var holders) -> out.number(4).list(holders, each -> each.write(out));
-      case HowFarSaved() -> out.number(5);
+      case HowFarSaved(long fromMillis) -> out.number(5).number(fromMillis);
       case Change(String group, long id, boolean isRetry, Order order) ->
           write(order, out.number(3).text(group).bits(id).flag(isRetry));
     };
@@ -77,8 +78,12 @@ sealed interface QueueRequest {
                           .constant(each.kind()));
       case ReleaseAll(Holder holder, boolean wereDelivered) ->
           holder.write(out.number(1)).flag(wereDelivered);
-      case Open(long offset, boolean replaces, boolean countsExpired) ->
-          out.number(2).number(offset).flag(replaces).ignorable(1, countsExpired, false, out::flag);
+      case Open(long offset, boolean replaces, boolean countsExpired, String user) ->
+          out.number(2)
+              .number(offset)
+              .flag(replaces)
+              .ignorable(1, countsExpired, false, out::flag)
+              .ignorable(2, user, "", out::text);
       case Delete() -> out.number(3);
     };
   }
@@ -92,7 +97,7 @@ sealed interface QueueRequest {
           case 2 -> new Describe(in.tagged(1, in::text));
           case 3 -> new Change(in.text(), in.bits(), in.flag(), readOrder(in));
           case 4 -> new WhichHaveEnded(in.list(() -> Holder.read(in)));
-          case 5 -> new HowFarSaved();
+          case 5 -> new HowFarSaved(in.number());
           default -> throw new TooNewException("request for a queue " + kind);
         });
   }
@@ -108,7 +113,9 @@ sealed interface QueueRequest {
                       new Acknowledgment(
                           in.number(), in.number(), in.constant(Acknowledgment.Kind.values()))));
       case 1 -> new ReleaseAll(Holder.read(in), in.flag());
-      case 2 -> new Open(in.number(), in.flag(), in.tagged(1, in::flag, false));
+      case 2 ->
+          new Open(
+              in.number(), in.flag(), in.tagged(1, in::flag, false), in.tagged(2, in::text, ""));
       case 3 -> new Delete();
       default -> throw new TooNewException("order for a queue " + kind);
     };

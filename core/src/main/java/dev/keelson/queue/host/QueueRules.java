@@ -141,6 +141,19 @@ record QueueRules(
     editor.edit(unlocked(run, state, deliveries, excused));
   }
 
+  /** Jobs that still lack their letters get the deliveries by which the limit has been raised. */
+  void reprieve() {
+    if (window.dying() > 0) {
+      window
+          .runsThat(run -> isReprieved(run, settings))
+          .forEach(run -> putBack(run, run.deliveries(), run.excused()));
+    }
+  }
+
+  static boolean isReprieved(Run run, QueueSettings settings) {
+    return run.state() == State.EXHAUSTED && run.deliveries() < settings.deliveryLimit();
+  }
+
   private static Run unlocked(Run run, State state, int deliveries, int excused) {
     return new Run(run.first(), run.end(), state, deliveries, excused, null);
   }

@@ -58,8 +58,9 @@ final class QueueShard {
       reply.accept(
           new QueueReply.EndedSessions(holders.stream().filter(sessions::hasEnded).toList()));
       return;
-    } else if (request instanceof QueueRequest.HowFarSaved) {
-      reply.accept(new QueueReply.SavedBelow(partitions.savedOffsetHere(partitionId)));
+    } else if (request instanceof QueueRequest.HowFarSaved(long fromMillis)) {
+      partitions.findSavedHere(
+          partitionId, fromMillis, offset -> reply.accept(new QueueReply.SavedBelow(offset)));
       return;
     }
     LedPartition partition = partitionOf(partitionId);

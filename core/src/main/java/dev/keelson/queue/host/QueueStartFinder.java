@@ -11,8 +11,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * One call of {@link Queues#findStart}. If no leader says where the partition ends, its other
- * replicas do. What any of them knows to be saved is older than the group, so no job is skipped.
+ * One call of {@link Queues#findStart}. If no leader says where the queue begins, its other
+ * replicas do. What any of them knows to be saved is older than the group, and it has all that
+ * precedes that, so no job is skipped.
  */
 final class QueueStartFinder {
   private static final long PATIENCE_NANOS = Nanos.seconds(10);
@@ -75,7 +76,7 @@ final class QueueStartFinder {
 
   private void askReplicas() {
     Placement placement = nodes.cluster().metadata().placement(partitionId);
-    if (placement == null || fromMillis != Queues.LATEST) {
+    if (placement == null || fromMillis == Queues.EARLIEST) {
       return;
     }
     for (int node : placement.replicas()) {
@@ -83,7 +84,7 @@ final class QueueStartFinder {
         nodes.ask(
             node,
             partitionId,
-            new QueueRequest.HowFarSaved(),
+            new QueueRequest.HowFarSaved(fromMillis),
             reply -> {
               if (reply instanceof QueueReply.SavedBelow(long offset)) {
                 savedOffset = Math.max(savedOffset, offset);

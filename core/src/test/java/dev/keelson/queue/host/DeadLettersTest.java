@@ -26,6 +26,7 @@ import dev.keelson.sim.queues.QueueNodes.Job;
 import dev.keelson.sim.queues.QueueNodes.Letter;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 
 class DeadLettersTest {
@@ -123,9 +124,44 @@ class DeadLettersTest {
   }
 
   @Test
-  @KnownBug(id = "K19", failsWith = "the next job")
   void anyNumberOfJobsThatWaitForTheirLettersHoldUpNoOthers() {
     assertThat(takeBehindDyingJobs(12_000)).as("the next job").hasSize(1);
+  }
+
+  @Test
+  void neighboursThatDieOneByOneHoldUpNoOthers() {
+    rejectEach(offset -> true);
+
+    assertThat(rig.take(1)).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(id = "K19", failsWith = "the next job")
+  void anyNumberOfScatteredJobsThatWaitForTheirLettersHoldUpNoOthers() {
+    rejectEach(offset -> offset % 2 == 0);
+
+    assertThat(rig.take(1)).as("the next job").hasSize(1);
+  }
+
+  /** Does so with 26,000 jobs, as far as it gets them, and accepts the others. */
+  private void rejectEach(LongPredicate isRejected) {
+    for (int batch = 0; batch < 13; batch++) {
+      rig.publish(numbered(2_000));
+    }
+    for (List<Job> jobs = rig.take(2_000); !jobs.isEmpty(); jobs = rig.take(2_000)) {
+      for (int parity = 0; parity < 2; parity++) { // Neighbours in one request are one run anyway.
+        int wanted = parity;
+        rig.say(
+            jobs.getFirst(),
+            jobs.stream()
+                .filter(job -> job.offset() % 2 == wanted)
+                .map(
+                    job ->
+                        job.as(isRejected.test(job.offset()) ? REJECT : Acknowledgment.Kind.ACCEPT))
+                .toList());
+      }
+    }
+    rig.publish("next");
   }
 
   private List<Job> takeBehindDyingJobs(int count) {
@@ -231,15 +267,7 @@ class DeadLettersTest {
   void afterARecoveryOfTheControllerNoJobDiesByAnOldSetting() {
     rig.set(ERRORS_DEADLETTERQUEUE_TOPIC_NAME, "");
     rig.publish("a");
-    rig.cluster.runFor(seconds(2));
-    List<SimNode> lost =
-        rig.cluster.nodes().stream().filter(node -> !node.equals(rig.via)).toList();
-    lost.forEach(SimNode::crash);
-    rig.cluster.runFor(seconds(5));
-    var operator = new Operator(rig.cluster);
-    operator.recoverWithoutResuming(rig.via, Scope.ALL);
-    lost.forEach(SimNode::start);
-    operator.awaitWhole();
+    Operator operator = recoverTheController();
 
     rig.say(REJECT, rig.takeOne());
     rig.cluster.runFor(seconds(5));
@@ -249,6 +277,39 @@ class DeadLettersTest {
     operator.resumeCleanup(rig.via);
     rig.cluster.runFor(seconds(2));
     assertThat(rig.counts().dead()).isOne();
+  }
+
+  @Test
+  void aLimitAndACopyFlagThatAreSetAgainDuringThePauseHoldForTheJobsThatHaveDied() {
+    makeStream();
+    rig.publish("failing", "malformed");
+    Operator operator = recoverTheController();
+    rig.say(RELEASE, rig.takeOne());
+    rig.say(RELEASE, rig.takeOne());
+    rig.say(REJECT, rig.takeOne());
+    rig.cluster.runFor(seconds(5));
+
+    rig.set(SHARE_DELIVERY_COUNT_LIMIT, 3);
+    rig.set(ERRORS_DEADLETTERQUEUE_COPY_RECORD_ENABLE, true);
+    operator.resumeCleanup(rig.via);
+    rig.cluster.runFor(seconds(2));
+
+    assertThat(values()).containsExactly("malformed");
+    assertThat(rig.take(9)).extracting(Job::delivery).containsExactly(3);
+  }
+
+  /** Cleanup stays paused. */
+  private Operator recoverTheController() {
+    rig.cluster.runFor(seconds(2));
+    List<SimNode> lost =
+        rig.cluster.nodes().stream().filter(node -> !node.equals(rig.via)).toList();
+    lost.forEach(SimNode::crash);
+    rig.cluster.runFor(seconds(5));
+    var operator = new Operator(rig.cluster);
+    operator.recoverWithoutResuming(rig.via, Scope.ALL);
+    lost.forEach(SimNode::start);
+    operator.awaitWhole();
+    return operator;
   }
 
   private List<String> values() {

@@ -94,7 +94,7 @@ final class QueueRig {
 
   QueueOutcome moveStart(long offset) {
     return nodes.change(
-        via, (queues, reply) -> queues.moveStart(GROUP, partition(), offset, reply));
+        via, (queues, reply) -> queues.moveStart(GROUP, "", partition(), offset, reply));
   }
 
   void set(QueueSetting setting, Object value) {

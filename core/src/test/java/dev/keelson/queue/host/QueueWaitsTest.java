@@ -5,7 +5,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -73,7 +72,8 @@ class QueueWaitsTest {
     rig.cluster.trimBefore(rig.partition(), 2);
     rig.cluster.runFor(seconds(2));
     var open =
-        new QueueRequest.Change(QueueRig.GROUP, 1, false, new QueueRequest.Open(0, false, false));
+        new QueueRequest.Change(
+            QueueRig.GROUP, 1, false, new QueueRequest.Open(0, false, false, ""));
     Loop shard = rig.via.loop().loops().shardOf(rig.partition());
     int leader = rig.leader().id();
     long id = rig.partition();
@@ -155,7 +155,6 @@ class QueueWaitsTest {
   }
 
   @Test
-  @KnownBug(id = "LD5", failsWith = "the queue of a live stream.*NO_ROOM")
   void anyNumberOfDeletedStreamsLeaveRoomForAQueue() {
     Simulation lone =
         Simulation.setup(1).archive(bucket -> bucket.graceNanos = seconds(600)).start();

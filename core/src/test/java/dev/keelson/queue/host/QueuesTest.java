@@ -288,6 +288,37 @@ class QueuesTest {
   }
 
   @Test
+  void aResetKeepsTheCountOfExpiredJobs() {
+    rig.publish("expired");
+    rig.publish("kept");
+    rig.cluster.trimBefore(rig.partition(), 1);
+    rig.cluster.runFor(seconds(1));
+
+    assertThat(rig.moveStart(1)).isEqualTo(DONE);
+
+    assertThat(rig.counts().expired()).isOne();
+  }
+
+  @Test
+  void aUserWhoHasFilledTheRoomLeavesTheReserveToOthersAlsoAfterARestart() {
+    rig = new QueueRig(Simulation.ofNodes(3).withStream(JOBS), 400 << 10);
+    for (int group = 0; group < 20; group++) {
+      assertThat(openAs("eve", "eve" + group)).isEqualTo(DONE);
+    }
+    rig.cluster.runFor(seconds(20));
+    rig.cluster.nodes().forEach(SimNode::restart);
+    rig.cluster.awaitReady().runFor(seconds(3));
+
+    assertThat(openAs("eve", "more")).isEqualTo(refused(Reason.NO_ROOM));
+    assertThat(openAs("ann", "first")).isEqualTo(DONE);
+  }
+
+  private QueueOutcome openAs(String user, String group) {
+    long id = rig.partition();
+    return rig.nodes.change(rig.via, (queues, reply) -> queues.open(group, user, id, 0, reply));
+  }
+
+  @Test
   void aFullRoomTurnsAwayOnlyNewQueues() {
     rig = new QueueRig(Simulation.ofNodes(3).withStream(JOBS), 35 << 10).open(Queues.EARLIEST);
     assertThat(rig.open("second", rig.partition(), Queues.EARLIEST)).isEqualTo(DONE);

@@ -1,6 +1,7 @@
 package dev.keelson.http.queues;
 
 import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
@@ -41,8 +42,17 @@ class QueueTroubleTest {
   }
 
   @Test
-  @KnownBug(id = "K12", failsWith = "the jobs after a deletion that failed")
   void aDeletionThatFailsBringsNoAcceptedJobBack() {
+    deleteThoughAPartitionStalls(0);
+  }
+
+  @Test
+  @KnownBug(id = "K12", failsWith = "the jobs after a deletion that failed")
+  void aDeletionThatFailsAfterItsTrialBringsNoAcceptedJobBack() {
+    deleteThoughAPartitionStalls(1);
+  }
+
+  private static void deleteThoughAPartitionStalls(int afterCommits) {
     var placed = List.of(List.of(1, 2, 3), List.of(1, 4, 5));
     Simulation cluster =
         Simulation.setup(5)
@@ -53,7 +63,12 @@ class QueueTroubleTest {
     client.call("POST /v1/streams/jobs/messages?partition=0", "done");
     String token = client.call(TAKE + "dispatch", "").text("/jobs/0/token");
     assertThat(client.call("POST " + QUEUE + "/accept?token=" + token, "").status()).isEqualTo(204);
-    List.of(4, 5).forEach(node -> cluster.node(node).disk().freeze());
+    long stalled = requireNonNull(cluster.metadata().topic("jobs")).partitionId(1);
+    var log = requireNonNull(cluster.leaderOf(stalled).log(stalled));
+    long stallIndex = log.commitIndex() + afterCommits;
+    cluster.when(
+        () -> log.commitIndex() >= stallIndex,
+        () -> List.of(4, 5).forEach(node -> cluster.node(node).disk().freeze()));
 
     assertThat(client.call("DELETE " + QUEUE, "", "If-Match: *").status()).isGreaterThan(500);
     List.of(4, 5).forEach(node -> cluster.node(node).disk().thaw());
@@ -65,7 +80,6 @@ class QueueTroubleTest {
   }
 
   @Test
-  @KnownBug(id = "K17", failsWith = "another user's first queue.*409")
   void oneUserLeavesRoomForAnothersQueue() {
     Simulation cluster = Simulation.ofNodes(3).withStream("jobs");
     var http = new SimHttp(cluster);
