@@ -24,3 +24,11 @@ Offsets never go back, so that needs no memory and no clock, whenever and howeve
 A subscriber that is connected meanwhile is not sent it. The cost is a round trip and a commit for each, in the background. The test is `retainedMessageThatARecoveryGaveUpReturnsWithItsDisks`.
 
 A topic with no retained message is still left alone, for the reason above (`topicsFirstRetainedMessageReturnsWithItsDisks`, expected to fail). So is one that has moved to another partition.
+
+**A topic with no retained message** now gets it back too. The keeper need not remember each cleared topic, but only that this one has not been cleared. It has 1,024 slots for each partition of `__mqtt`, and a slot says when a removal or an expired message of any topic in it was last forgotten (`ForgottenTopics`).
+A returning message is taken if it was retained after that. Times are a leader epoch and then the leader's clock, since a recovery takes the clock back but makes the epoch jump.
+It costs one small record for each removal that is forgotten. `topicsFirstRetainedMessageReturnsWithItsDisks` passes, and `retainedMessageThatReturnsLateUndoesNoRemoval` fails if the slots are ignored.
+
+**No room.** A user that had used up its share got `NO_ROOM` for a returning message. The file was then tried for ever, and its node could not be removed. A returning message now counts against no user's share, and may use the reserve as an existing entry does. If even that is full it still waits, since to pass over it would lose it.
+
+**What is left.** A topic that shares its slot with one that was forgotten since is left alone. So is one whose message is from another partition, since their offsets say nothing (`retainedMessageReturnsThoughItsTopicHadMovedToAnotherPartition`, expected to fail).

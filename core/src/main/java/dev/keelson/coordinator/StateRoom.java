@@ -43,9 +43,19 @@ public final class StateRoom {
     }
     long heldBytes = user.equals(Quotas.ANONYMOUS) ? 0 : bytesByUser.getOrDefault(user, 0L);
     long roomBytes = limitBytes.getAsLong();
-    long freeBytes = (isKnown ? roomBytes * 7 / 5 : roomBytes) - usedBytes.get() - moreBytes;
+    long freeBytes = (isKnown ? withMostOfReserve(roomBytes) : roomBytes) - usedBytes.get() - moreBytes;
     return heldBytes <= HELD_PER_FREE * freeBytes
         && (heldBytes + moreBytes <= roomBytes / SMALL_SHARES || !hasNoUse.test(user));
+  }
+
+  /** For state that had been allowed before a recovery gave it up. No user's share applies. */
+  public boolean allowsBack(long moreBytes) {
+    return moreBytes <= 0
+        || usedBytes.get() + moreBytes <= withMostOfReserve(limitBytes.getAsLong());
+  }
+
+  private static long withMostOfReserve(long roomBytes) {
+    return roomBytes * 7 / 5;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.state;
 
+import dev.keelson.partition.state.Payload;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
@@ -188,9 +189,10 @@ public final class MqttState {
   public void takeBack(List<ByteBuffer> batches, Consumer<Boolean> done) {
     var offers = new ArrayList<StateRequest.TakeBack>();
     for (ByteBuffer batch : batches) {
+      int epoch = Payload.leaderEpochOfBatch(batch);
       RecordReader.forEach(
           batch,
-          record -> Optional.ofNullable(RetainedKeeper.offerOf(record)).ifPresent(offers::add));
+          record -> Optional.ofNullable(RetainedKeeper.offerOf(record, epoch)).ifPresent(offers::add));
     }
     offer(offers.iterator(), done);
   }

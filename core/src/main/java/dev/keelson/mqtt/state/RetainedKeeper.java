@@ -74,6 +74,7 @@ final class RetainedKeeper {
   private final SettledMetadata metadata;
   private final NavigableMap<String, Kept> byTopic = new TreeMap<>();
   final Announcements announced;
+  final ForgottenTopics forgotten;
 
   private String sweptTo = "";
 
@@ -85,7 +86,9 @@ final class RetainedKeeper {
       ChangeLog log,
       StateRoom room,
       StreamReads streams,
-      SettledMetadata metadata) {
+      SettledMetadata metadata,
+      ForgottenTopics forgotten) {
+    this.forgotten = forgotten;
     this.clock = clock;
     this.log = log;
     this.room = room;
@@ -265,6 +268,7 @@ final class RetainedKeeper {
   }
 
   void tick() {
+    forgotten.beginIfAllowed();
     announced.tick(metadata::isGone, this::hasValue);
     unshelve();
     for (int i = 0; i < SWEPT_PER_TICK; i++) {
@@ -274,6 +278,7 @@ final class RetainedKeeper {
         return;
       } else if (next.getValue().isOver(clock.millis())
           || metadata.isGone(next.getValue().stored().partitionId())) {
+        forgotten.add(sweptTo);
         put(sweptTo, null);
       }
     }
@@ -312,25 +317,26 @@ final class RetainedKeeper {
   }
 
   /** Null unless the stored record has a retained message. */
-  static StateRequest.@Nullable TakeBack offerOf(RecordReader.Fields record) {
+  static StateRequest.@Nullable TakeBack offerOf(RecordReader.Fields record, int epoch) {
     ByteBuffer value = record.value();
     if (value == null || new Decoder(requireNonNull(record.key())).integer() != RECORD_KIND) {
       return null;
     }
     Kept kept = read(new Decoder(RecordBatches.copy(value)));
-    return new StateRequest.TakeBack(kept.user(), kept.stored());
+    return new StateRequest.TakeBack(kept.user(), kept.stored(), new ForgottenTopics.Moment(epoch, kept.sinceMillis()));
   }
 
   /**
-   * Only an earlier message of the same partition is replaced, so this may come at any time, and in
-   * any order. A topic with no message may have been cleared since, which is not remembered.
+   * Only an earlier message of the same partition is replaced, or none where none has been removed
+   * since. So this may come at any time, and in any order.
    */
   StateReply takeBack(StateRequest.TakeBack lost) {
-    if (isAfterRetained(lost.stored(), false)) {
+    String topic = lost.stored().message().topic();
+    Kept old = byTopic.get(topic);
+    if (isAfterRetained(
+        lost.stored(), old == null && !forgotten.mayHaveSince(topic, lost.retainedAt()))) {
       var kept = new Kept(lost.user(), clock.millis(), lost.stored());
-      String topic = lost.stored().message().topic();
-      long moreBytes = kept.weightBytes() - requireNonNull(byTopic.get(topic)).weightBytes();
-      if (!room.allows(lost.user(), moreBytes, true)) {
+      if (!room.allowsBack(kept.weightBytes() - (old == null ? 0 : old.weightBytes()))) {
         return StateReply.Plain.NO_ROOM;
       }
       put(topic, kept);

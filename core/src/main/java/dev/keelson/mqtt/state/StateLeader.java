@@ -67,7 +67,7 @@ final class StateLeader implements HostedCoordinator {
             shareLeaver,
             fences,
             runtime.leadership::readIndex);
-    retained = new RetainedKeeper(clock, log, room, streams, metadata);
+    retained = new RetainedKeeper(clock, log, room, streams, metadata, new ForgottenTopics(runtime));
     this.isRevoked = isRevoked;
     narrowed = new NarrowedSessions(sessions.all(), narrowing);
     shares = new ShareKeeper(clock, log, room, new StartSearch(runtime.partitions, metadata));
@@ -76,6 +76,7 @@ final class StateLeader implements HostedCoordinator {
   @Override
   public void onLoaded() {
     sessions.onLoaded();
+    retained.forgotten.beginIfAllowed();
     runtime.everyTick(this::tick);
   }
 
@@ -180,6 +181,7 @@ final class StateLeader implements HostedCoordinator {
       case SessionFences.RECORD_KIND -> fences.replay(requireNonNull(value));
       case RetainedKeeper.RECORD_KIND -> retained.replay(key, value);
       case Announcements.RECORD_KIND -> retained.announced.replay(key, value);
+      case ForgottenTopics.RECORD_KIND -> retained.forgotten.replay(key, requireNonNull(value));
       case ShareKeeper.RECORD_KIND -> shares.replay(key, value);
       default -> throw new TooNewException("MQTT record " + kind);
     }

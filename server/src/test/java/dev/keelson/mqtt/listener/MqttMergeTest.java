@@ -1,12 +1,14 @@
 package dev.keelson.mqtt.listener;
 
+import java.util.function.Consumer;
+import java.util.UUID;
+import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.seconds;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
@@ -63,9 +65,26 @@ class MqttMergeTest {
     assertThat(broker.values("orders.returned")).containsExactly("50");
   }
 
-  /** A topic that never had one cannot be told from one that was cleared since the recovery. */
   @Test
   @KnownBug(id = "LE20", failsWith = "the retained messages")
+  void retainedMessageReturnsThoughItsTopicHadMovedToAnotherPartition() {
+    SimMqtt broker =
+        recovered(
+            "orders/limit",
+            three -> {
+              UUID orders = requireNonNull(three.metadata().topic("orders")).id();
+              three.submit(new Command.AddPartitions(orders, 16));
+              three.runFor(seconds(5));
+            },
+            false,
+            List.of());
+
+    assertThat(retainedAfterTheReturn(broker))
+        .as("the retained messages")
+        .containsExactly("PUBLISH orders/limit 50");
+  }
+
+  @Test
   void topicsFirstRetainedMessageReturnsWithItsDisks() {
     assertThat(retainedAfterTheReturn("orders/other", false, List.of()))
         .as("the retained messages")
@@ -127,9 +146,10 @@ class MqttMergeTest {
         .containsExactly("PUBLISH orders/limit 50");
   }
 
-  @Test
-  void retainedMessageThatReturnsLateUndoesNoRemoval() {
-    SimMqtt broker = recovered("orders/limit", false, List.of(""));
+  @ParameterizedTest
+  @ValueSource(strings = {"orders/limit", "orders/other"})
+  void retainedMessageThatReturnsLateUndoesNoRemoval(String firstTopic) {
+    SimMqtt broker = recovered(firstTopic, false, List.of(""));
     broker.cluster.runFor(seconds(700));
 
     assertThat(retainedAfterTheReturn(broker)).isEmpty();
@@ -146,12 +166,18 @@ class MqttMergeTest {
     return broker.connect(1).subscribe(1, "orders/limit").soon();
   }
 
-  /** The survivor has 80, and lacks the later 50. */
   private static SimMqtt recovered(
       String firstTopic, boolean isCopied, List<String> valuesMeanwhile) {
+    return recovered(firstTopic, _ -> {}, isCopied, valuesMeanwhile);
+  }
+
+  /** The survivor has 80, and lacks the later 50. */
+  private static SimMqtt recovered(
+      String firstTopic, Consumer<Simulation> between, boolean isCopied, List<String> valuesMeanwhile) {
     Simulation three = Simulation.ofNodes(3).withStream("orders");
     var broker = new SimMqtt(three);
     broker.connect(1).send(Packets.message(firstTopic, "80", 1, 1).retained(true).build()).next();
+    between.accept(three);
     three.runFor(seconds(2));
     three.node(3).crash();
     three.runFor(seconds(3));
