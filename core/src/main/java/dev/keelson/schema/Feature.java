@@ -10,6 +10,7 @@ public enum Feature {
   COMMAND_BYTES(8, "takes, acknowledgments and elections do not count towards retention.bytes"),
   QUEUE_OWNERS(8, "one user's queues leave room for another's"),
   RETURNED_RETAINED(8, "a retained message that a recovery gave up comes back with its disk"),
+  PARTIAL_CUTS(8, "a partition that is down and has had no transaction holds up no other's backup"),
   FIRST_PLACES(8, "returned messages can be read in the order that they first had"),
   FIRST_PASSWORD(8, "a restore onto nodes with new secrets keeps their administrator's password"),
   WIDER_IF_MATCH(

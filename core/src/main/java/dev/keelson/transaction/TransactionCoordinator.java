@@ -1,5 +1,7 @@
 package dev.keelson.transaction;
 
+import dev.keelson.cluster.archive.CommittedPartitions;
+import java.util.Optional;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.coordinator.CoordinatorRuntime;
@@ -60,6 +62,7 @@ final class TransactionCoordinator implements HostedCoordinator {
   private final MarkerGate gate;
   private final TransactionalIds ids;
   private final TransactionRules rules;
+  private final CommitRecord commits;
 
   /** An ID's markers go to groups in order, since a later offset must replace an earlier one. */
   private final Map<String, Queue<Runnable>> turnsAtGroups = new HashMap<>();
@@ -79,6 +82,7 @@ final class TransactionCoordinator implements HostedCoordinator {
     leadership = runtime.leadership;
     clock = runtime.clock;
     gate = new MarkerGate(loop);
+    commits = new CommitRecord(runtime);
     ids =
         new TransactionalIds(
             runtime.log, clock, () -> runtime.room.limitBytes(idBytes), idBytes / 2);
@@ -87,7 +91,7 @@ final class TransactionCoordinator implements HostedCoordinator {
             runtime,
             ids,
             producerIds,
-            (id, decision) -> runtime.log.whenSaved(() -> writeMarkers(id, decision)));
+            this::writeMarkersOnceSaved);
   }
 
   /** See {@link Transactions#lasting}. Any loop may ask. */
@@ -112,13 +116,19 @@ final class TransactionCoordinator implements HostedCoordinator {
 
   @Override
   public void replay(ByteBuffer batch) {
-    RecordReader.forEach(batch, ids::replay);
+    RecordReader.forEach(
+        batch,
+        record -> {
+          if (!commits.replay(record)) {
+            ids.replay(record);
+          }
+        });
   }
 
   @Override
   public void onLoaded() {
     runtime.everyTick(this::tick);
-    ids.active().forEach(id -> List.copyOf(id.decisions).forEach(each -> writeMarkers(id, each)));
+    ids.active().forEach(id -> List.copyOf(id.decisions).forEach(each -> writeMarkersOnceSaved(id, each)));
     ids.after("").toList().forEach(rules::fenceIfRecovered);
   }
 
@@ -231,11 +241,11 @@ final class TransactionCoordinator implements HostedCoordinator {
   /**
    * Refused until the state is loaded, since the last leader may have left markers half written.
    */
-  void holdMarkers(long cut, Consumer<Boolean> done) {
+  void holdMarkers(long cut, Consumer<Optional<CommittedPartitions>> done) {
     if (runtime.isLoaded()) {
-      gate.hold(cut, done);
+      gate.hold(cut, isHeld -> done.accept(Optional.of(commits.forCut()).filter(_ -> isHeld)));
     } else {
-      done.accept(false);
+      done.accept(Optional.empty());
     }
   }
 
@@ -249,6 +259,11 @@ final class TransactionCoordinator implements HostedCoordinator {
     } else {
       done.accept(false);
     }
+  }
+
+  private void writeMarkersOnceSaved(TransactionalId id, Decision decision) {
+    commits.note(decision);
+    runtime.log.whenSaved(() -> writeMarkers(id, decision));
   }
 
   private void writeMarkers(TransactionalId id, Decision decision) {

@@ -1,5 +1,7 @@
 package dev.keelson.transaction;
 
+import dev.keelson.cluster.archive.CommittedPartitions;
+import java.util.Optional;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Requester;
@@ -383,30 +385,33 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
   }
 
   @Override
-  public void holdMarkers(long cut, LongConsumer done) {
-    countCoordinators((each, reply) -> each.holdMarkers(cut, reply), done);
+  public void holdMarkers(long cut, Consumer<List<CommittedPartitions>> done) {
+    this.<Optional<CommittedPartitions>>askCoordinators(
+        (each, reply) -> each.holdMarkers(cut, reply),
+        Optional.empty(),
+        answers -> done.accept(answers.stream().flatMap(Optional::stream).toList()));
   }
 
   @Override
   public void releaseMarkers(long cut, LongConsumer done) {
-    countCoordinators((each, reply) -> each.releaseMarkers(cut, reply), done);
+    this.<Boolean>askCoordinators((each, reply) -> each.releaseMarkers(cut, reply), false, answers -> done.accept(Collections.frequency(answers, true)));
   }
 
-  /** Puts a question to each coordinator on its shard, and counts those that say yes. */
-  private void countCoordinators(
-      BiConsumer<TransactionCoordinator, Consumer<Boolean>> question, LongConsumer done) {
-    var answers = new ArrayList<Boolean>();
+  /** Puts a question to each coordinator on its shard. The answers also have one {@code no}. */
+  private <T> void askCoordinators(
+      BiConsumer<TransactionCoordinator, Consumer<T>> question, T no, Consumer<List<T>> done) {
+    var answers = new ArrayList<T>();
     var asked = new MutableInteger();
-    Consumer<Boolean> reply =
+    Consumer<T> reply =
         loops.replyHere(
             answer -> {
               answers.add(answer);
               if (answers.size() > asked.get()) {
-                done.accept(Collections.frequency(answers, true));
+                done.accept(answers);
               }
             });
     asked.set(coordinators.visit(each -> question.accept(each, reply)));
-    reply.accept(false); // There may be none.
+    reply.accept(no); // There may be none.
   }
 
   private TransactionCoordinator newCoordinator(CoordinatorRuntime runtime) {

@@ -1122,6 +1122,44 @@ class TransactionsTest {
     assertThat(end(holder, true).error()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
   }
 
+  @Test
+  void cutsGoOnThoughAStreamThatHasHadNoCommitIsDownAndEveryCoordinatorIsNew() {
+    assertThat(cutsWhileOrdersAreDown(false, 0)).isNotEmpty();
+  }
+
+  /** The last cut has no point of the stream, so only a coordinator's log says that it is needed. */
+  @Test
+  void noCutLeavesOutAStreamThatIsDownJustAfterItsFirstCommit() {
+    assertThat(cutsWhileOrdersAreDown(true, 0)).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "J5", failsWith = "the cuts")
+  void cutsGoOnThoughAStreamThatHasHadACommitIsDown() {
+    assertThat(cutsWhileOrdersAreDown(true, 100)).as("the cuts").isNotEmpty();
+  }
+
+  private List<String> cutsWhileOrdersAreDown(boolean commits, int idleSeconds) {
+    use(Simulation.setup(3).archive(bucket -> bucket.intervalNanos = seconds(20)).start());
+    placeOrdersOn(List.of(3));
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    var cuts = new ArrayList<String>();
+    cluster.bucket().beforePut = key -> Optional.of(key).filter(_ -> key.contains("/cut-")).ifPresent(cuts::add);
+    while (cuts.size() < 3) {
+      cluster.runFor(seconds(1));
+    }
+    if (commits) {
+      write(holder, 0, "credit");
+      after(end(holder, true));
+    }
+    cluster.runFor(seconds(2 + idleSeconds));
+    cluster.nodes().forEach(SimNode::crash);
+    cuts.clear();
+    cluster.nodes().subList(0, 2).forEach(SimNode::start);
+    cluster.runFor(seconds(60));
+    return cuts;
+  }
+
   /** Nodes 5 and 6 are the majority of the stream, and have no coordinator. */
   private Holder initAwayFromTheStreamsMajority(Setup setup) {
     use(setup.start());

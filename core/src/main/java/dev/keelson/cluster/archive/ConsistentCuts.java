@@ -1,5 +1,8 @@
 package dev.keelson.cluster.archive;
 
+import static java.util.Objects.requireNonNull;
+import dev.keelson.schema.Feature;
+import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Cluster;
@@ -30,8 +33,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a {@link ConsistentCut} a little more often than partitions write points by themselves, so
  * that they need write no others. It runs on the node that leads the controller, and only in a
- * cluster that has transactions. A cut fails unless every partition has a leader, and is soon tried
- * again.
+ * cluster that has transactions. A cut that fails is soon tried again.
+ *
+ * <p>It can do without a partition that has no leader, if the last cut had no point of it and no
+ * coordinator has committed there since. A restore then treats that partition as it would have by
+ * the last cut.
  */
 public final class ConsistentCuts {
   private final Loop loop;
@@ -191,6 +197,10 @@ public final class ConsistentCuts {
     private final Basis begunOn = presentBasis();
     private final int epoch;
     private long heldVersion;
+    private CommittedPartitions committed = new CommittedPartitions();
+
+    /** The newest in the bucket. It is looked up only if some partitions have no leader. */
+    private @Nullable ConsistentCut last;
 
     // As of the release, when every partition that a transaction in the cut has used is known here.
     private long contentVersion;
@@ -203,19 +213,75 @@ public final class ConsistentCuts {
     }
 
     void begin() {
-      askAll(Step.COUNT, leaders -> goOnIf(leaders.sum == sumOfPartitions(), this::hold));
+      askAll(
+          Step.COUNT,
+          leaders -> {
+            if (leaders.sum == sumOfPartitions()) {
+              goOnIf(true, this::hold);
+            } else {
+              goOnIf(cluster.metadata().isOn(Feature.PARTIAL_CUTS), this::beginWithoutSome);
+            }
+          });
+    }
+
+    private void beginWithoutSome() {
+      BucketClient client = archive.client();
+      client.call(
+          bucket ->
+              Optional.ofNullable(new MetadataFolder(bucket, client.clusterFolder()).newestCut()),
+          found -> {
+            last = found == null ? null : found.orElse(null);
+            goOnIf(
+                last != null && last.keepers() == keepersOf(allKeepers()),
+                () -> askAll(Step.COUNT, leaders -> goOnIf(suffice(leaders), this::hold)));
+          });
+    }
+
+    private long allKeepers() {
+      Metadata metadata = cluster.metadata();
+      return coordinatorsOf(metadata).stream()
+          .mapToLong(
+              each ->
+                  CommittedPartitions.keeperOf(
+                      each, requireNonNull(metadata.placement(each)).recovery().version()))
+          .sum();
+    }
+
+    /** A restored cluster can have coordinators with the same ids as the old one had. */
+    private long keepersOf(long sum) {
+      return sum == allKeepers() ? Hash.of(cluster.metadata().clusterId(), sum) : 0;
+    }
+
+    /** Whether the partitions that have answered are all that the cut needs. */
+    private boolean suffice(Tally leaders) {
+      if (last == null) {
+        return leaders.sum == sumOfPartitions();
+      }
+      Metadata metadata = cluster.metadata();
+      var needed = new HashSet<>(last.points().keySet());
+      needed.addAll(coordinatorsOf(metadata));
+      needed.addAll(partitionsOf(Topic.GROUPS, metadata));
+      var named = new Tally();
+      leaders.named.forEach(named::add);
+      return named.sum == leaders.sum
+          && metadata.allTopics().stream()
+              .flatMap(topic -> topic.partitionIds().stream())
+              .filter(each -> !leaders.named.contains(each))
+              .noneMatch(each -> needed.contains(each) || committed.mayHave(each));
     }
 
     /** A leader that has yet to hear that uploads are on would give a point with no messages. */
     private void askAll(Step step, Consumer<Tally> done) {
-      steps.askAll(step, id, uploadsChangedAt, done);
+      steps.askAll(step, id, uploadsChangedAt, last != null && step != Step.COLLECT, done);
     }
 
     private void hold() {
       askAll(
           Step.HOLD,
           held -> {
-            if (held.sum == coordinatorsIn(cluster.metadata())) {
+            committed = held.committed;
+            if (held.sum == coordinatorsIn(cluster.metadata())
+                && (last == null || last.keepers() == keepersOf(committed.keepers()))) {
               heldVersion = cluster.metadata().version();
               askAll(Step.CAPTURE, this::release);
             } else {
@@ -232,7 +298,7 @@ public final class ConsistentCuts {
             points.putAll(captured.points);
             awaited.addAll(captured.underWay);
             goOnIf(
-                captured.sum == sumOfPartitions()
+                suffice(captured)
                     && released.sum == coordinatorsIn(cluster.metadata()),
                 this::collect);
           });
@@ -252,7 +318,7 @@ public final class ConsistentCuts {
       if (!awaited.isEmpty() || !metadataBackup.hasStored(contentVersion)) {
         loop.schedule(archive.client().settings().retryNanos(), this::collect);
       } else {
-        store(new ConsistentCut(wallMillis, points, heldVersion));
+        store(new ConsistentCut(wallMillis, points, heldVersion, keepersOf(committed.keepers())));
       }
     }
 

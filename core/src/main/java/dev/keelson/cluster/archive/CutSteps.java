@@ -1,5 +1,6 @@
 package dev.keelson.cluster.archive;
 
+import java.util.List;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.gossip.ClusterQuery;
 import dev.keelson.cluster.metadata.Hash;
@@ -26,12 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part in each step of a {@link ConsistentCut}. It belongs to the control loop. */
 public final class CutSteps {
-  /** The node's transaction coordinators. Both methods answer with how many have done as asked. */
+  /** The node's transaction coordinators. */
   public interface Coordinators {
-    /** Has them send no new marker for a moment, and waits for those that are on their way. */
-    void holdMarkers(long cut, LongConsumer done);
+    /** Has them send no new marker for a moment, and waits for those that are on their way. Each that has done so gives its record. */
+    void holdMarkers(long cut, Consumer<List<CommittedPartitions>> done);
 
-    /** Those count that have held theirs back until now, and still lead. */
+    /** Counts those that have held theirs back until now, and still lead. */
     void releaseMarkers(long cut, LongConsumer done);
   }
 
@@ -50,6 +51,10 @@ public final class CutSteps {
     long sum;
     final Set<Long> underWay = new TreeSet<>();
     final Map<Long, Stamp> points = new TreeMap<>();
+    final CommittedPartitions committed = new CommittedPartitions();
+
+    /** The partitions in the sum, if the question has asked for them. */
+    final Set<Long> named = new TreeSet<>();
 
     void add(long partitionId) {
       sum += Hash.of(1, partitionId);
@@ -59,12 +64,16 @@ public final class CutSteps {
       var in = new Decoder(answer);
       sum += in.bits();
       underWay.addAll(in.list(in::number));
-      points.putAll(in.end(ConsistentCut.readPoints(in)));
+      points.putAll(ConsistentCut.readPoints(in));
+      committed.addAll(in.tagged(1, () -> CommittedPartitions.read(in), new CommittedPartitions()));
+      named.addAll(in.end(in.tagged(2, () -> in.list(in::number), List.of())));
     }
 
-    private ByteBuffer encode() {
+    private ByteBuffer encode(boolean withNames) {
       var out = new Encoder().bits(sum);
-      return ConsistentCut.writePoints(out.list(underWay, out::number), points).end().written();
+      ConsistentCut.writePoints(out.list(underWay, out::number), points);
+      out.ignorable(1, committed.keepers(), 0L, _ -> committed.write(out));
+      return out.ignorable(2, withNames, false, _ -> out.list(named, out::number)).end().written();
     }
   }
 
@@ -89,12 +98,13 @@ public final class CutSteps {
               var in = new Decoder(question);
               Step step = in.constant(Step.values());
               long cut = in.bits();
-              long version = in.end(in.tagged(1, in::number, 0L));
+              long version = in.tagged(1, in::number, 0L);
+              boolean withNames = in.end(in.tagged(2, in::flag, false));
               return reply -> {
                 if (cluster.metadata().version() < version) {
-                  reply.accept(new Tally().encode());
+                  reply.accept(new Tally().encode(false));
                 } else {
-                  take(step, cut, tally -> reply.accept(tally.encode()));
+                  take(step, cut, tally -> reply.accept(tally.encode(withNames)));
                 }
               };
             });
@@ -105,10 +115,10 @@ public final class CutSteps {
   }
 
   /** Has every node take the step, unless its metadata is older than the version. */
-  void askAll(Step step, long cut, long version, Consumer<Tally> done) {
+  void askAll(Step step, long cut, long version, boolean withNames, Consumer<Tally> done) {
     var out = new Encoder();
     query.ask(
-        out.constant(step).bits(cut).ignorable(1, version, 0L, out::number).end().written(),
+        out.constant(step).bits(cut).ignorable(1, version, 0L, out::number).ignorable(2, withNames, false, out::flag).end().written(),
         () -> false,
         answers -> {
           var all = new Tally();
@@ -151,7 +161,12 @@ public final class CutSteps {
     } else if (coordinators == null) {
       counted.accept(0);
     } else if (step == Step.HOLD) {
-      coordinators.holdMarkers(cut, counted);
+      coordinators.holdMarkers(
+          cut,
+          records -> {
+            records.forEach(tally.committed::addAll);
+            counted.accept(records.size());
+          });
     } else {
       coordinators.releaseMarkers(cut, counted);
     }
@@ -188,6 +203,7 @@ public final class CutSteps {
   private static void note(long partitionId, CutMember.Part part, Tally tally) {
     if (!(part instanceof CutMember.Lost)) {
       tally.add(partitionId);
+      tally.named.add(partitionId);
     }
     if (part instanceof CutMember.UnderWay) {
       tally.underWay.add(partitionId);

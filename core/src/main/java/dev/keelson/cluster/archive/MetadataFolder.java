@@ -125,7 +125,7 @@ record MetadataFolder(Bucket bucket, String clusterFolder) {
   /** A cluster begins with no transactions. Only an operator leaves a folder with no cut at all. */
   void writeFirstCut(long wallMillis) throws IOException {
     if (bucket.first(folder(), CUT).isEmpty()) {
-      write(new ConsistentCut(wallMillis, Map.of(), 0), 0, 0);
+      write(new ConsistentCut(wallMillis, Map.of(), 0, 0), 0, 0);
     }
   }
 

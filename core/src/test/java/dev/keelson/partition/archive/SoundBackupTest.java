@@ -358,7 +358,6 @@ class SoundBackupTest {
   }
 
   @Test
-  @KnownBug(id = "J5", failsWith = "cuts")
   void cutsGoOnWhileAPartitionWithNoTransactionsIsDown() {
     Simulation cluster = forTransactions().withStream("lone", 1);
     var workload = new TransactionWorkload(cluster, TransactionWorkload.Plant.NONE);
@@ -737,11 +736,14 @@ class SoundBackupTest {
 
   @Test
   void aNewControllerKnowsHowOldTheLastCutIs() {
-    Simulation cluster = forTransactions().withStream("lone", 1);
+    Simulation cluster = forTransactions();
     var workload = new TransactionWorkload(cluster, TransactionWorkload.Plant.NONE);
     cluster.runFor(seconds(3));
     workload.finish();
-    cluster.leaderOf("lone").crash();
+    long needed = cluster.partitionOf(TransactionWorkload.TABLE);
+    cluster.submit(new Command.Reassign(List.of(new Command.Reassignment(needed, List.of(1)))));
+    cluster.runFor(seconds(5));
+    cluster.node(1).crash();
     cluster.runFor(seconds(60));
     List<SimNode> others = cluster.nodes().stream().filter(SimNode::isRunning).toList();
 
