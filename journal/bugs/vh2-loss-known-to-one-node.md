@@ -19,3 +19,4 @@ The question carries the loss's age, so nobody keeps state for it and no clocks 
 **What is left.** A loss that no node has found yet, for 30 s at most. Any check that is made now and then leaves such a time.
 
 **Tests.** In `SoundBackupTest`: `aLossThatOneNodeHasFoundIsNotOverOnceThatNodeHasUploadedAgain` failed before the fix. `aFalseAlarmIsSoonOverThoughANodeIsDown` has its cost.
+`aFalseAlarmIsSoonOverThoughARemovedNodeStillRuns` shows a bug of this fix: a removed node never looks, and so kept the finder overdue. A first form of that test passed without the fix, since it waited until the node was nobody's neighbour.

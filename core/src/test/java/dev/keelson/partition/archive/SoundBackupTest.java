@@ -1,5 +1,6 @@
 package dev.keelson.partition.archive;
 
+import dev.keelson.cluster.Stories;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.compacted;
@@ -462,6 +463,23 @@ class SoundBackupTest {
     assertThat(isHealthy(cluster)).isFalse();
 
     assertThat(cluster.runUntil(() -> isHealthy(cluster), seconds(5))).isTrue();
+  }
+
+  /** The others go on asking a removed node for as long as it is one of their neighbours. */
+  @Test
+  void aFalseAlarmIsSoonOverThoughARemovedNodeStillRuns() {
+    Simulation cluster = atProductionPace(4).cluster;
+    cluster.submit(new Command.DrainNode(4));
+    cluster.await("the drain", () -> cluster.metadata().partitionsOn(4) == 0);
+    cluster.runFor(seconds(70));
+    assertThat(cluster.submit(new Command.RemoveNode(4))).isEqualTo(Stories.DONE);
+    cluster.await("node 4 to hear", () -> cluster.node(4).metadata().node(4) == null);
+    SimNode finder = cluster.node(1);
+    clientOf(finder).noteLoss();
+    assertThat(TieredStream.healthOf(finder).problem()).isNotNull();
+
+    assertThat(cluster.runUntil(() -> TieredStream.healthOf(finder).problem() == null, seconds(5)))
+        .isTrue();
   }
 
   @Test
