@@ -229,7 +229,7 @@ final class OffsetManager {
     Map<String, OffsetFetchResponseTopic> topics = new LinkedHashMap<>();
     for (GroupRecordKey key : keysOf(request, after)) {
       var result = new OffsetFetchResponsePartition().setPartitionIndex(key.partition());
-      Offset offset = committed(key);
+      Offset offset = isOfHiddenStream(key) ? table.offset(key) : committed(key);
       if (request.requireStable() && pending.hasAnyFor(key)) {
         result.setCommittedOffset(-1).setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code());
       } else if (offset == null) {
@@ -298,6 +298,17 @@ final class OffsetManager {
     }
     Topic topic = cluster.metadata().ownerOf(offset.partitionId());
     return topic == null || (topic.name().equals(key.name()) && !topic.isHidden()) ? offset : null;
+  }
+
+  /**
+   * A consumer that has assigned itself a partition asks only once, and may wait for the stream's
+   * restore. If a new stream takes the name instead, the offset is below its start.
+   */
+  private boolean isOfHiddenStream(GroupRecordKey key) {
+    Offset offset = table.offset(key);
+    return offset != null
+        && cluster.metadata().isHidden(offset.partitionId())
+        && cluster.metadata().topic(key.name()) == null;
   }
 
   /** Whether a fetch names a topic that this node lacks, and which may have been restored since. */

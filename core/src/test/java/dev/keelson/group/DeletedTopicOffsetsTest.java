@@ -1,10 +1,10 @@
 package dev.keelson.group;
 
+import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command.DeleteTopics;
 import dev.keelson.cluster.Command.RestoreHidden;
@@ -63,7 +63,6 @@ class DeletedTopicOffsetsTest {
   }
 
   @Test
-  @KnownBug(id = "K15", failsWith = "the offset that a restore will bring back")
   void aConsumerIsNotToldThatAHiddenStreamHasNoOffset() {
     var rig =
         new GroupCluster(
@@ -75,7 +74,23 @@ class DeletedTopicOffsetsTest {
 
     assertThat(rig.await(rig.consumer().fetch(0)))
         .as("the offset that a restore will bring back")
-        .isNotEqualTo(-1);
+        .isEqualTo(7);
+  }
+
+  /** Any offset of the deleted stream would take a reader to the new one's first message. */
+  @Test
+  @KnownBug(id = "K39", failsWith = "the group's place in the new stream")
+  void aGroupGoesOnAtTheStartOfAStreamThatIsMadeAgain() {
+    var rig = new GroupCluster(Simulation.ofNodes(3));
+    assertThat(rig.await(rig.consumer().commit(0))).isEqualTo(Errors.NONE);
+    Topic topic = requireNonNull(rig.cluster.metadata().topic(GroupCluster.TOPIC));
+    rig.cluster.submit(new DeleteTopics(List.of(topic.id())));
+    rig.cluster.runFor(seconds(1));
+    rig.cluster.withStream(GroupCluster.TOPIC).runFor(seconds(1));
+
+    assertThat(rig.await(rig.consumer().fetch(0)))
+        .as("the group's place in the new stream")
+        .isNotNegative();
   }
 
   private static GroupSurvey.Result survey(GroupCluster rig) {
@@ -123,7 +138,7 @@ class DeletedTopicOffsetsTest {
         new DeleteTopics(
             List.of(requireNonNull(cluster.metadata().topic(GroupCluster.TOPIC)).id())));
     cluster.runFor(seconds(1));
-    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(-1);
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(7);
 
     cluster.withStream(GroupCluster.TOPIC).runFor(seconds(1));
     assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(-1);
