@@ -13,5 +13,7 @@ Prometheus cannot join many groups to many jumps. So the coordinator exports wha
 
 **Test.** `LagTest`, `GroupRoutesTest`, `PositionTest.lagCountsMessagesAndNotTheOffsetsThatRecoveriesSkipped`, `rules-test.yml`.
 
-**Left.** The metadata has only how far a recovery's survivor knew its log to be saved. Until a group has passed that recovery, Prometheus misses the messages that were kept beyond that.
-Transaction markers, and offsets that compaction has emptied, count as messages.
+**After a recovery (0.7.0).** The metadata has only how far the survivor knew its log to be saved, so Prometheus missed the messages that were kept beyond that. The coordinator now asks the leaders of a recovered stream for their jumps, as it did for a restored one (`PositionTest.theMetricsLagHasWhatOnlyTheSurvivorKept`).
+That costs one query at each scrape, while some group has yet to pass the recovery. If no leader answers, the metadata still stands in.
+
+**Left.** Transaction markers, and offsets that compaction has emptied, count as messages.

@@ -126,20 +126,28 @@ public final class GroupMetrics {
             Slices.forEach(
                 loop,
                 result.offsets(),
-                at -> noteIfBeforeARestore(at, restored),
+                at -> noteIfBeforeAJump(at, restored),
                 () -> askForJumps(List.copyOf(restored.values()), result));
           });
     }
   }
 
-  private void noteIfBeforeARestore(CommittedOffset at, Map<String, Topic> restored) {
+  private void noteIfBeforeAJump(CommittedOffset at, Map<String, Topic> restored) {
     Topic topic = cluster.metadata().topic(at.topic());
-    if (topic != null && topic.resumption().offset() > Math.max(0, at.offset())) {
+    if (topic == null) {
+      return;
+    }
+    Placement placement = cluster.metadata().placement(topic.partitionId(at.partition()));
+    long recoveredAt =
+        placement != null && placement.recovery().isOfRecovery()
+            ? placement.recovery().resumeOffset()
+            : 0;
+    if (Math.max(topic.resumption().offset(), recoveredAt) > Math.max(0, at.offset())) {
       restored.put(topic.name(), topic);
     }
   }
 
-  /** The metadata does not say where a restored stream had ended, so its leaders are asked. */
+  /** The metadata does not say where a restored stream or a survivor had ended, so its leaders are asked. */
   private void askForJumps(List<Topic> restored, GroupSurvey.Result result) {
     if (restored.isEmpty()) {
       countSkipped(List.of(), result);
@@ -170,8 +178,8 @@ public final class GroupMetrics {
   }
 
   /**
-   * Only the leader knows exactly where a recovery's jump begins. The metadata has the end of what
-   * the survivor knew to be saved, so the last few messages before such a jump count as skipped.
+   * If no leader has answered, the metadata has the end of what a recovery's survivor knew to be
+   * saved. The last few messages before that jump then count as skipped.
    */
   private void addSkipped(CommittedOffset at, @Nullable StreamView restored, List<Skipped> found) {
     StreamView.Log log =

@@ -205,7 +205,6 @@ class PositionTest {
   }
 
   @Test
-  @KnownBug(id = "US6", failsWith = "the lag by the metrics")
   void theMetricsLagHasWhatOnlyTheSurvivorKept() {
     recoverAfterReading(1);
     via = survivor;
