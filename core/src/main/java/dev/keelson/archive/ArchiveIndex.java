@@ -52,26 +52,26 @@ public record ArchiveIndex(
   private static final int FAN_OUT = 8;
 
   private static final ArchivedObject NO_OBJECT =
-      new ArchivedObject(new ObjectName(0, 0, 0, 0), 0, 0, 0, 0, Long.MIN_VALUE, Long.MIN_VALUE);
+      new ArchivedObject(new ObjectName(0, 0, 0, 0), 0, 0, 0, 0, Long.MIN_VALUE, Long.MIN_VALUE, 0);
 
   /** Only for describing the objects that follow these. */
   public static ArchiveIndex of(List<ArchivedObject> roots) {
     return new ArchiveIndex(roots, null, Map.of(), 0, 0, 0, Inherited.NOTHING);
   }
 
-  /** About how much was archived before an offset. Between two roots it goes by the offsets. */
-  public long bytesBefore(long offset) {
+  /** About how much room the objects before an offset take. Between two roots it goes by the offsets. */
+  public long storedBytesBefore(long offset) {
     ArchivedObject before = NO_OBJECT;
     for (ArchivedObject root : roots) {
       if (offset < root.endOffset()) {
         long from = root.level() == 0 ? root.name().firstOffset() : before.endOffset();
         double share =
             (double) Math.max(0, offset - from) / (double) Math.max(1, root.endOffset() - from);
-        return before.endBytes() + (long) (share * (double) (root.endBytes() - before.endBytes()));
+        return before.endStoredBytes() + (long) (share * (double) (root.endStoredBytes() - before.endStoredBytes()));
       }
       before = root;
     }
-    return before.endBytes();
+    return before.endStoredBytes();
   }
 
   /** With no object yet, one that ends at offset 0. */
@@ -157,7 +157,8 @@ public record ArchiveIndex(
         roots.stream()
             .filter(root -> root.level() < level)
             .mapToLong(ArchivedObject::maxTimeMillis)
-            .reduce(maxTimeMillis, Math::max));
+            .reduce(maxTimeMillis, Math::max),
+ last.endPackedAwayBytes());
   }
 
   /** Changes nothing unless the object is the first of its history to continue the last one. */

@@ -12,6 +12,7 @@ import dev.keelson.schema.Encoder;
  * @param endBytes the size of its messages, and of all that were archived before them
  * @param storedMillis by when its messages were stored, by {@link ArchiveIndex#clockAt}
  * @param maxTimeMillis the newest timestamp in it, and in the objects that it stands for
+ * @param endPackedAwayBytes how much of {@code endBytes} packing has saved. Release 0.6.0 drops it.
  */
 public record ArchivedObject(
     ObjectName name,
@@ -20,7 +21,19 @@ public record ArchivedObject(
     long endIndex,
     long endBytes,
     long storedMillis,
-    long maxTimeMillis) {
+    long maxTimeMillis,
+    long endPackedAwayBytes) {
+  /** The same object, once packing has saved so many of its own bytes. */
+  public ArchivedObject packedBy(long bytes) {
+    return new ArchivedObject(
+        name, previousNonce, level, endIndex, endBytes, storedMillis, maxTimeMillis, endPackedAwayBytes + bytes);
+  }
+
+  /** About how much room it takes in the bucket, with all that were archived before it. */
+  long endStoredBytes() {
+    return endBytes - endPackedAwayBytes;
+  }
+
   public long endOffset() {
     return name.endOffset();
   }
@@ -33,13 +46,14 @@ public record ArchivedObject(
   public Encoder write(Encoder out) {
     out.number(name.firstOffset()).number(name.endOffset()).number(name.history());
     out.bits(name.nonce()).bits(previousNonce).number(level).number(endIndex).number(endBytes);
-    return out.number(storedMillis).number(maxTimeMillis).end();
+    out.number(storedMillis).number(maxTimeMillis);
+    return out.ignorable(1, endPackedAwayBytes, 0L, out::number).end();
   }
 
   public static ArchivedObject read(Decoder in) {
     var name = new ObjectName(in.number(), in.number(), in.number(), in.bits());
     return in.end(
         new ArchivedObject(
-            name, in.bits(), in.integer(), in.number(), in.number(), in.number(), in.number()));
+            name, in.bits(), in.integer(), in.number(), in.number(), in.number(), in.number(), in.tagged(1, in::number, 0L)));
   }
 }

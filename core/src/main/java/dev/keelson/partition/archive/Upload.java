@@ -236,7 +236,7 @@ final class Upload {
         position += stored.length;
       }
     }
-    parts.addFirst(ObjectHead.encode(partitionId, object, plan.earlier, listed));
+    parts.addFirst(ObjectHead.encode(partitionId, object.packedBy(bytes - position), plan.earlier, listed));
     return parts;
   }
 

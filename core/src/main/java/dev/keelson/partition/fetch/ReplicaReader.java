@@ -68,6 +68,7 @@ final class ReplicaReader implements PartitionReader {
   private volatile RecentAborts aborts = RecentAborts.NONE;
   private volatile @Nullable MarkerSearch markers;
   private volatile long purgeBelow;
+  private volatile long bucketOnlyBelow;
   private volatile long leaseEndNanos;
 
   ReplicaReader(
@@ -81,7 +82,7 @@ final class ReplicaReader implements PartitionReader {
     this.loop = loop;
     this.replica = replica;
     this.older =
-        new TieredSource(loop, replica, new SegmentSource(replica, new DiskReads(loop, coldReads)));
+        new TieredSource(loop, replica, new SegmentSource(replica, new DiskReads(loop, coldReads)), () -> bucketOnlyBelow);
     this.endings = endings;
     this.confirmer = confirmer;
     this.tickets = tickets;
@@ -102,6 +103,9 @@ final class ReplicaReader implements PartitionReader {
 
   void onCommit() {
     PartitionState state = replica.state();
+    if (bucketOnlyBelow != state.bucketOnlyBelow()) {
+      bucketOnlyBelow = state.bucketOnlyBelow();
+    }
     long start = Math.max(state.startOffset(), firstOffset);
     if (startOffset != start) {
       startOffset = start;
@@ -355,7 +359,7 @@ final class ReplicaReader implements PartitionReader {
 
   private long visitRecent(long offset, long end, int maxBytes, BatchSink sink) {
     try {
-      return over || offset < Math.max(startOffset(), purgeBelow) || needsLease()
+      return over || offset < Math.max(startOffset(), purgeBelow) || offset < bucketOnlyBelow || needsLease()
           ? offset
           : visitCached(offset, end, maxBytes, sink);
     } catch (RuntimeException | Error failure) {

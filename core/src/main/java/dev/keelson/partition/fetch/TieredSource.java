@@ -1,5 +1,6 @@
 package dev.keelson.partition.fetch;
 
+import java.util.function.LongSupplier;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.store.StoredLog;
@@ -18,9 +19,11 @@ final class TieredSource implements BatchSource {
   private final Replica replica;
   private final SegmentSource segments;
   private final StoredLog.Recent recent;
+  private final LongSupplier bucketOnlyBelow;
   private volatile boolean isClosed;
 
-  TieredSource(Loop shard, Replica replica, SegmentSource segments) {
+  TieredSource(Loop shard, Replica replica, SegmentSource segments, LongSupplier bucketOnlyBelow) {
+    this.bucketOnlyBelow = bucketOnlyBelow;
     this.shard = shard;
     this.replica = replica;
     this.segments = segments;
@@ -29,7 +32,7 @@ final class TieredSource implements BatchSource {
 
   @Override
   public void read(long offset, int maxBytes, Consumer<@Nullable List<ByteBuffer>> done) {
-    if (offset < recent.startOffset()) {
+    if (offset < Math.max(recent.startOffset(), bucketOnlyBelow.getAsLong())) {
       readBucket(offset, maxBytes, done);
       return;
     }

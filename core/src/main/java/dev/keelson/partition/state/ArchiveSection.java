@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
 /** Which of a partition's messages the bucket has, as of the committed entries. */
 final class ArchiveSection implements Section {
   private static final int ARCHIVE = 3;
+  private static final int FILLER_END = 36;
 
   private final LogPosition log;
   private ArchiveIndex index = ArchiveIndex.EMPTY;
+  private long fillerEnd;
 
   ArchiveSection(LogPosition log) {
     this.log = log;
@@ -19,9 +21,25 @@ final class ArchiveSection implements Section {
     return index;
   }
 
+  /**
+   * Below this, objects may have empty batches in place of messages that were deleted before their
+   * upload, and that some logs still have.
+   */
+  long fillerEndOffset() {
+    return Math.min(fillerEnd, index.endOffset());
+  }
+
   @Override
   public @Nullable Change changeBy(PartitionCommand command, long entryIndex) {
-    return command instanceof ArchiveCommand own ? Change.onCommit(() -> index = after(own)) : null;
+    return command instanceof ArchiveCommand own ? Change.onCommit(() -> apply(own)) : null;
+  }
+
+  private void apply(ArchiveCommand command) {
+    if (command instanceof ArchiveCommand.Uploaded(var object, _)
+        && object.name().firstOffset() < log.startOffset()) {
+      fillerEnd = Math.max(fillerEnd, Math.min(log.startOffset(), object.endOffset()));
+    }
+    index = after(command);
   }
 
   private ArchiveIndex after(ArchiveCommand command) {
@@ -62,5 +80,7 @@ final class ArchiveSection implements Section {
         ArchiveIndex.EMPTY,
         ArchiveIndex::write,
         in -> index = ArchiveIndex.read(in));
+    fields.ignorable(
+        FILLER_END, fillerEnd, 0L, (end, out) -> out.number(end), in -> fillerEnd = in.number());
   }
 }

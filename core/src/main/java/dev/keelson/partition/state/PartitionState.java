@@ -115,6 +115,14 @@ public final class PartitionState implements LogPosition {
     return Math.max(startOffset(), archive().endOffset());
   }
 
+  /**
+   * Messages below this are read from the bucket even if the log has them, so that those which an
+   * undone deletion shows do not depend on the replica. A compacted log overrules the bucket.
+   */
+  public long bucketOnlyBelow() {
+    return cleanup().compactBelow() > startOffset() ? 0 : archiveSection.fillerEndOffset();
+  }
+
   /** See {@link CleanupSection#lowestStartOffset}. */
   public long lowestStartOffset() {
     return cleanupSection.lowestStartOffset();

@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.Sealed;
 import dev.keelson.archive.SimBucket;
@@ -629,7 +628,6 @@ class RestoreTest {
   }
 
   @Test
-  @KnownBug(id = "YT2", failsWith = "what the undoing has brought back")
   void whatAnUndoingBringsBackStays() {
     var stream = withLongGrace().withHistory(50);
     stream.set(TopicSetting.LOCAL_RETENTION_MS, 600_000);

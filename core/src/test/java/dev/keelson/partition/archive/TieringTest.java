@@ -6,7 +6,6 @@ import static dev.keelson.partition.archive.TieredStream.NAME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.archive.SimBucket;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
@@ -273,7 +272,6 @@ class TieringTest {
   }
 
   @Test
-  @KnownBug(id = "SG2", failsWith = "the size that is reported")
   void whatOnlyTheBucketHasIsReportedAtItsPackedSize() {
     var stream = new TieredStream(3);
     for (int i = 0; i < 10; i++) {
