@@ -99,10 +99,11 @@ class MqttRetainedAndWillsTest {
     subscribeWhileThePublishersNodeStandsStill(node, Nanos.millis(20));
   }
 
-  @Test
-  void aClientThatSubscribesWhileThePublishersNodeIsPausedEndsUpWithTheLatestValue() {
-    Stream.of(2, 3, 1)
-        .forEach(node -> subscribeWhileThePublishersNodeStandsStill(node, Nanos.seconds(7)));
+  /** Each node has a cluster of its own, since its last pause can outlast its story. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aClientThatSubscribesWhileThePublishersNodeIsPausedEndsUpWithTheLatestValue(int node) {
+    subscribeWhileThePublishersNodeStandsStill(node, Nanos.seconds(7));
   }
 
   private void subscribeWhileThePublishersNodeStandsStill(int node, long stillNanos) {
