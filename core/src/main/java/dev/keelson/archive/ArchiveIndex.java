@@ -59,7 +59,10 @@ public record ArchiveIndex(
     return new ArchiveIndex(roots, null, Map.of(), 0, 0, 0, Inherited.NOTHING);
   }
 
-  /** About how much room the objects before an offset take. Between two roots it goes by the offsets. */
+  /**
+   * About how much room the objects before an offset take. Between two roots it goes by the
+   * offsets.
+   */
   public long storedBytesBefore(long offset) {
     ArchivedObject before = NO_OBJECT;
     for (ArchivedObject root : roots) {
@@ -67,7 +70,8 @@ public record ArchiveIndex(
         long from = root.level() == 0 ? root.name().firstOffset() : before.endOffset();
         double share =
             (double) Math.max(0, offset - from) / (double) Math.max(1, root.endOffset() - from);
-        return before.endStoredBytes() + (long) (share * (double) (root.endStoredBytes() - before.endStoredBytes()));
+        return before.endStoredBytes()
+            + (long) (share * (double) (root.endStoredBytes() - before.endStoredBytes()));
       }
       before = root;
     }
@@ -158,7 +162,7 @@ public record ArchiveIndex(
             .filter(root -> root.level() < level)
             .mapToLong(ArchivedObject::maxTimeMillis)
             .reduce(maxTimeMillis, Math::max),
- last.endPackedAwayBytes());
+        last.endPackedAwayBytes());
   }
 
   /** Changes nothing unless the object is the first of its history to continue the last one. */

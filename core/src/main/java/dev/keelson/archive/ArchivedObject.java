@@ -26,7 +26,14 @@ public record ArchivedObject(
   /** The same object, once packing has saved so many of its own bytes. */
   public ArchivedObject packedBy(long bytes) {
     return new ArchivedObject(
-        name, previousNonce, level, endIndex, endBytes, storedMillis, maxTimeMillis, endPackedAwayBytes + bytes);
+        name,
+        previousNonce,
+        level,
+        endIndex,
+        endBytes,
+        storedMillis,
+        maxTimeMillis,
+        endPackedAwayBytes + bytes);
   }
 
   /** About how much room it takes in the bucket, with all that were archived before it. */
@@ -54,6 +61,13 @@ public record ArchivedObject(
     var name = new ObjectName(in.number(), in.number(), in.number(), in.bits());
     return in.end(
         new ArchivedObject(
-            name, in.bits(), in.integer(), in.number(), in.number(), in.number(), in.number(), in.tagged(1, in::number, 0L)));
+            name,
+            in.bits(),
+            in.integer(),
+            in.number(),
+            in.number(),
+            in.number(),
+            in.number(),
+            in.tagged(1, in::number, 0L)));
   }
 }

@@ -43,7 +43,8 @@ public final class StateRoom {
     }
     long heldBytes = user.equals(Quotas.ANONYMOUS) ? 0 : bytesByUser.getOrDefault(user, 0L);
     long roomBytes = limitBytes.getAsLong();
-    long freeBytes = (isKnown ? withMostOfReserve(roomBytes) : roomBytes) - usedBytes.get() - moreBytes;
+    long freeBytes =
+        (isKnown ? withMostOfReserve(roomBytes) : roomBytes) - usedBytes.get() - moreBytes;
     return heldBytes <= HELD_PER_FREE * freeBytes
         && (heldBytes + moreBytes <= roomBytes / SMALL_SHARES || !hasNoUse.test(user));
   }

@@ -1,7 +1,6 @@
 package dev.keelson.transaction;
 
 import dev.keelson.cluster.archive.CommittedPartitions;
-import java.util.Optional;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.coordinator.CoordinatorRuntime;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -86,12 +86,7 @@ final class TransactionCoordinator implements HostedCoordinator {
     ids =
         new TransactionalIds(
             runtime.log, clock, () -> runtime.room.limitBytes(idBytes), idBytes / 2);
-    rules =
-        new TransactionRules(
-            runtime,
-            ids,
-            producerIds,
-            this::writeMarkersOnceSaved);
+    rules = new TransactionRules(runtime, ids, producerIds, this::writeMarkersOnceSaved);
   }
 
   /** See {@link Transactions#lasting}. Any loop may ask. */
@@ -128,7 +123,8 @@ final class TransactionCoordinator implements HostedCoordinator {
   @Override
   public void onLoaded() {
     runtime.everyTick(this::tick);
-    ids.active().forEach(id -> List.copyOf(id.decisions).forEach(each -> writeMarkersOnceSaved(id, each)));
+    ids.active()
+        .forEach(id -> List.copyOf(id.decisions).forEach(each -> writeMarkersOnceSaved(id, each)));
     ids.after("").toList().forEach(rules::fenceIfRecovered);
   }
 

@@ -1,10 +1,9 @@
 package dev.keelson.transaction;
 
-import dev.keelson.cluster.archive.CommittedPartitions;
-import java.util.Optional;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Requester;
+import dev.keelson.cluster.archive.CommittedPartitions;
 import dev.keelson.cluster.archive.ConsistentCuts;
 import dev.keelson.cluster.archive.CutSteps;
 import dev.keelson.cluster.metadata.Hash;
@@ -35,6 +34,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -394,7 +394,10 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
 
   @Override
   public void releaseMarkers(long cut, LongConsumer done) {
-    this.<Boolean>askCoordinators((each, reply) -> each.releaseMarkers(cut, reply), false, answers -> done.accept(Collections.frequency(answers, true)));
+    this.<Boolean>askCoordinators(
+        (each, reply) -> each.releaseMarkers(cut, reply),
+        false,
+        answers -> done.accept(Collections.frequency(answers, true)));
   }
 
   /** Puts a question to each coordinator on its shard. The answers also have one {@code no}. */

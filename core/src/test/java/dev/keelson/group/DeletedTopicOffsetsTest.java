@@ -1,10 +1,10 @@
 package dev.keelson.group;
 
-import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command.DeleteTopics;
 import dev.keelson.cluster.Command.RestoreHidden;

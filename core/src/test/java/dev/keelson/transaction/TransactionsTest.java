@@ -1127,7 +1127,9 @@ class TransactionsTest {
     assertThat(cutsWhileOrdersAreDown(false, 0)).isNotEmpty();
   }
 
-  /** The last cut has no point of the stream, so only a coordinator's log says that it is needed. */
+  /**
+   * The last cut has no point of the stream, so only a coordinator's log says that it is needed.
+   */
   @Test
   void noCutLeavesOutAStreamThatIsDownJustAfterItsFirstCommit() {
     assertThat(cutsWhileOrdersAreDown(true, 0)).isEmpty();
@@ -1144,7 +1146,8 @@ class TransactionsTest {
     placeOrdersOn(List.of(3));
     Holder holder = init("a", TIMEOUT_MILLIS);
     var cuts = new ArrayList<String>();
-    cluster.bucket().beforePut = key -> Optional.of(key).filter(_ -> key.contains("/cut-")).ifPresent(cuts::add);
+    cluster.bucket().beforePut =
+        key -> Optional.of(key).filter(_ -> key.contains("/cut-")).ifPresent(cuts::add);
     while (cuts.size() < 3) {
       cluster.runFor(seconds(1));
     }

@@ -147,7 +147,10 @@ public final class GroupMetrics {
     }
   }
 
-  /** The metadata does not say where a restored stream or a survivor had ended, so its leaders are asked. */
+  /**
+   * The metadata does not say where a restored stream or a survivor had ended, so its leaders are
+   * asked.
+   */
   private void askForJumps(List<Topic> restored, GroupSurvey.Result result) {
     if (restored.isEmpty()) {
       countSkipped(List.of(), result);

@@ -16,11 +16,16 @@ import java.util.TreeMap;
  */
 record ConsistentCut(long wallMillis, Map<Long, Stamp> points, long version, long keepers) {
   Encoder write(Encoder out) {
-    return writePoints(out.number(wallMillis), points).ignorable(1, version, 0L, out::number).ignorable(2, keepers, 0L, out::bits).end();
+    return writePoints(out.number(wallMillis), points)
+        .ignorable(1, version, 0L, out::number)
+        .ignorable(2, keepers, 0L, out::bits)
+        .end();
   }
 
   static ConsistentCut read(Decoder in) {
-    return in.end(new ConsistentCut(in.number(), readPoints(in), in.tagged(1, in::number, 0L), in.tagged(2, in::bits, 0L)));
+    return in.end(
+        new ConsistentCut(
+            in.number(), readPoints(in), in.tagged(1, in::number, 0L), in.tagged(2, in::bits, 0L)));
   }
 
   static Encoder writePoints(Encoder out, Map<Long, Stamp> points) {

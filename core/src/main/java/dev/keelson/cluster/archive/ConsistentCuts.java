@@ -1,13 +1,13 @@
 package dev.keelson.cluster.archive;
 
 import static java.util.Objects.requireNonNull;
-import dev.keelson.schema.Feature;
-import dev.keelson.cluster.metadata.Hash;
+
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.archive.CutSteps.Step;
 import dev.keelson.cluster.archive.CutSteps.Tally;
+import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
@@ -16,6 +16,7 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.archive.Stamp;
+import dev.keelson.schema.Feature;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -298,8 +299,7 @@ public final class ConsistentCuts {
             points.putAll(captured.points);
             awaited.addAll(captured.underWay);
             goOnIf(
-                suffice(captured)
-                    && released.sum == coordinatorsIn(cluster.metadata()),
+                suffice(captured) && released.sum == coordinatorsIn(cluster.metadata()),
                 this::collect);
           });
     }

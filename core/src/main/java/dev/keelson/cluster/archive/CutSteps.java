@@ -1,6 +1,5 @@
 package dev.keelson.cluster.archive;
 
-import java.util.List;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.gossip.ClusterQuery;
 import dev.keelson.cluster.metadata.Hash;
@@ -16,6 +15,7 @@ import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class CutSteps {
   /** The node's transaction coordinators. */
   public interface Coordinators {
-    /** Has them send no new marker for a moment, and waits for those that are on their way. Each that has done so gives its record. */
+    /**
+     * Has them send no new marker for a moment, and waits for those that are on their way. Each
+     * that has done so gives its record.
+     */
     void holdMarkers(long cut, Consumer<List<CommittedPartitions>> done);
 
     /** Counts those that have held theirs back until now, and still lead. */
@@ -118,7 +121,12 @@ public final class CutSteps {
   void askAll(Step step, long cut, long version, boolean withNames, Consumer<Tally> done) {
     var out = new Encoder();
     query.ask(
-        out.constant(step).bits(cut).ignorable(1, version, 0L, out::number).ignorable(2, withNames, false, out::flag).end().written(),
+        out.constant(step)
+            .bits(cut)
+            .ignorable(1, version, 0L, out::number)
+            .ignorable(2, withNames, false, out::flag)
+            .end()
+            .written(),
         () -> false,
         answers -> {
           var all = new Tally();

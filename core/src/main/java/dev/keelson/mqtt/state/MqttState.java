@@ -1,6 +1,5 @@
 package dev.keelson.mqtt.state;
 
-import dev.keelson.partition.state.Payload;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
@@ -26,6 +25,7 @@ import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.mqtt.will.WillPublisher;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.record.decode.RecordReader;
 import java.nio.ByteBuffer;
@@ -192,7 +192,8 @@ public final class MqttState {
       int epoch = Payload.leaderEpochOfBatch(batch);
       RecordReader.forEach(
           batch,
-          record -> Optional.ofNullable(RetainedKeeper.offerOf(record, epoch)).ifPresent(offers::add));
+          record ->
+              Optional.ofNullable(RetainedKeeper.offerOf(record, epoch)).ifPresent(offers::add));
     }
     offer(offers.iterator(), done);
   }

@@ -323,7 +323,8 @@ final class RetainedKeeper {
       return null;
     }
     Kept kept = read(new Decoder(RecordBatches.copy(value)));
-    return new StateRequest.TakeBack(kept.user(), kept.stored(), new ForgottenTopics.Moment(epoch, kept.sinceMillis()));
+    return new StateRequest.TakeBack(
+        kept.user(), kept.stored(), new ForgottenTopics.Moment(epoch, kept.sinceMillis()));
   }
 
   /**

@@ -67,7 +67,8 @@ final class StateLeader implements HostedCoordinator {
             shareLeaver,
             fences,
             runtime.leadership::readIndex);
-    retained = new RetainedKeeper(clock, log, room, streams, metadata, new ForgottenTopics(runtime));
+    retained =
+        new RetainedKeeper(clock, log, room, streams, metadata, new ForgottenTopics(runtime));
     this.isRevoked = isRevoked;
     narrowed = new NarrowedSessions(sessions.all(), narrowing);
     shares = new ShareKeeper(clock, log, room, new StartSearch(runtime.partitions, metadata));

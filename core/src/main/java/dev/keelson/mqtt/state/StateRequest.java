@@ -60,7 +60,8 @@ sealed interface StateRequest {
                   in.number(),
                   ShareProgress.readFields(in));
           case 10 -> new Check(SessionName.read(in), in.bits(), in.number());
-          case 11 -> new TakeBack(in.text(), StoredMessage.read(in), ForgottenTopics.Moment.read(in));
+          case 11 ->
+              new TakeBack(in.text(), StoredMessage.read(in), ForgottenTopics.Moment.read(in));
           default -> throw new TooNewException("MQTT request " + kind);
         });
   }
@@ -189,7 +190,8 @@ sealed interface StateRequest {
   }
 
   /** Offers a retained message, or a removal, that a recovery gave up. It takes feature level 8. */
-  record TakeBack(String user, StoredMessage stored, ForgottenTopics.Moment retainedAt) implements StateRequest {
+  record TakeBack(String user, StoredMessage stored, ForgottenTopics.Moment retainedAt)
+      implements StateRequest {
     @Override
     public Encoder write(Encoder out) {
       return retainedAt.write(stored.write(out.number(11).text(user)));

@@ -146,11 +146,14 @@ public final class TieredLog {
   /** About how much of the partition is in the bucket, and no longer in this log. */
   public long onlyArchivedBytes() {
     return Math.max(
-        0, index().storedBytesBefore(log.startOffset()) - index().storedBytesBefore(state.get().startOffset()));
+        0,
+        index().storedBytesBefore(log.startOffset())
+            - index().storedBytesBefore(state.get().startOffset()));
   }
 
   public boolean isOnlyArchived(long offset) {
-    return offset < Math.max(log.startOffset(), state.get().bucketOnlyBelow()) && isArchived(offset);
+    return offset < Math.max(log.startOffset(), state.get().bucketOnlyBelow())
+        && isArchived(offset);
   }
 
   private boolean isArchived(long offset) {

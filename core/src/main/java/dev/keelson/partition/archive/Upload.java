@@ -236,7 +236,8 @@ final class Upload {
         position += stored.length;
       }
     }
-    parts.addFirst(ObjectHead.encode(partitionId, object.packedBy(bytes - position), plan.earlier, listed));
+    parts.addFirst(
+        ObjectHead.encode(partitionId, object.packedBy(bytes - position), plan.earlier, listed));
     return parts;
   }
 

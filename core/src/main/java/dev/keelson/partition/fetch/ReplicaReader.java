@@ -82,7 +82,11 @@ final class ReplicaReader implements PartitionReader {
     this.loop = loop;
     this.replica = replica;
     this.older =
-        new TieredSource(loop, replica, new SegmentSource(replica, new DiskReads(loop, coldReads)), () -> bucketOnlyBelow);
+        new TieredSource(
+            loop,
+            replica,
+            new SegmentSource(replica, new DiskReads(loop, coldReads)),
+            () -> bucketOnlyBelow);
     this.endings = endings;
     this.confirmer = confirmer;
     this.tickets = tickets;
@@ -359,7 +363,10 @@ final class ReplicaReader implements PartitionReader {
 
   private long visitRecent(long offset, long end, int maxBytes, BatchSink sink) {
     try {
-      return over || offset < Math.max(startOffset(), purgeBelow) || offset < bucketOnlyBelow || needsLease()
+      return over
+              || offset < Math.max(startOffset(), purgeBelow)
+              || offset < bucketOnlyBelow
+              || needsLease()
           ? offset
           : visitCached(offset, end, maxBytes, sink);
     } catch (RuntimeException | Error failure) {

@@ -1,6 +1,5 @@
 package dev.keelson.partition.fetch;
 
-import java.util.function.LongSupplier;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.store.StoredLog;
@@ -8,6 +7,7 @@ import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

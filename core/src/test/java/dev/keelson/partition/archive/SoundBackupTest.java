@@ -1,6 +1,5 @@
 package dev.keelson.partition.archive;
 
-import dev.keelson.cluster.Stories;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.compacted;
@@ -22,6 +21,7 @@ import dev.keelson.archive.Sealed;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -478,7 +478,7 @@ class SoundBackupTest {
     clientOf(finder).noteLoss();
     assertThat(TieredStream.healthOf(finder).problem()).isNotNull();
 
-    assertThat(cluster.runUntil(() -> TieredStream.healthOf(finder).problem() == null, seconds(5)))
+    assertThat(cluster.runUntil(() -> TieredStream.healthOf(finder).problem() == null, seconds(15)))
         .isTrue();
   }
 

@@ -1,14 +1,12 @@
 package dev.keelson.mqtt.listener;
 
-import java.util.function.Consumer;
-import java.util.UUID;
-import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.seconds;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
@@ -22,6 +20,8 @@ import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -173,7 +173,10 @@ class MqttMergeTest {
 
   /** The survivor has 80, and lacks the later 50. */
   private static SimMqtt recovered(
-      String firstTopic, Consumer<Simulation> between, boolean isCopied, List<String> valuesMeanwhile) {
+      String firstTopic,
+      Consumer<Simulation> between,
+      boolean isCopied,
+      List<String> valuesMeanwhile) {
     Simulation three = Simulation.ofNodes(3).withStream("orders");
     var broker = new SimMqtt(three);
     broker.connect(1).send(Packets.message(firstTopic, "80", 1, 1).retained(true).build()).next();
