@@ -51,7 +51,7 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Cluster** | [the controller](cluster-controller.md) · [its five replicas](controller-five-replicas.md) · [how many moves at once](moves-at-once.md) · [using a name again](cluster-name-reuse.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) · [racks before load](cluster-racks.md) · [two replicas](cluster-two-replicas.md) · [balancing by traffic](cluster-balance.md) · [many failures at once](cluster-storms.md) · [three symptoms](three-symptoms.md) · [returning on trial](return-on-trial.md) · [needed nodes](needed-nodes.md) · [standing by](standing-by.md) · [true health, and safe to stop](true-health.md) · [the drill for a zone](zone-drill.md) |
 | **Real machines** | [the fleet of 0.7.0](fleet-of-0.7.0.md) · [the fleet of 0.6.0](fleet-of-0.6.0.md) · [where the time goes](where-the-time-goes.md) · [packing on real volumes](capped-machines.md) · [why the first runs missed](fleet-first-runs.md) · [chosen machines, power cuts and a thousand nodes](fleet-chosen-machines.md) · [machines as they come](fleet-as-they-come.md) · [at full load](fleet-at-full-load.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) · [where a publish waits](stages-on-machines.md) · [the floor](floor-on-machines.md) · [8,300 a second for each node](harder-load-on-machines.md) |
 | **Listeners** | [errors](kafka-errors.md) · [a false gap](kafka-false-gap.md) · [fetches](kafka-fetch.md) · [what a fetch costs](speed-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [the consumer protocol](groups-consumer-protocol.md) · [queues](queues.md) · [the doors of queues](queues-doors.md) · [lag and resets](groups-for-operators.md) · [HTTP](http-door.md) · [HTTP on the shards](http-on-shards.md) · [status](http-status.md) · [signing in](security-sign-in.md) · [an operator's trial](operator-trial.md) |
-| **Devices** | [identity](device-identity.md) · [a crowd over TLS](tls-crowd.md) · [crowds through faults](crowds-that-sign-in.md) · [keys and numbers](keyed-numbering.md) · [publishing over MQTT](mqtt-publishing.md) · [commands back to devices](mqtt-subscriptions.md) · [the history of topic rules](mqtt-rule-history.md) · [retained messages](mqtt-retained.md) · [30,000 over TLS](devices-speed.md) · [links that only forward](forwarding-links.md) · [other brokers' MQTT](mqtt-peers.md) |
+| **Devices** | [identity](device-identity.md) · [a crowd over TLS](tls-crowd.md) · [crowds through faults](crowds-that-sign-in.md) · [keys and numbers](keyed-numbering.md) · [growth as a barrier](growth-barrier.md) · [publishing over MQTT](mqtt-publishing.md) · [commands back to devices](mqtt-subscriptions.md) · [the history of topic rules](mqtt-rule-history.md) · [retained messages](mqtt-retained.md) · [30,000 over TLS](devices-speed.md) · [links that only forward](forwarding-links.md) · [other brokers' MQTT](mqtt-peers.md) |
 | **Operating** | [reads by key](reads-by-key.md) · [rates and clients](rates-and-clients.md) · [`tail` reads ahead](tail-reads-ahead.md) · [the console](console.md) · [the audit log](ops-audit-log.md) · [reloading certificates](ops-certificates.md) · [the container image](ops-containers.md) · [following the guides](guides-trial.md) |
 | **The code** | [the restructure](restructure.md) · [one front door](one-front-door.md) · [stale metadata](one-rule-for-stale-metadata.md) · [direct memory](one-account-for-direct-memory.md) · [a reader of partitions](partition-reader.md) · [a replica's standing](replica-standing.md) · [what the seams and fixes cost](cost-of-the-seams.md) · [the time of the whole check](time-of-the-check.md) |
 

@@ -13,3 +13,13 @@
 **What is left.** Kafka's producers may place keys as they like, so their messages and HTTP's give no such hint. For those, a node whose metadata lags can still break the order. The read would have to say what its leader knew.
 
 **Test.** `MqttDeliveryTest.aMovedKeyWaitsForItsBacklogFromTheMomentThatPartitionsAreAdded`. No test has the node with old metadata.
+
+## The rest
+
+**Fix.** Any misplaced message now has the controller confirm the metadata, and not only one from MQTT. If that finds no growth, or does not answer in 2 s, the node notes that the stream has another partitioner, and asks no more about its Kafka and HTTP messages until it grows.
+
+**Cost.** For librdkafka's default partitioner, each node asks once for each stream. With the controller down, that one delivery waits 2 s.
+
+**What is left.** A node that lacks the growth, and has such a note. It sees the same as one whose stream has not grown, and to wait would make those deliveries depend on the controller.
+
+**Tests.** In `MqttDeliveryTest`, `aMessageFromKafkaWaitsForItsBacklogOnANodeThatHasYetToHearOfTheGrowth` and `messagesOfAnotherPartitionerComeThoughTheControllerIsAway`.

@@ -48,3 +48,13 @@ a key's earlier message is written to its former partition after the growth, whi
 So the rest can go to its present partition, to another, or nowhere, and each breaks an order. Only a transaction around each keyed batch would avoid that, and it hides nothing from readers of uncommitted messages.
 
 **What avoids it.** If the number of partitions is multiplied, no key moves to a partition that existed before (`aBatchThatIsSavedInPartKeepsItsOrderIfThePartitionsAreMultiplied`).
+
+## In 0.7.0
+
+**Fix.** The growth is refused, since no answer to the retry helps. Before a growth to other than a multiple, `GrowthCheck` asks each partition whether a device's last batch there went side by side with others. The refusal names the multiples. [The design](../growth-barrier.md#refusing-a-growth) has the options.
+
+**Cost.** Such a stream grows only to multiples, until those devices are forgotten or send single messages. A stream with any device grows to another number only while all its partitions answer.
+
+**What is left.** A first such batch that is stored in part between the check and the growth, or whose device has left memory.
+
+**Tests.** `aStreamWithABatchThatIsSavedInPartGrowsOnlyToAMultiple` passes. The former test is now `aFirstBatchThatIsSavedInPartJustAsPartitionsAreAddedKeepsItsOrder`, and is still expected to fail.

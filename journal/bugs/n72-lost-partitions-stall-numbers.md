@@ -20,3 +20,5 @@ A spread that only one partition knows comes back only once that partition has a
 **Tests.** `KeyedPublishTest.numberedPublishesGoOnAfterARecoveryHasLostAddedPartitions`. `numberedPublishesGoOnOnceLostPartitionsAreAddedAgain` shows the remedy during the pause.
 
 **In 0.6.0.** See [numbers that a partition cannot judge](../numbers-in-doubt.md). The text above describes 0.5.0.
+
+**In 0.7.0.** [The barrier](../growth-barrier.md) does not help: it cannot tell what a lost partition holds. Messages with no numbers, and subscribers, now close partitions too, so more streams can meet this wait. Those messages themselves go on (`messagesWithNoNumbersGoOnWhileLostPartitionsMayYetReturn`).

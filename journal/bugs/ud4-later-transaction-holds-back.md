@@ -17,3 +17,13 @@
 **Cost.** One more question to each old partition, when a session learns of new ones.
 
 **Tests.** In `MqttDeliveryTest`, `aTransactionHoldsBackNoEarlierMessageAfterPartitionsAreAdded` failed before. `aKeyThatHasMovedStillWaitsForItsOlderMessageBehindATransaction` keeps the order.
+
+## In 0.7.0
+
+**Fix.** The search goes on to the partition's end (`MovedKeySearch`). A node makes one at a time for each partition, and the next serves every session that has asked meanwhile, so a crowd does not multiply the reads.
+
+To end the wait at the growth's barrier was not chosen. A Kafka producer that keeps to the old partitions writes behind that, and its messages are in order today.
+
+**What stays.** A moved key behind an open transaction is waited for. That is the promised order, since nothing tells whether it is older than a message in another partition.
+
+**Test.** `aLargeTransactionHoldsBackNoEarlierMessageAfterPartitionsAreAdded` passes.

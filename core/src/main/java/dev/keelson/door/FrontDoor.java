@@ -45,6 +45,7 @@ public final class FrontDoor {
   private final ConnectedClients clients;
   private final PerLoop<WaitingLine> lines;
   private final Confirmations confirmations;
+  private final GrowthBarrier barrier;
   private volatile boolean wasReady;
 
   /** Each of the executors gets at most one task for each publication. */
@@ -71,6 +72,7 @@ public final class FrontDoor {
                     new WaitingLine(
                         loop, TURNS_PER_MILLI, Nanos.millis(1), partitions::isCongested));
     confirmations = new Confirmations(control, cluster, false);
+    barrier = new GrowthBarrier(cluster, partitions);
     partitions.onForwardedSaved(quotas.largePublishes()::onForwardedSaved);
   }
 
@@ -103,6 +105,10 @@ public final class FrontDoor {
 
   public Confirmations confirmations() {
     return confirmations;
+  }
+
+  public GrowthBarrier barrier() {
+    return barrier;
   }
 
   public ConnectedClients clients() {

@@ -528,6 +528,11 @@ public abstract class MessagePublication extends Publication {
     Outcome outcome = piece.outcome();
     if (outcome == null) {
       refuse(requireNonNull(piece.refusal()));
+    } else if (isFenced(outcome) && numbering.isNone()) {
+      await();
+      GrowthBarrier barrier = session.door().barrier();
+      barrier.awaitGrowth(
+          requireNonNull(topic()), session.confirmations(), () -> resume(() -> end(outcome)));
     } else if (isFenced(outcome)) {
       refuse(Survey.STALE);
     } else if (outcome instanceof Outcome.OutOfSequence && survey().isSpread()) {

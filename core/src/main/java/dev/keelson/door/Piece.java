@@ -80,7 +80,7 @@ final class Piece extends OfferedBatch {
       SimpleRecord message = all.get(indexes[i]);
       records[i] = skipped == 0 ? message : withNumber(message, numberOf(i));
     }
-    if (!numbering.isNone()) {
+    if (!numbering.isNone() || spread > 0) {
       sender = new BatchSender(numbering.user(), isQuestion(), spread, skipped);
     }
     sender = sender.under(fence);

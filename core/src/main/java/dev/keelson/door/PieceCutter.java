@@ -102,7 +102,7 @@ final class PieceCutter {
     if (!mayCut || mayFit(messages, indexes)) {
       var piece = new Piece(publication, group.home, roleOf(group, indexes), indexes);
       piece.bindLike(publication.lookup);
-      piece.build(messages, survey.spread());
+      piece.build(messages, tellsSpread(messages, indexes) ? survey.spread() : 0);
       if (!mayCut || !piece.isTooLong()) {
         pieces.add(piece);
         return;
@@ -111,6 +111,17 @@ final class PieceCutter {
     cuts++;
     cut(messages, group, Arrays.copyOf(indexes, indexes.length / 2));
     cut(messages, group, Arrays.copyOfRange(indexes, indexes.length / 2, indexes.length));
+  }
+
+  /**
+   * See {@link GrowthBarrier}. A request with no numbers that goes to several partitions does not:
+   * a refusal would leave it half stored, and its retry would double that half.
+   */
+  private boolean tellsSpread(List<SimpleRecord> messages, int[] indexes) {
+    return !publication.numbering.isNone()
+        || (indexes.length == messages.size()
+            && messages.getFirst().key() != null
+            && publication.session.door().barrier().holdsFor(topic));
   }
 
   private boolean mayFit(List<SimpleRecord> messages, int[] indexes) {

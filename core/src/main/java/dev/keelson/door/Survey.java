@@ -154,9 +154,13 @@ final class Survey {
       return present;
     }
     List<Home> open = latestFirst.stream().filter(home -> !isUsed(home, number)).toList();
-    return mayStoreLostNumbers && open.stream().anyMatch(this::wasCut)
-        ? open.getFirst()
-        : lacking.get();
+    if (!mayStoreLostNumbers || open.stream().noneMatch(this::wasCut)) {
+      return lacking.get();
+    }
+    // Readers take a key's homes in their order, so it must precede those with later numbers.
+    int passed =
+        latestFirst.stream().filter(home -> isUsed(home, number)).toList().getLast().spread();
+    return open.stream().filter(home -> home.spread() < passed).findFirst().orElse(open.getFirst());
   }
 
   private boolean isAbsent(Home home, int number) {

@@ -7,6 +7,7 @@ import dev.keelson.door.FrontDoor;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.MemoryAccount;
+import dev.keelson.mqtt.deliver.MovedKeySearch;
 import dev.keelson.mqtt.deliver.PageRoom;
 import dev.keelson.mqtt.deliver.Sources;
 import dev.keelson.mqtt.feed.Feeds;
@@ -110,9 +111,11 @@ public final class MqttBroker {
             parts.cluster(),
             state.settled(),
             parts.partitions(),
+            parts.door().barrier(),
             topics,
             rules,
             feeds,
+            new MovedKeySearch(loops, parts.cluster(), feeds),
             new PageRoom(control, feeds.memory()),
             state,
             heap.lastingShare(2 * messageBytes),

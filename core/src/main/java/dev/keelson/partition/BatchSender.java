@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
  *
  * @param user against whose share a new producer counts: see {@link #userOf}
  * @param onlyAsks whether the sender only wants to know if the batch is saved
- * @param spread for a numbered batch whose partition the front door chose, among how many it chose.
+ * @param spread for a batch whose partition the front door chose, among how many it chose.
  *     Otherwise 0. Above 1, the producer's numbers in one partition have gaps.
  * @param skipped how many numbers are missing within the batch. Its header counts back from its
  *     last message's number as if none were.

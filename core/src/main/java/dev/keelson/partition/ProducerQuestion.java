@@ -16,8 +16,18 @@ public record ProducerQuestion(Kind kind, int number) {
       new ProducerQuestion(Kind.MOST_MESSAGES, NO_NUMBER);
   public static final ProducerQuestion LEAST_MESSAGES =
       new ProducerQuestion(Kind.LEAST_MESSAGES, NO_NUMBER);
+  public static final ProducerQuestion CLOSE = new ProducerQuestion(Kind.CLOSE, NO_NUMBER);
+  public static final ProducerQuestion DEVICES = new ProducerQuestion(Kind.DEVICES, NO_NUMBER);
 
-  /** The answer is a {@link ProducerAnswer.Value}, unless a kind says otherwise. */
+  // The answers to DEVICES.
+  public static final int NO_DEVICE = 0;
+  public static final int DEVICE = 1;
+  public static final int DEVICE_WITH_BATCH = 2;
+
+  /**
+   * The answer is a {@link ProducerAnswer.Value}, unless a kind says otherwise. Those that are
+   * about no producer need feature level 8.
+   */
   public enum Kind {
     /** Its next number here, or {@link ProducerAnswer.AtLeast} if later ones may be forgotten. */
     NEXT,
@@ -42,7 +52,23 @@ public record ProducerQuestion(Kind kind, int number) {
     MESSAGES_FROM,
 
     /** 1 if a message with the number is found, and else 0. The producer must have passed it. */
-    HAS_NUMBER
+    HAS_NUMBER,
+
+    /**
+     * About no producer. The answer is 0, once the log has committed that it takes no batch of a
+     * lower spread than the asker's.
+     */
+    CLOSE,
+
+    /**
+     * About no producer. Whether any self-named one is remembered, and whether the last batch of
+     * one was stored side by side with others. It closes nothing.
+     */
+    DEVICES
+  }
+
+  public boolean isAboutNoProducer() {
+    return kind == Kind.CLOSE || kind == Kind.DEVICES;
   }
 
   /** Whether the answer needs a search of the log, and not just what is in memory. */

@@ -12,6 +12,7 @@ public enum Feature {
   RETURNED_RETAINED(8, "a retained message that a recovery gave up comes back with its disk"),
   PARTIAL_CUTS(8, "a partition that is down and has had no transaction holds up no other's backup"),
   FIRST_PLACES(8, "returned messages can be read in the order that they first had"),
+  GROWTH_BARRIER(8, "a message that is on its way as partitions are added keeps its order"),
   FIRST_PASSWORD(8, "a restore onto nodes with new secrets keeps their administrator's password"),
   WIDER_IF_MATCH(
       8, "lower defaults, grants, and ending a pause, a session or dead letters need If-Match"),

@@ -199,8 +199,48 @@ class KeyedPublishTest {
   }
 
   @Test
+  void aStreamWithABatchThatIsSavedInPartGrowsOnlyToAMultiple() {
+    savePartOfTheScans();
+
+    assertThat(stream.checkGrowthTo(7).orElseThrow().message()).contains("12, 18");
+    assertThat(stream.checkGrowthTo(12)).isEmpty();
+  }
+
+  @Test
+  void aStreamOfSingleMessagesGrowsToAnyNumber() {
+    IntStream.range(0, 40).forEach(i -> stream.connect(1).publish(i, SCANS[i]));
+
+    assertThat(stream.checkGrowthTo(7)).isEmpty();
+  }
+
+  @Test
+  void aStreamWithNoDevicesGrowsThoughItsPartitionsAreDown() {
+    stream.cluster.producer("scans").send("from Kafka");
+    stream.cluster.runFor(seconds(1));
+    stream.cluster.node(1).crash();
+    stream.cluster.node(3).crash();
+
+    assertThat(stream.checkGrowthTo(7)).isEmpty();
+  }
+
+  @Test
+  void messagesWithNoNumbersGoOnWhileLostPartitionsMayYetReturn() {
+    loseAnAddedPartitionInARecoveryOfTheController(3, false);
+    var answers = new ArrayList<>();
+
+    for (int attempt = 1; attempt <= 2; attempt++) {
+      stream.connect(3).send(Numbering.NONE, List.of(SCANS[0]), answers::add);
+      stream.cluster.runFor(seconds(1));
+    }
+
+    assertThat(answers.getFirst()).isEqualTo(new Outcome.Refused(Outcome.Reason.FENCED));
+    assertThat(answers.getLast()).isInstanceOf(Saved.class);
+  }
+
+  @Test
   @KnownBug(id = "J22", failsWith = "a partition's numbers")
-  void aBatchThatIsSavedInPartKeepsItsOrderThoughPartitionsAreAdded() {
+  void aFirstBatchThatIsSavedInPartJustAsPartitionsAreAddedKeepsItsOrder() {
+    assertThat(stream.checkGrowthTo(7)).isEmpty();
     savePartOfTheScans();
     stream.growTo(7);
     stream.connect(2).publish(0, SCANS);
@@ -238,7 +278,6 @@ class KeyedPublishTest {
   }
 
   @Test
-  @KnownBug(id = "RO1", failsWith = "the key's messages")
   void aLostMessageThatIsSentAgainPrecedesTheLaterOnesOfItsMovedKey() {
     assertOrderOfAMovedKeyAfterARestore(() -> stream.growTo(12));
   }

@@ -19,6 +19,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
@@ -51,6 +52,22 @@ final class KeyedStream {
   void growTo(int partitions) {
     cluster.submit(new Command.AddPartitions(topic().id(), partitions));
     cluster.runFor(seconds(1));
+  }
+
+  /** The refusal that an operator would get, if any. */
+  Optional<Refusal> checkGrowthTo(int partitions) {
+    var answers = new ArrayList<Optional<Refusal>>();
+    SimNode node = cluster.node(2);
+    node.loop()
+        .execute(
+            () ->
+                GrowthCheck.run(
+                    node.door(),
+                    topic(),
+                    partitions,
+                    each -> answers.add(Optional.ofNullable(each))));
+    cluster.await("the check", () -> !answers.isEmpty());
+    return answers.getFirst();
   }
 
   /** One connection. An answer is an {@link Outcome} or a {@link Refusal}. */

@@ -163,7 +163,7 @@ public final class HttpListener {
     reads = new ReadRoutes(loop, node.partitions(), topics, pages, tails, bufferBytes);
     routes.addAll(reads.routes());
     routes.addAll(new KeyRoutes(cluster, node.keys(), pages).routes());
-    routes.addAll(new StreamRoutes(cluster, topics, collector).routes());
+    routes.addAll(new StreamRoutes(cluster, node.door(), topics, collector).routes());
     var scanner = new BatchValidator(loop, background, loop);
     routes.addAll(
         new GroupRoutes(loop, cluster, node.partitions(), node.groups(), collector, scanner)

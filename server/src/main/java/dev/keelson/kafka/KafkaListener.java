@@ -154,7 +154,7 @@ public final class KafkaListener implements ApiRegistry {
     register(new DescribeQuorumApi(cluster, routing, metadataWaiters));
     register(new CreateTopicsApi(cluster, metadataWaiters, settings));
     register(new DeleteTopicsApi(cluster, routing, metadataWaiters));
-    register(new CreatePartitionsApi(cluster, metadataWaiters));
+    register(new CreatePartitionsApi(cluster, door, metadataWaiters));
     register(new DescribeConfigsApi(cluster, metadataWaiters, slowResponses, settings));
     var configEditor = new ConfigEditor(cluster, metadataWaiters);
     register(new AlterConfigsApi(configEditor));

@@ -6,10 +6,10 @@ import static java.util.Objects.requireNonNullElse;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Spreads;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.door.GrowthBarrier;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.partition.Extent;
-import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.record.Home;
 import dev.keelson.schema.Decoder;
@@ -31,10 +31,11 @@ import org.jspecify.annotations.Nullable;
  * waits until its key's earlier partitions have been read past all that earlier spreads put there.
  *
  * <p>A Kafka producer may keep to the old spread for minutes. So a partition counts as read past
- * that at the end that it had when the session learned of the new spread. Keys also move between
- * old partitions, which would then wait for each other. For those it is enough to have reached both
- * a message that fits only the later spread, and the {@linkplain Milestones offset} from which the
- * leader knew that spread. Either alone can mislead: other partitioners place keys anywhere.
+ * that at the end that it had when the session learned of the new spread, and had {@linkplain
+ * GrowthBarrier#close closed} it. Keys also move between old partitions, which would then wait for
+ * each other. For those it is enough to have reached both a message that fits only the later
+ * spread, and the {@linkplain Milestones offset} from which the leader knew that spread. Either
+ * alone can mislead: other partitioners place keys anywhere.
  */
 final class KeyOrder {
   /** Of a partition that may still have messages of an earlier spread for the session. */
@@ -120,36 +121,20 @@ final class KeyOrder {
       PartitionEnd end,
       @Nullable Extent extent,
       Consumer<Optional<PartitionEnd>> answer) {
-    Topic stream = metadata().topicOf(partitionId);
     long stable = extent == null ? end.offset() : extent.stableOffset().orElse(end.offset());
-    if (stream == null || stable >= end.offset()) {
+    if (stable >= end.offset()) {
       answer.accept(Optional.of(end));
       return;
     }
     sources
-        .feeds()
-        .reads()
-        .read(
-            stream.name(),
+        .movedKeys()
+        .search(
             partitionId,
             stable,
-            Isolation.STORED,
-            (behind, next) -> {
-              boolean isNeeded =
-                  next < end.offset()
-                      || behind.stream().anyMatch(each -> hasMovedAway(stream, each));
-              answer.accept(
-                  Optional.of(isNeeded ? end : new PartitionEnd(stable, end.milestones())));
-            });
-  }
-
-  /** Whether one spread has the message's key in its partition, and a later one has not. */
-  private boolean hasMovedAway(Topic stream, StoredMessage stored) {
-    byte[] key = Utils.toNullableArray(stored.place().keyBytes());
-    return spreadsOf(stream).stream()
-        .map(spread -> stream.partitionId(Home.of(key, spread).partition()))
-        .dropWhile(id -> id != stored.partitionId())
-        .anyMatch(id -> id != stored.partitionId());
+            end.offset(),
+            isNeeded ->
+                answer.accept(
+                    Optional.of(isNeeded ? end : new PartitionEnd(stable, end.milestones()))));
   }
 
   void onEnd(long partitionId, PartitionEnd end) {
@@ -209,15 +194,16 @@ final class KeyOrder {
   }
 
   /**
-   * Whether a node has put the message where its key does not belong by this node's metadata, which
-   * may then lack added partitions.
+   * Whether the message lies where its key does not belong by this node's metadata, which may then
+   * lack added partitions. Only MQTT's messages tell that once a stream {@linkplain #noteMisplaced
+   * has shown} another partitioner.
    */
   boolean hintsAtGrowth(StoredMessage stored) {
     Topic stream = metadata().topicOf(stored.partitionId());
     if (stream == null
         || stream.partitions() == 1
         || stored.place().key() == null
-        || !stored.message().cameByMqtt()) {
+        || (!stored.message().cameByMqtt() && sources.barrier().hasOwnPartitioner(stream))) {
       return false;
     }
     byte[] key = Utils.toNullableArray(stored.place().keyBytes());
@@ -227,6 +213,24 @@ final class KeyOrder {
     }
     Backlog backlog = backlogs.get(stored.partitionId());
     return backlog == null || stored.offset() >= backlog.endOffset;
+  }
+
+  /**
+   * The controller has been asked about a message that {@link #hintsAtGrowth}, and this node knows
+   * of no more partitions for that. Without an answer, Kafka's messages must go on too: those of
+   * another partitioner would otherwise wait for as long as the controller is down.
+   */
+  void noteMisplaced(StoredMessage stored, boolean isConfirmed) {
+    Topic stream = metadata().topicOf(stored.partitionId());
+    if (stream == null || stored.message().cameByMqtt()) {
+      return;
+    }
+    byte[] key = Utils.toNullableArray(stored.place().keyBytes());
+    int number = stream.numberOf(stored.partitionId());
+    if (!isConfirmed
+        || spreadsOf(stream).stream().noneMatch(each -> Home.of(key, each).partition() == number)) {
+      sources.barrier().noteOwnPartitioner(stream);
+    }
   }
 
   private @Nullable Backlog unsentBacklogOf(long partitionId) {

@@ -205,11 +205,13 @@ final class Outflow {
       return true;
     }
     StoredMessage stored = formerRules.withTopic(cursor, read);
-    if (!isUpToDate.test(cursor)
-        || (cursor.reading().equals(own)
-            && keyOrder.hintsAtGrowth(stored)
-            && !isConfirmed(inbox.removed() < confirmedItems))) {
+    if (!isUpToDate.test(cursor)) {
       return false;
+    } else if (cursor.reading().equals(own) && keyOrder.hintsAtGrowth(stored)) {
+      if (!isConfirmed(inbox.removed() < confirmedItems)) {
+        return false;
+      }
+      keyOrder.noteMisplaced(stored, true);
     }
     if (formerRules.haveLost(cursor, read, stored)) {
       if (formerRules.lackEndOf(cursor)) {
@@ -315,6 +317,11 @@ final class Outflow {
               }
               sendMore();
             } else {
+              Inbox.Item first = inbox.peek();
+              StoredMessage stuck = first == null ? null : first.message();
+              if (stuck != null && keyOrder.hintsAtGrowth(stuck)) {
+                keyOrder.noteMisplaced(stuck, false);
+              }
               isRestingUntilTick = true;
               emptyInbox();
             }

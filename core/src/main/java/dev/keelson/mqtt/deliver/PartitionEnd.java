@@ -11,7 +11,23 @@ import java.util.function.Consumer;
  * been acknowledged.
  */
 record PartitionEnd(long offset, Milestones milestones) {
+  /** No node will place a message beyond this offset by a former number of partitions. */
   static void findOffset(Sources sources, long partitionId, Consumer<Optional<Long>> answer) {
+    sources
+        .barrier()
+        .close(
+            partitionId,
+            isClosed -> {
+              if (isClosed) {
+                readOffset(sources, partitionId, answer);
+              } else {
+                answer.accept(Optional.empty());
+              }
+            });
+  }
+
+  private static void readOffset(
+      Sources sources, long partitionId, Consumer<Optional<Long>> answer) {
     sources
         .partitions()
         .findExtentEvenIfHidden(

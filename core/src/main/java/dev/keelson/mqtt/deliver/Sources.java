@@ -1,6 +1,7 @@
 package dev.keelson.mqtt.deliver;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.door.GrowthBarrier;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.mqtt.feed.Feeds;
@@ -22,9 +23,11 @@ public record Sources(
     Cluster cluster,
     SettledMetadata settled,
     Partitions partitions,
+    GrowthBarrier barrier,
     TopicMap topics,
     KnownRules rules,
     Feeds feeds,
+    MovedKeySearch movedKeys,
     PageRoom pageRoom,
     MqttState state,
     MemoryAccount.Share memory,

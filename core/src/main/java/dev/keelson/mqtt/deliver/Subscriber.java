@@ -341,6 +341,11 @@ public final class Subscriber {
     // A partition that has appeared since the ends were asked for is newer than the subscription.
     partitions.forEach(
         (id, stream) -> reading.begin(interest, id, stream, ends.getOrDefault(id, 0L)));
+    if (reading.equals(own) && !ends.keySet().containsAll(partitions.keySet())) {
+      keyEnds.reset();
+      outflow.keyOrder.onAdded(
+          partitions.keySet().stream().filter(id -> !ends.containsKey(id)).toList());
+    }
     reading.retune();
     recount();
     if (interest.wantsRetained(isNew)) {

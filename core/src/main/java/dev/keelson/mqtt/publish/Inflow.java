@@ -551,6 +551,10 @@ public final class Inflow {
                 first.isNumbered() || isOverdue(first)
                     ? () -> tryAgain(ReasonCode.BUSY)
                     : () -> send(first));
+        // Partitions have been added. That is no failed attempt, even if the client has left.
+        case Outcome.Refused(Outcome.Reason reason)
+            when reason == Outcome.Reason.FENCED && !owner.isWill() && !isOverdue(first) ->
+            pauseFor(first, () -> send(first));
         case Outcome.Refused(Outcome.Reason reason) -> tryAgain(wordsFor(reason));
         case Outcome.Unknown _ when first.message.qos() == 0 && !first.isNumbered() ->
             finish(batch, ReasonCode.BUSY);

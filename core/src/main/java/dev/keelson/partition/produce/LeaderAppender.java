@@ -310,22 +310,24 @@ public final class LeaderAppender {
       return true;
     }
     int spread = Unstamped.spread(publish.payload());
-    if (spread > replica.state().logGates().spread()) {
+    ProducerQuestion question = QuestionCodec.questionIn(publish.payload());
+    if (spread > replica.state().logGates().spread()
+        && !ProducerQuestion.DEVICES.equals(question)) {
       var command = new GateCommand.KeysSpread(spread);
       replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
     }
     long last = replica.log().lastIndex();
-    Finding finding = recall(publish.payload());
+    boolean isAboutNoProducer = question != null && question.isAboutNoProducer();
+    Finding finding = isAboutNoProducer ? Finding.NOTHING : recall(publish.payload());
     if (finding == null) {
       if (confirmed) {
         publish.refuse(Reason.OVERLOADED); // The search goes on, for the client's next attempt.
       }
       return confirmed;
     }
-    ProducerQuestion question = QuestionCodec.questionIn(publish.payload());
     if (question != null
         && !question.searchesLog()
-        && spread == replica.state().logGates().spread()) {
+        && (isAboutNoProducer || spread == replica.state().logGates().spread())) {
       if (confirmed) {
         answer(question, publish, finding);
       } else {
@@ -473,6 +475,17 @@ public final class LeaderAppender {
         && Unstamped.judgedAt(publish.payload(), replica.metadataVersion()) < since;
   }
 
+  /**
+   * Readers take all that follows a growth's milestone to be placed by the new count. So what this
+   * leader knows closes the partition, as well as what its log says.
+   */
+  private boolean isOfAFormerSpread(ByteBuffer payload) {
+    int spread = Unstamped.spread(payload);
+    return spread > 0
+        && (spread < replica.state().logGates().spread()
+            || spread < replica.latestMilestone().partitions());
+  }
+
   /** A sender that was paused cannot know that it is late, so the log must keep it out. */
   private boolean passesFence(long fence) {
     if (fence == Fence.NONE) {
@@ -602,6 +615,10 @@ public final class LeaderAppender {
     }
     if (!passesFence(publish.fence)) {
       publish.refuse(Reason.SUPERSEDED);
+      return;
+    }
+    if (isOfAFormerSpread(publish.payload())) {
+      publish.refuse(Reason.FENCED);
       return;
     }
     if (isBarred(publish)) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A command that changes a partition's {@link Gates}. */
 public sealed interface GateCommand extends PartitionCommand {
 
-  /** From here on, no numbered batch is stored whose {@link BatchSender#spread} is lower. */
+  /** From here on, no batch is stored whose {@link BatchSender#spread} is lower, and not 0. */
   record KeysSpread(int partitions) implements GateCommand {}
 
   /**

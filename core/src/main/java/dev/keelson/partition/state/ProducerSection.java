@@ -359,9 +359,18 @@ public final class ProducerSection implements Section {
       }
       case MOST_MESSAGES -> new ProducerAnswer.Value(saved().mostMessagesOf(key));
       case LEAST_MESSAGES -> new ProducerAnswer.Value(saved().leastMessagesOf(key));
+      case DEVICES -> new ProducerAnswer.Value(devices());
+      case CLOSE -> new ProducerAnswer.Value(0);
       case MESSAGES_FROM, HAS_NUMBER ->
           throw new IllegalArgumentException(question + " needs the log");
     };
+  }
+
+  private int devices() {
+    if (saved().hasDeviceThat(each -> each.epoch() == SpreadNumbers.SIDE_BY_SIDE)) {
+      return ProducerQuestion.DEVICE_WITH_BATCH;
+    }
+    return saved().hasDeviceThat(_ -> true) ? ProducerQuestion.DEVICE : ProducerQuestion.NO_DEVICE;
   }
 
   /** {@code spread} is {@link Gates#spread} at the end of the log. */

@@ -19,6 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntIntConsumer;
@@ -507,6 +508,15 @@ final class ProducerStates {
         visitor.accept(keyAt(row), producerAt(row));
       }
     }
+  }
+
+  boolean hasDeviceThat(Predicate<Producer> test) {
+    for (int row = 0; row < count; row++) {
+      if (!isIssued(row) && test.test(producerAt(row))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Gives the user of each producer, unless it is nobody's. Returns how many it gave. */

@@ -38,6 +38,8 @@ public final class QuestionCodec {
       case NEXT -> 4;
       case LEAST_MESSAGES -> 5;
       case HAS_NUMBER -> 6;
+      case CLOSE -> 7;
+      case DEVICES -> 8;
     };
   }
 

@@ -350,8 +350,7 @@ public final class PublishRoutes {
               "Not stored: the partition's disks are full. Shorten retention, or add a node.");
       case SUPERSEDED -> throw new AssertionError("only MQTT's batches have fences");
       case TOO_MANY_PRODUCERS -> Problem.unavailable("Not stored: " + ProducerLimits.NO_ROOM);
-      case FENCED ->
-          new Problem(Problem.Kind.CONFLICT, "Not stored: another producer has this Producer-Id.");
+      case FENCED -> Problem.unavailable("Not stored: partitions have just been added. Try again.");
     };
   }
 }

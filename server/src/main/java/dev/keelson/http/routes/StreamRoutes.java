@@ -20,6 +20,8 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
+import dev.keelson.door.FrontDoor;
+import dev.keelson.door.GrowthCheck;
 import dev.keelson.http.etag.EntityTag;
 import dev.keelson.http.etag.StreamTag;
 import dev.keelson.http.etag.VersionTag;
@@ -46,6 +48,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Creating, listing, describing, changing and deleting streams. */
@@ -129,11 +132,14 @@ public final class StreamRoutes {
   record CreateResponse(String name, int partitions, int replicas, boolean created) {}
 
   private final Cluster cluster;
+  private final FrontDoor door;
   private final TopicLookup topics;
   private final CommandSubmitter commands;
   private final StatusCollector collector;
 
-  public StreamRoutes(Cluster cluster, TopicLookup topics, StatusCollector collector) {
+  public StreamRoutes(
+      Cluster cluster, FrontDoor door, TopicLookup topics, StatusCollector collector) {
+    this.door = door;
     this.cluster = cluster;
     this.topics = topics;
     this.commands = new CommandSubmitter(cluster);
@@ -346,9 +352,25 @@ public final class StreamRoutes {
         wanted -> topics.find(exchange, topic -> grow(exchange, topic, wanted.partitions())));
   }
 
-  /** Finding that many partitions is a success, so that a request can be repeated. */
   private void grow(Exchange exchange, Topic topic, int total) {
     requireChangeable(exchange, topic);
+    GrowthCheck.run(
+        door,
+        topic,
+        total,
+        refusal -> {
+          if (refusal == null) {
+            exchange.attempt(() -> addPartitions(exchange, topic, total));
+          } else if (refusal.error() == Errors.INVALID_PARTITIONS) {
+            exchange.fail(new Problem(Problem.Kind.CONFLICT, refusal.message()));
+          } else {
+            exchange.fail(Problem.unavailable(refusal.message()));
+          }
+        });
+  }
+
+  /** Finding that many partitions is a success, so that a request can be repeated. */
+  private void addPartitions(Exchange exchange, Topic topic, int total) {
     commands.submit(
         exchange,
         new Command.AddPartitions(topic.id(), total),

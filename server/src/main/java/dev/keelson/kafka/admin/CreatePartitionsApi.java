@@ -4,6 +4,8 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.door.FrontDoor;
+import dev.keelson.door.GrowthCheck;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
@@ -13,6 +15,7 @@ import dev.keelson.record.Refusal;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -24,9 +27,11 @@ import org.jspecify.annotations.Nullable;
 /** Adds partitions to topics. */
 public final class CreatePartitionsApi implements Api<CreatePartitionsRequestData> {
   private final Cluster cluster;
+  private final FrontDoor door;
   private final MetadataWaiters metadataWaiters;
 
-  public CreatePartitionsApi(Cluster cluster, MetadataWaiters metadataWaiters) {
+  public CreatePartitionsApi(Cluster cluster, FrontDoor door, MetadataWaiters metadataWaiters) {
+    this.door = door;
     this.cluster = cluster;
     this.metadataWaiters = metadataWaiters;
   }
@@ -58,18 +63,38 @@ public final class CreatePartitionsApi implements Api<CreatePartitionsRequestDat
       fill(answer, refusal);
       if (refusal == null && topic != null) {
         commands.begin();
-        cluster.submit(
-            call.actor(),
-            call.requester(),
+        add(
+            call,
+            topic,
             new Command.AddPartitions(
                 topic.id(), asked.count(), placedOn(asked), request.validateOnly()),
-            result -> {
-              fill(answer, TopicRefusals.onItem(result, 0));
+            outcome -> {
+              fill(answer, outcome);
               commands.end();
             });
       }
     }
     commands.seal();
+  }
+
+  private void add(
+      Call call, Topic topic, Command.AddPartitions add, Consumer<@Nullable Refusal> done) {
+    var requester = call.requester();
+    GrowthCheck.run(
+        door,
+        topic,
+        add.total(),
+        refusal -> {
+          if (refusal == null) {
+            cluster.submit(
+                call.actor(),
+                requester,
+                add,
+                result -> done.accept(TopicRefusals.onItem(result, 0)));
+          } else {
+            done.accept(refusal);
+          }
+        });
   }
 
   private @Nullable Refusal check(Call call, CreatePartitionsTopic asked, @Nullable Topic topic) {

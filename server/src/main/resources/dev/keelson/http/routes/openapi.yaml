@@ -309,7 +309,7 @@ paths:
       operationId: addPartitions
       parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Raise a stream's number of partitions
-      description: It succeeds if the stream has that many already. The number can never be lowered.
+      description: It succeeds if the stream has that many already. The number can never be lowered. While the stream gets numbered batches that span partitions, a number that is not a multiple of the present one gets 409.
       x-needs: ALTER on the stream
       requestBody:
         required: true

@@ -10,8 +10,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Nanos;
@@ -191,7 +194,6 @@ class MqttDeliveryTest {
   }
 
   @Test
-  @KnownBug(id = "GO1", failsWith = "the commands of")
   void aTopicKeepsItsOrderThoughAMessageIsOnItsWayAsPartitionsAreAdded() {
     assertOrderThroughGrowth(true);
   }
@@ -246,7 +248,6 @@ class MqttDeliveryTest {
   }
 
   @Test
-  @KnownBug(id = "UD4", failsWith = "the earlier messages")
   void aLargeTransactionHoldsBackNoEarlierMessageAfterPartitionsAreAdded() {
     cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
     truck(1).subscribe(1, "doors/#").leave();
@@ -272,13 +273,7 @@ class MqttDeliveryTest {
     cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
     truck(1).subscribe(1, "doors/#").leave();
     var doors = requireNonNull(cluster.metadata().topic("doors"));
-    String key =
-        IntStream.range(0, 100)
-            .mapToObj(i -> "k" + i)
-            .filter(each -> Home.of(each.getBytes(UTF_8), 2).partition() == 0)
-            .filter(each -> Home.of(each.getBytes(UTF_8), 3).partition() == 2)
-            .findFirst()
-            .orElseThrow();
+    String key = keyThatMovesTo(2);
     ByteBuffer open = SimBatches.transactional(7, (short) 0, 0, cluster.wallMillis(), "open");
     SimNode node = cluster.node(1);
     node.loop()
@@ -317,13 +312,7 @@ class MqttDeliveryTest {
 
     cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
     var doors = requireNonNull(cluster.metadata().topic("doors"));
-    String key =
-        IntStream.range(0, 100)
-            .mapToObj(i -> "k" + i)
-            .filter(each -> Home.of(each.getBytes(UTF_8), 2).partition() == 0)
-            .filter(each -> Home.of(each.getBytes(UTF_8), 3).partition() == 1)
-            .findFirst()
-            .orElseThrow();
+    String key = keyThatMovesTo(1);
     SimMqttClient truck = mqtt.resume(2, "truck", 1).subscribe(1, "doors/#");
     var owed = new ArrayList<String>();
     for (int i = 0; i <= 60; i++) {
@@ -336,6 +325,102 @@ class MqttDeliveryTest {
     }
 
     assertThat(truck.takeAll().stream().map(String::strip)).isEqualTo(owed);
+  }
+
+  /** From partition 0 of two, to this one of three. */
+  private static String keyThatMovesTo(int partition) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> "k" + i)
+        .filter(each -> Home.of(each.getBytes(UTF_8), 2).partition() == 0)
+        .filter(each -> Home.of(each.getBytes(UTF_8), 3).partition() == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Gives "doors" two partitions with one replica, on a node that does not lead the controller. */
+  private SimNode placeDoorsOnOneNode() {
+    int id = cluster.leaderOf(Cluster.CONTROLLER_PARTITION).id() % 3 + 1;
+    List<List<Integer>> placedOn = List.of(List.of(id), List.of(id));
+    cluster.withTopics(
+        List.of(new Command.NewTopic("doors", 2, 1, TopicSettings.DEFAULT, placedOn)));
+    return cluster.node(id);
+  }
+
+  private void growDoorsToThree() {
+    cluster.submit(
+        cluster.leaderOf(Cluster.CONTROLLER_PARTITION),
+        new Command.AddPartitions(requireNonNull(cluster.metadata().topic("doors")).id(), 3));
+  }
+
+  private SimpleRecord recordOf(String key, String text) {
+    return new SimpleRecord(cluster.wallMillis(), key.getBytes(UTF_8), text.getBytes(UTF_8));
+  }
+
+  @Test
+  void aMessageFromKafkaWaitsForItsBacklogOnANodeThatHasYetToHearOfTheGrowth() {
+    SimNode lagging = placeDoorsOnOneNode();
+    String key = keyThatMovesTo(1);
+    SimMqttClient truck = mqtt.resume(lagging.id(), "truck", 1).subscribe(1, "doors/#");
+    var owed = new ArrayList<String>();
+    for (int i = 0; i < 60; i++) {
+      mqtt.publish("doors/" + key, i + " ".repeat(10_000));
+      owed.add("PUBLISH doors/" + key + " " + i);
+    }
+    lagging.host().isolate();
+    growDoorsToThree();
+    Topic known = requireNonNull(lagging.metadata().topic("doors"));
+    mqtt.produce(lagging, known.partitionId(1), recordOf(key, "60"));
+    owed.add("PUBLISH doors/" + key + " 60");
+    assertThat(known.partitions()).isEqualTo(2);
+    cluster.after(millis(300), lagging.host()::rejoin);
+
+    assertThat(truck.takeAll().stream().map(String::strip)).isEqualTo(owed);
+  }
+
+  @Test
+  void messagesOfAnotherPartitionerComeThoughTheControllerIsAway() {
+    SimNode alone = placeDoorsOnOneNode();
+    long second = requireNonNull(cluster.metadata().topic("doors")).partitionId(1);
+    SimMqttClient truck = mqtt.connect(alone.id()).subscribe(0, "doors/#");
+    cluster.runFor(seconds(1));
+    alone.host().isolate();
+    mqtt.produce(alone, second, recordOf(keyThatMovesTo(1), "first"));
+    cluster.runFor(seconds(3));
+    assertThat(truck.isOpen()).isTrue();
+    assertThat(truck.received()).hasSize(1);
+
+    mqtt.produce(alone, second, recordOf(keyThatMovesTo(1), "second"));
+    cluster.runFor(millis(50));
+
+    assertThat(truck.received()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aMessageThatReachesItsPartitionAfterTheGrowthIsPlacedAgain(int qos) {
+    SimNode leader = placeDoorsOnOneNode();
+    SimNode entrance = cluster.node(leader.id() % 3 + 1);
+    String topic = "doors/" + keyThatMovesTo(2);
+    truck(leader.id()).subscribe(1, "doors/#").leave();
+    SimMqttClient depot = mqtt.connect(entrance.id());
+    entrance.host().setLagNanos(millis(20));
+    var growth =
+        new Command.AddPartitions(requireNonNull(cluster.metadata().topic("doors")).id(), 3);
+    leader.loop().execute(() -> leader.core().cluster().submit(Actor.KEELSON, growth, _ -> {}));
+    cluster.await(
+        "the growth", () -> requireNonNull(leader.metadata().topic("doors")).partitions() == 3);
+    assertThat(requireNonNull(entrance.metadata().topic("doors")).partitions()).isEqualTo(2);
+    depot.send(Packets.publish(topic, "unlock", qos, qos));
+    if (qos == 0) {
+      depot.hangUp();
+    }
+    cluster.runFor(seconds(2));
+
+    Topic doors = requireNonNull(cluster.metadata().topic("doors"));
+    assertThat(requireNonNull(leader.log(doors.partitionId(0))).endOffset())
+        .as("the former partition's end")
+        .isZero();
+    assertThat(truck(leader.id()).soon()).containsExactly("PUBLISH " + topic + " unlock");
   }
 
   private void produceIn(long partitionId, String key) {

@@ -149,9 +149,7 @@ final class DeliveryJudge extends Judge {
       Stored inTopic = lastByTopic.merge(fate.message.topic(), stored, DeliveryJudge::later);
       // The members of a shared subscription read a topic's old and new partition side by side.
       Stored ahead = inPartition.equals(stored) && !subscription.isShared() ? inTopic : inPartition;
-      if (ahead.partition() != stored.partition() && ledger.metAGrowth(fate)) {
-        verdict.excuse("overtaken while partitions were added (GO1)");
-      } else if (!ahead.equals(stored)) {
+      if (!ahead.equals(stored)) {
         // What was lost on its way at QoS 0 can come with a session that goes back.
         breachUnless(
             ledger.mayBeUndone(fate) || (fate.mode.qos == 0 && ledger.mayBeForgotten(fate)),

@@ -3,19 +3,19 @@ package dev.keelson.chaos.mqtt;
 import dev.keelson.chaos.ChaosClient;
 import java.time.Duration;
 
-/** An operator who doubles the streams' partitions, less and less often, whatever is broken. */
+/**
+ * An operator who adds half to the streams' partitions, less and less often, whatever is broken. So
+ * keys move between the old partitions too.
+ */
 final class Grower extends ChaosClient {
   static final int FIRST_PARTITIONS = 2;
   private static final int MAX_PARTITIONS = 16;
   private static final long WAIT_NANOS_PER_PARTITION = Duration.ofSeconds(15).toNanos();
 
-  private final MqttRecord record;
   private int partitions = FIRST_PARTITIONS;
-  private long askedNanos = MqttRecord.NEVER;
 
   Grower(Site site) {
     super("mqtt-grower", site.cluster(), site.history());
-    record = site.record();
   }
 
   @Override
@@ -24,17 +24,18 @@ final class Grower extends ChaosClient {
         && history.nanos() > partitions * WAIT_NANOS_PER_PARTITION
         && grow(Site.SCANS)
         && grow(Site.PRESENCE)) {
-      partitions *= 2;
-      record.growths.add(new MqttRecord.Growth(askedNanos, history.nanos()));
-      askedNanos = MqttRecord.NEVER;
+      partitions = nextCount();
     }
     rest(250);
   }
 
+  private int nextCount() {
+    return partitions + Math.ceilDiv(partitions, 2);
+  }
+
   private boolean grow(String stream) {
-    askedNanos = Math.min(askedNanos, history.nanos());
     String path = "/v1/streams/" + stream + "/partitions";
-    String body = "{\"partitions\":" + 2 * partitions + "}";
+    String body = "{\"partitions\":" + nextCount() + "}";
     return cluster.call(cluster.anyMember(), "PUT", path, body).status() / 100 == 2;
   }
 

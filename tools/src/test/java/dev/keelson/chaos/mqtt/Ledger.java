@@ -98,15 +98,6 @@ final class Ledger {
         .forEach(this::add);
   }
 
-  /** Whether it was unanswered while partitions were added. Nodes hear of them a moment later. */
-  boolean metAGrowth(Fate fate) {
-    return record.growths.stream()
-        .anyMatch(
-            growth ->
-                fate.firstAckNanos > growth.askedNanos()
-                    && fate.sentNanos < growth.doneNanos() + Duration.ofSeconds(1).toNanos());
-  }
-
   private void add(Stored stored) {
     Fate fate = find(stored.message());
     if (fate != null) {

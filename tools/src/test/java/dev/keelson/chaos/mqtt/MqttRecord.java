@@ -107,9 +107,8 @@ final class MqttRecord {
   record Stored(Message message, int partition, long offset) {}
 
   /** From the first request for more partitions until it was confirmed. */
-  record Growth(long askedNanos, long doneNanos) {}
-
   final Collection<Attempt> attempts = new ConcurrentLinkedQueue<>();
+
   final Collection<Ack> acks = new ConcurrentLinkedQueue<>();
   final Collection<Refusal> refusals = new ConcurrentLinkedQueue<>();
   final Collection<Connection> connections = new ConcurrentLinkedQueue<>();
@@ -123,7 +122,6 @@ final class MqttRecord {
 
   final Collection<Stored> storedInTheEnd = new ConcurrentLinkedQueue<>();
   final Collection<Message> retainedInTheEnd = new ConcurrentLinkedQueue<>();
-  final Collection<Growth> growths = new ConcurrentLinkedQueue<>();
   final Collection<Loss> losses = new ConcurrentLinkedQueue<>();
   final Collection<ClientHistory.Calm> calms = new ConcurrentLinkedQueue<>();
   final Collection<ClientHistory.Freeze> freezes = new ConcurrentLinkedQueue<>();
@@ -141,7 +139,6 @@ final class MqttRecord {
     copy.attempts.addAll(attempts);
     copy.storedInTheEnd.addAll(storedInTheEnd);
     copy.retainedInTheEnd.addAll(retainedInTheEnd);
-    copy.growths.addAll(growths);
     copy.losses.addAll(losses);
     copy.calms.addAll(calms);
     copy.freezes.addAll(freezes);

@@ -78,20 +78,10 @@ final class PublishJudge extends Judge {
       }
       if (fate.mode.mayRepeat() && (isCopy || mayBeARepeat(fate, earlier.lastEntry().getValue()))) {
         verdict.excuse("at plain QoS 1, a repeat came after later messages");
-      } else if (isResentAcrossGrowth(fate, topic)) {
-        verdict.excuse("RO1: a lost message was sent again, and followed later ones of its key");
       } else {
         verdict.breach(MqttPromise.TOPIC_ORDER, fate + " follows " + overtaker.getValue());
       }
     }
-  }
-
-  /** The key's new partition may have kept later messages than its old one. */
-  private boolean isResentAcrossGrowth(Fate fate, List<Stored> topic) {
-    return fate.mode == Mode.NUMBERED
-        && fate.attempts > 1
-        && ledger.mayBeUndone(fate.message.stream(), fate.firstAckNanos, fate.firstAckNanos)
-        && topic.getFirst().partition() != topic.getLast().partition();
   }
 
   /** Whether the first attempt can have failed while the later message was under way. */
