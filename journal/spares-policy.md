@@ -69,7 +69,7 @@ In the first two runs that was when the first spares were made. In the first, th
 
 ## Limits
 
-- While a spare votes, a whole replica is deleted only once every slot has what the spare lacks. A slow disk soon has. Beside a dead or frozen one a drain waits, which it did not on 0.5.0, and `keelson node drain` names that node.
+- While a spare votes, a whole replica is deleted only once every slot has what the spare lacks. A slow disk soon has. Beside a dead or frozen one the spare [first copies its history](bugs/k20-drain-beside-a-frozen-node.md).
 - A move that waits so, and also keeps a node with no room for producers, stays on that node's budget of eight moves.
 - A partition has one wanted spare at most. With two bad replicas it has two sound voters, and no slack.
 - A slow node is never rebuilt unasked, so its spares stay as long as it is slow.

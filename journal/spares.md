@@ -115,7 +115,7 @@ Another model took the leads that reading had left open. Each test is in `SpareT
 | A renamed member's old log blocks the floor. | The partition stopped for good. | A replica below its floor asks the floor's holders for a pre-vote, so a learner among them campaigns. To ignore more reports would have been as short, but lowers the floor, and I could not show that safe. |
 | Publishes wait for a spare that failed while a voter was behind a compaction (SP1). | They did. | Compaction waits in their place: it passes no voter until the spare has its history. If the spare is up it copies after 10 to 20 s, and if it is down or full nothing commits. A spare with no room for the history leaves the log uncompacted until the voter is back. |
 
-The snapshot still waits for a spare, as the rule of safety. Only a compaction that was decided just before the spare's vote can now bring that about, and the tests propose one by hand.
+The snapshot still waits for a spare, as the rule of safety. A spare [gets no vote](bugs/sp1-spare-and-compaction.md) while a compaction that was decided earlier could bring that about, so the tests propose one by hand.
 By reading, a late acknowledgment could also have made a holder of a voter whose snapshot was on its way. A holder must now reach the leader's base. That has no test.
 
 `SavedCopies` now counts a log that is copying compacted data as empty, in every partition. With the snapshot's wait taken out, it names the step, where before only a later read failed.

@@ -8,6 +8,6 @@
 
 **Fix.** A substitute may add a pair in one rack only if the partition has a replica on a node that is out of service and down.
 
-**Test.** `SpareRackTest.drainWaitsForItsSlowRackMateAndDoublesNoOtherRack`.
+**Test.** `SpareRackTest.drainToASlowRackMateDoublesNoOtherRack`.
 
-**Cost.** Such a drain waits for the slow disk, as it already did where there was no other node (DR9).
+**Cost.** Such a drain goes [to the slow disk](dr9-drain-to-a-slow-node.md), at its pace.

@@ -12,4 +12,15 @@
 
 **Cost.** None.
 
-**Left.** The rebuild of a dead node is not asked, and can fill its rack mate in the same way. New streams are then refused until a node is added to that rack.
+## A rebuild fills its rack mate, and new streams are refused
+
+**Cause.** A dead node's rebuild cannot be refused, and fills the rack in the same way. A new partition then found no active node there.
+
+**Fix.** The dead node is a new partition's last resort, so long as a majority of its replicas are up. It is then like the replicas that did not fit: it has two live copies in two racks, and gets its third when that node returns or the rack gets room.
+
+The replicas that do not fit still wait, and the status says so. In another rack they would give that rack a majority, which would acknowledge alone, and messages would be [lost with it](ld1-one-rack-acknowledges-alone.md). Two live replicas in two racks lose nothing with either.
+To stop the rebuild short of the full node would only put off the refusal, at the price of more partitions with two copies.
+
+**Test.** `SpareRackTest.streamsAreMadeThoughADeadNodesReplicasHaveFilledItsRackMate`.
+
+**Cost.** Such a stream begins with no slack.

@@ -11,6 +11,7 @@ public final class Progress {
   private static final long LAST_RETRY_NANOS = 400_000_000;
   private static final long OUT_OF_TOUCH_NANOS = 1_500_000_000;
   private static final int CHECKS_UNTIL_LAGGING = 20;
+  private static final int CHECKS_TO_KEEP_PACE = 100;
 
   final long member;
   boolean voter;
@@ -37,6 +38,12 @@ public final class Progress {
   private boolean streaming;
   private boolean caughtUp;
   private int checksBehind;
+
+  // The commit index that the follower is being timed to, and for how long.
+  private long paceIndex;
+  private int checksToPaceIndex;
+  private boolean keepsPace;
+
   private long heardAtNanos;
   private long probeAgainAtNanos;
   private long retryNanos = FIRST_RETRY_NANOS;
@@ -97,6 +104,11 @@ public final class Progress {
     return checksBehind == CHECKS_UNTIL_LAGGING;
   }
 
+  /** Whether it fsyncs each committed entry within about ten seconds, as even a slow disk may. */
+  public boolean keepsPace() {
+    return streaming && keepsPace;
+  }
+
   /** Whether it has fsynced the log up to {@code index}, and been told that this is committed. */
   boolean isUpToDateWith(long index) {
     return isCaughtUp() && durable >= index && commitSent >= index;
@@ -105,6 +117,15 @@ public final class Progress {
   void measureAgainst(long earlierCommitIndex) {
     caughtUp = durable >= earlierCommitIndex;
     checksBehind = caughtUp ? 0 : Math.min(checksBehind + 1, CHECKS_UNTIL_LAGGING);
+    boolean isInTime = checksToPaceIndex < CHECKS_TO_KEEP_PACE;
+    if (durable >= paceIndex) {
+      keepsPace = isInTime && paceIndex > 0;
+      paceIndex = earlierCommitIndex;
+      checksToPaceIndex = 0;
+    } else {
+      keepsPace &= isInTime;
+      checksToPaceIndex += isInTime ? 1 : 0;
+    }
   }
 
   /**

@@ -149,7 +149,6 @@ class SparesAndMovesTest {
   }
 
   @Test
-  @KnownBug(id = "K20", failsWith = "replicas left on the drained node")
   void soundNodeIsDrainedWhileAnotherStaysFrozen() {
     Simulation cluster = Simulation.ofNodes(6).withStream("scans");
     load(cluster, 20);
@@ -168,7 +167,6 @@ class SparesAndMovesTest {
   }
 
   @Test
-  @KnownBug(id = "DR9", failsWith = "replicas left on the drained node")
   void nodeIsDrainedThoughItsOnlyTargetIsSlow() {
     var placed = List.of(List.of(1, 2, 3));
     Simulation cluster =
@@ -183,6 +181,24 @@ class SparesAndMovesTest {
     cluster.runFor(seconds(120));
 
     assertThat(cluster.metadata().partitionsOn(3)).as("replicas left on the drained node").isZero();
+  }
+
+  /** The messages that it lacks would be left on two disks. */
+  @Test
+  void drainWaitsForAnOnlyTargetThatIsFarBehind() {
+    var placed = List.of(List.of(1, 2, 3));
+    Simulation cluster =
+        Simulation.ofNodes(4)
+            .withTopics(List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, placed)));
+    load(cluster, 10);
+    cluster.node(4).disk().setSyncNanos(seconds(15));
+    cluster.runFor(seconds(15));
+
+    assertThat(cluster.submit(new Command.DrainNode(3))).isEqualTo(DONE);
+    cluster.runFor(seconds(120));
+
+    assertThat(cluster.votersOf(cluster.partitionOf("scans")))
+        .allSatisfy(voters -> assertThat(voters).containsExactlyInAnyOrder(1, 2, 3));
   }
 
   @Test
@@ -218,9 +234,14 @@ class SparesAndMovesTest {
     Simulation cluster = scene.cluster;
 
     assertThat(scene.moveTo(scene.leader, scene.freeNode(), scene.dead)).isEqualTo(DONE);
-    cluster.runFor(seconds(30));
-    assertThat(scene.other.log(cluster.partitionOf("scans"))).isNotNull();
-    assertThat(scene.cover.placementOf("scans").slotOf(scene.other.id())).isNotNull();
+    long partitionId = cluster.partitionOf("scans");
+    cluster.await(
+        "the spare's copy",
+        () -> {
+          assertThat(scene.other.log(partitionId)).isNotNull();
+          assertThat(scene.cover.placementOf("scans").slotOf(scene.other.id())).isNotNull();
+          return requireNonNull(scene.spare.log(partitionId)).startOffset() == 0;
+        });
 
     scene.dead.start();
     scene.expectWholeReplicas();

@@ -1,5 +1,8 @@
 package dev.keelson.cluster.controller;
 
+import java.util.LinkedHashMap;
+import java.util.stream.Collectors;
+import dev.keelson.cluster.placement.SlowDrains;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
@@ -59,6 +62,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   private final Placer placer;
   private final LeaderlessMoves leaderless;
   private final HeldMoves held;
+  private final SlowDrains slowDrains;
   private final MoveBudget budget;
   private final long rebuildAfterNanos;
   private final boolean growsController;
@@ -88,6 +92,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
         new MoveBudget(health::isUp, node -> stalled.contains(node), health::keepsMovesWaiting);
     leaderless = new LeaderlessMoves(loop, leaders);
     held = new HeldMoves(loop, rosters, health::keepsMovesWaiting);
+    slowDrains = new SlowDrains(health::isUp, health::canTakeReplicas);
     rebuildAfterNanos = settings.rebuildAfterNanos();
     growsController = settings.growsController();
     planAtNanos = loop.nanos() + QUIET_NANOS;
@@ -288,7 +293,22 @@ final class ReplicaMover implements TrafficBalancer.Mover {
         planAtNanos = loop.nanos() + REPAIR_PATIENCE_NANOS;
       }
     }
+    planSlowDrains(delta);
     planned.sort(Comparator.comparingLong(this::slackOf));
+  }
+
+  /** These replace the planned moves that could not begin. */
+  private void planSlowDrains(MetadataDelta delta) {
+    var moves = new LinkedHashMap<Long, Move>();
+    slowDrains.planTo(unfit, delta.committed()).forEach(move -> moves.put(move.from().partitionId(), move));
+    for (Move move : planned) {
+      long partitionId = move.from().partitionId();
+      if (moves.containsKey(partitionId) && canFinish(move.stepTo(move.to(), delta.version()), delta.committed())) {
+        moves.remove(partitionId);
+      }
+    }
+    planned.removeIf(move -> moves.containsKey(move.from().partitionId()));
+    planned.addAll(moves.values());
   }
 
   /**
@@ -308,7 +328,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   private void planController(Placement placement, Metadata metadata) {
     List<Integer> current = placement.replicas();
     if (current.stream().anyMatch(id -> metadata.node(id) == null)
-        || (placement.isMoving() && canFinish(placement))) {
+        || (placement.isMoving() && canFinish(placement, metadata))) {
       return;
     }
     List<Integer> to =
@@ -341,7 +361,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
         moving.stream()
             .filter(partitionId -> !leaderless.contains(partitionId))
             .map(partitionId -> requireNonNull(delta.placement(partitionId)))
-            .filter(this::canFinish)
+            .filter(move -> canFinish(move, delta.committed()))
             .toList();
     budget.beginRound(held.removeFrom(underWay), sizes);
     // Every node applies every move, so this node's publishes stand for those of all.
@@ -363,7 +383,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
         continue;
       }
       Move fitted = delta.isLarge() || leaderless.contains(partitionId) ? null : capacity.fit(move);
-      Placement next = fitted == null ? null : firstStep(fitted, racks, delta.version());
+      Placement next = fitted == null ? null : firstStep(fitted, racks, delta);
       if (fitted == null || next == null) {
         later.add(move);
       } else {
@@ -380,9 +400,10 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   }
 
   /** The placement with which the move begins, or null if it must wait. */
-  private @Nullable Placement firstStep(Move move, Racks racks, long version) {
+  private @Nullable Placement firstStep(Move move, Racks racks, MetadataDelta delta) {
+    long version = delta.version();
     Placement whole = move.stepTo(move.to(), version);
-    if (!canFinish(whole) || !budget.hasRoomFor(whole)) {
+    if (!canFinish(whole, delta.committed()) || !budget.hasRoomFor(whole)) {
       return null;
     } else if (move.from().isMoving()) {
       return whole;
@@ -391,7 +412,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     List<Placement> steps =
         racks.firstSteps(move.from().replicas(), move.to()).stream()
             .map(step -> move.stepTo(step, version))
-            .filter(this::canFinish)
+            .filter(step -> canFinish(step, delta.committed()))
             .toList();
     if (steps.isEmpty()) {
       return whole;
@@ -409,13 +430,13 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   }
 
   /** Whether every slot is on a node that is up, and each new one on a node that can catch up. */
-  private boolean canFinish(Placement placement) {
+  private boolean canFinish(Placement placement, Metadata metadata) {
     return placement.slots().stream()
         .allMatch(
             slot ->
                 slot.generation() < placement.movedAt()
                     ? health.isUp(slot.node())
-                    : health.keepsUp(slot.node()));
+                    : health.keepsUp(slot.node()) || slowDrains.needs(placement, slot.node(), metadata));
   }
 
   private static boolean isMoving(MetadataDelta delta, long partitionId) {

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.placement;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
@@ -102,9 +103,17 @@ public final class Capacity {
     return room >= wanted;
   }
 
-  /** Takes room for a new partition, on those nodes or on substitutes. Null if there is none. */
+  /**
+   * Takes room for a new partition, on those nodes or on substitutes. Null if there is none. The
+   * rebuild of a node that is away may have filled its rack. That node is then the last resort, so
+   * long as a majority are on others.
+   */
   public @Nullable List<Integer> reserve(List<Integer> chosen) {
-    List<Integer> nodes = withSubstitutes(chosen, node -> roomOn(node) > 0);
+    List<Integer> nodes = withSubstitutes(chosen, this::hasRoomOn, State.ACTIVE::equals);
+    if (nodes == null) {
+      nodes = withSubstitutes(chosen, this::hasRoomOn, state -> state != State.DRAINING);
+      nodes = nodes != null && 2 * nodes.stream().filter(isAvailable::test).count() > nodes.size() ? nodes : null;
+    }
     if (nodes != null) {
       nodes.forEach(reserved::incrementAndGet);
     }
@@ -123,7 +132,7 @@ public final class Capacity {
       return move;
     }
     boolean mustLeave = from.replicas().stream().anyMatch(id -> node(id).state() != State.ACTIVE);
-    List<Integer> to = mustLeave ? withSubstitutes(move.to(), hasRoom) : null;
+    List<Integer> to = mustLeave ? withSubstitutes(move.to(), hasRoom, State.ACTIVE::equals) : null;
     return to == null ? null : new Move(from, to);
   }
 
@@ -131,7 +140,7 @@ public final class Capacity {
    * Replaces each full node, or returns null if one has no substitute. A substitute never adds a
    * second replica to a rack: it is better to refuse the request.
    */
-  private @Nullable List<Integer> withSubstitutes(List<Integer> chosen, IntPredicate hasRoom) {
+  private @Nullable List<Integer> withSubstitutes(List<Integer> chosen, IntPredicate hasRoom, Predicate<State> mayBeIn) {
     var result = new ArrayList<>(chosen);
     for (int i = 0; i < result.size(); i++) {
       if (hasRoom.test(result.get(i))) {
@@ -141,7 +150,7 @@ public final class Capacity {
       List<String> racks = result.stream().map(id -> node(id).rack()).toList();
       Node substitute =
           nodes().stream()
-              .filter(node -> node.state() == State.ACTIVE && !result.contains(node.id()))
+              .filter(node -> mayBeIn.test(node.state()) && !result.contains(node.id()))
               .filter(node -> hasRoom.test(node.id()))
               .filter(node -> node.rack().equals(rack) || !racks.contains(node.rack()))
               .max(

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.placement;
 
+import dev.keelson.partition.Roster;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
@@ -49,9 +50,8 @@ public final class PinnedRepair {
   private boolean needsRepair(Placement placement) {
     List<Integer> outOfService =
         placement.replicas().stream().filter(node -> !active.contains(node)).toList();
-    long up = placement.allSlots().stream().filter(slot -> isUp.test(slot.node())).count();
     return !outOfService.isEmpty()
-        && up > placement.slots().size() / 2
+        && placement.hasMajority(Roster.ALL_WELL, isUp)
         && !(placement.isMoving() && outOfService.stream().allMatch(keepsUp::test));
   }
 

@@ -828,7 +828,7 @@ final class Shard {
           && Reconfiguration.advance(
               replica,
               links,
-              node.directory::rackOf,
+              node.directory,
               producers.moving()::fitOn,
               introductions,
               () -> tiering == null || tiering.canDoWithoutLeavingLogs())

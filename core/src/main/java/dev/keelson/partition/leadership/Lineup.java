@@ -139,7 +139,19 @@ final class Lineup {
                           .filter(learner -> outranks(learner, voter) && maySwap(voter, learner))
                           .map(learner -> now.withSwap(voter, learner)));
     }
-    return steps.filter(raft::keepsHistory).filter(racks::allows).findFirst().orElse(null);
+    return steps.filter(raft::keepsHistory).filter(racks::allows).filter(this::needsNoSnapshot).findFirst().orElse(null);
+  }
+
+  /**
+   * A voter's snapshot waits for a voting spare to copy its history, so nothing could commit if the
+   * spare failed first. Compaction must therefore not be about to pass the whole voters.
+   */
+  private boolean needsNoSnapshot(Membership next) {
+    Membership after = next.afterSwap();
+    long index = replica.compactionIndex();
+    return index == 0
+        || after.votingSpares().findAny().isEmpty()
+        || after.isMajority(voter -> !after.isSpare(voter) && raft.isKnownToHold(voter, index));
   }
 
   /** The learners that could vote now: the best first, and whole ones before spares. */

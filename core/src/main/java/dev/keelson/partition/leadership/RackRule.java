@@ -30,6 +30,24 @@ public record RackRule(Membership now, Assignment assignment, IntFunction<String
     return !rack.isEmpty() && !rack.equals(rackWithMajority(before, rackOf));
   }
 
+  /** Whether every other active node is among the replicas, or shares a rack with more of them. */
+  public static boolean isOnlyPlace(
+      int node, List<Integer> replicas, List<Integer> active, IntFunction<String> rackOf) {
+    List<String> taken =
+        replicas.stream()
+            .filter(other -> other != node)
+            .map(rackOf::apply)
+            .filter(rack -> !rack.isEmpty())
+            .toList();
+    int mates = Collections.frequency(taken, rackOf.apply(node));
+    return active.contains(node)
+        && active.stream()
+            .allMatch(
+                other ->
+                    replicas.contains(other)
+                        || Collections.frequency(taken, rackOf.apply(other)) > mates);
+  }
+
   /**
    * Voters come and go one at a time. So if the placement gives two racks half each, no number of
    * voters can grow or shrink to it without one of them having a majority on the way.

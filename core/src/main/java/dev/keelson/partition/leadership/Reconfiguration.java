@@ -1,5 +1,6 @@
 package dev.keelson.partition.leadership;
 
+import dev.keelson.partition.ReplicaManager.Directory;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.partition.Assignment;
@@ -45,16 +46,18 @@ public final class Reconfiguration {
   private final Assignment assignment;
   private final LoopLinks links;
   private final RackRule racks;
+  private final Directory directory;
   private final boolean awaitsVoters;
 
   private Reconfiguration(
-      Replica replica, Assignment assignment, LoopLinks links, IntFunction<String> rackOf) {
+      Replica replica, Assignment assignment, LoopLinks links, Directory directory) {
     this.replica = replica;
     this.raft = replica.raft();
     this.now = raft.membership();
     this.assignment = assignment;
     this.links = links;
-    this.racks = new RackRule(now, assignment, rackOf);
+    this.racks = new RackRule(now, assignment, directory::rackOf);
+    this.directory = directory;
     this.awaitsVoters = replica.awaitsVoters();
   }
 
@@ -67,7 +70,7 @@ public final class Reconfiguration {
   public static boolean advance(
       Replica replica,
       LoopLinks links,
-      IntFunction<String> rackOf,
+      Directory directory,
       RoomCheck room,
       Introductions introductions,
       BooleanSupplier areLogsArchived) {
@@ -76,7 +79,7 @@ public final class Reconfiguration {
     return assignment != null
         && replica.raft().leadsCommittedVoters()
         && assignment.version() >= replica.raft().membership().version()
-        && new Reconfiguration(replica, assignment, links, rackOf)
+        && new Reconfiguration(replica, assignment, links, directory)
             .advance(room, introductions, areLogsArchived);
   }
 
@@ -261,7 +264,7 @@ public final class Reconfiguration {
   }
 
   private @Nullable Membership promote(long learner, LongPredicate mayLeave) {
-    if (!isCaughtUp(learner)) {
+    if (!isCaughtUp(learner) && !isSlowButNeeded(learner)) {
       return null;
     }
     Long former = now.voters().stream().filter(v -> sameNode(v, learner)).findAny().orElse(null);
@@ -282,6 +285,18 @@ public final class Reconfiguration {
         .min(Comparator.comparing(voter -> voter == raft.self()))
         .map(voter -> now.withSwap(voter, learner))
         .orElse(null);
+  }
+
+  /** A slow disk under load never catches up, and a drain may have no other place. */
+  private boolean isSlowButNeeded(long learner) {
+    if (!raft.isSelfOrFollower(learner, Progress::keepsPace)
+        || !now.isMajority(voter -> hasSlot(voter) && isCaughtUp(voter))) {
+      return false;
+    }
+    List<Integer> active = directory.activeNodes();
+    List<Integer> placed = assignment.slots().stream().map(ReplicaSlot::node).toList();
+    return assignment.leaving().stream().anyMatch(slot -> !active.contains(slot.node()))
+        && RackRule.isOnlyPlace(nodeOf(learner), placed, active, directory::rackOf);
   }
 
   /**

@@ -184,6 +184,9 @@ public final class Cleanup {
     if (awaitsController || !due.exceeds(replica.log().allowed())) {
       return;
     }
+    if (due.compactBelow() > replica.log().allowed().compactBelow()) {
+      replica.onCompactionDecided();
+    }
     awaitsController = true;
     isDecisionVoid = false;
     CleanupPolicy decidedBy = policy();

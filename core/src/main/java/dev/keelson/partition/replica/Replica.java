@@ -135,6 +135,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   private long trimmedInTerm = -1;
 
+  /** Negative until it is first needed after a start. */
+  private long compactionIndex = -1;
+
   /** The offset at which this replica began as a spare, or 0 once it lacks nothing below that. */
   private long lacksBelowOffset;
 
@@ -374,6 +377,18 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
       }
     }
     return null;
+  }
+
+  /** No compaction that has been decided so far takes this log's base beyond this index. */
+  public long compactionIndex() {
+    if (compactionIndex < 0) {
+      compactionIndex = state.cleanup().compactBelow() > 0 ? log.commitIndex() : 0;
+    }
+    return compactionIndex;
+  }
+
+  void onCompactionDecided() {
+    compactionIndex = log.commitIndex();
   }
 
   /** This spare's log now starts no later than its leader's, and that is durable. */
@@ -1037,6 +1052,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     state.commit(index);
     if (before != null && !state.cleanup().equals(before)) {
       log.allow(state.cleanup());
+      if (state.cleanup().compactBelow() > before.compactBelow()) {
+        onCompactionDecided();
+      }
     }
     if (lacksHistory() && lacksBelowOffset <= state.startOffset()) {
       noteIfWhole();

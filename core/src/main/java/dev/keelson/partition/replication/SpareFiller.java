@@ -1,5 +1,7 @@
 package dev.keelson.partition.replication;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.Function;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.loop.Loop;
@@ -22,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has a spare copy the history that it began without. It does so when it is to stay, when it has
- * outgrown a compacted log, and when its leader asks, because another voter may need a snapshot or
- * the spare cannot vote without it. A copy waits while the spare's disk has no room for it.
+ * outgrown a compacted log, and when its leader asks, because another voter may need a snapshot, the
+ * spare cannot vote without it, or a move cannot end. A copy waits while the spare's disk has no room for it.
  */
 final class SpareFiller {
   private static final long PAUSE_NANOS = Nanos.seconds(1);
@@ -59,8 +61,9 @@ final class SpareFiller {
         copyHistoryIfSmaller(replica);
       }
     } else if (!replica.raft().membership().spares().isEmpty() && replica.raft().isAccepting()) {
+      fillIfStill(replica, this::spareThatCannotVote);
+      fillIfStill(replica, SpareFiller::spareThatHoldsUpAMove);
       fillForCompaction(replica);
-      fillForAVote(replica);
     }
   }
 
@@ -92,21 +95,44 @@ final class SpareFiller {
     }
   }
 
-  /**
-   * Racks can keep a spare from a dead voter's vote. It cannot have a slow voter's either, or only
-   * one voter would be known to hold the history. Once it is whole, it can.
-   */
-  private void fillForAVote(Replica leader) {
-    if (spareThatCannotVote(leader).isPresent() && watched.add(leader)) {
+  private void fillIfStill(Replica leader, Function<Replica, Optional<Integer>> spareToFill) {
+    if (spareToFill.apply(leader).isPresent() && watched.add(leader)) {
       loop.schedule(
           FAR_BEHIND_NANOS,
           () -> {
             watched.remove(leader);
-            spareThatCannotVote(leader).ifPresent(node -> orderCopy(leader, node));
+            spareToFill.apply(leader).ifPresent(node -> orderCopy(leader, node));
           });
     }
   }
 
+  /**
+   * No log is deleted while a replica that stays lacks what a voting spare lacks. A dead or frozen
+   * one does for ever, so its spare must become the third copy.
+   */
+  private static Optional<Integer> spareThatHoldsUpAMove(Replica leader) {
+    Assignment assignment = leader.assignment();
+    Progress voter = leader.voterWithoutHistory();
+    if (assignment == null || assignment.leaving().isEmpty() || voter == null) {
+      return Optional.empty();
+    }
+    Raft raft = leader.raft();
+    long lacked = requireNonNull(raft.membership().spare(voter.member())).index();
+    return assignment.spares().stream()
+        .filter(spare -> spare.isWanted() && spare.slot().node() == nodeOf(voter.member()))
+        .filter(spare -> !assignment.isLeaving(spare.forNode()))
+        .filter(
+            spare ->
+                raft.membership().members().stream()
+                    .noneMatch(old -> nodeOf(old) == spare.forNode() && raft.isKnownToHold(old, lacked)))
+        .map(spare -> spare.slot().node())
+        .findAny();
+  }
+
+  /**
+   * Racks can keep a spare from a dead voter's vote. It cannot have a slow voter's either, or only
+   * one voter would be known to hold the history. Once it is whole, it can.
+   */
   private Optional<Integer> spareThatCannotVote(Replica leader) {
     Assignment assignment = leader.assignment();
     Raft raft = leader.raft();

@@ -1,5 +1,6 @@
 package dev.keelson.partition.spare;
 
+import dev.keelson.cluster.Operator;
 import static dev.keelson.cluster.Stories.stopAndExpectAllSaved;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -154,7 +155,7 @@ class SpareRackTest {
   }
 
   @Test
-  void drainWaitsForItsSlowRackMateAndDoublesNoOtherRack() {
+  void drainToASlowRackMateDoublesNoOtherRack() {
     cluster = Simulation.setup(6).racks(3).start().withStreams("s", 12);
     cluster.runFor(seconds(16));
     cluster.node(5).disk().setSyncNanos(seconds(2));
@@ -184,7 +185,6 @@ class SpareRackTest {
   }
 
   @Test
-  @KnownBug(id = "TL6", failsWith = "a new stream.*NO_CAPACITY")
   void streamsAreMadeThoughADeadNodesReplicasHaveFilledItsRackMate() {
     cluster =
         Simulation.setup(6)
@@ -199,6 +199,14 @@ class SpareRackTest {
     assertThat(cluster.submit(Stories.createTopic("new")))
         .as("a new stream")
         .isEqualTo(Stories.DONE);
+    new Operator(cluster).save("new", "scan");
+    assertThat(new Cover(cluster).placementOf("new").replicas())
+        .map(id -> id % 3)
+        .doesNotHaveDuplicates();
+
+    cluster.node(6).start();
+    cluster.await("its third replica", () -> cluster.replicasOf("new").size() == 3 && cluster.replicasOf("new").stream().allMatch(node -> node.log(cluster.partitionOf("new")) != null));
+    assertThat(cluster.readAll("new")).containsExactly("scan");
   }
 
   @Test

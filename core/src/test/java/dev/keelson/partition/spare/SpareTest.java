@@ -549,11 +549,31 @@ class SpareTest {
     assertHistoryThen(NEWER);
   }
 
+  /** The other voter has all that the spare lacks, but not all that is being compacted. */
   @Test
-  @KnownBug(id = "SP1", failsWith = "saved by the two whole voters")
   void publishesGoOnWhileTheSpareIsDownAndAVoterIsBehindACompaction() {
-    compactBeforeTheSpareIsWhole();
+    startCompacted();
+    other.disk().freeze();
+    cluster.await("a spare", () -> !replicaOn(leader).raft().membership().spares().isEmpty());
+    leader.cutFrom(spare);
+    other.disk().thaw();
+    cluster.runFor(millis(200));
+    leader.cutFrom(other);
+    save(NEWER);
+    cluster.await("the older segments' compaction", () -> replicaOn(leader).log().base().offset() > 0);
+    assertThat(cluster.runUntil(() -> replicaOn(leader).log().allowed().compactBelow() > HISTORY.size(), seconds(400))).isTrue();
+    leader.disk().setSegmentSyncNanos(seconds(10));
+
+    other.disk().freeze();
+    old.crash();
+    cluster.network().heal();
+    cluster.runFor(seconds(4));
     spare.crash();
+    other.crash();
+    leader.disk().setSegmentSyncNanos(0);
+    cluster.runFor(seconds(60));
+    awaitCompaction();
+    other.disk().thaw();
     other.start();
     cluster.runFor(seconds(20));
 
@@ -637,7 +657,7 @@ class SpareTest {
     save(NEWER);
   }
 
-  /** Compaction waits for the other voter, but may have been decided before the spare voted. */
+  /** No leader proposes this compaction, but the snapshot's safety must not rest on that. */
   private void compactBeforeTheSpareIsWhole() {
     leaveOtherBehind();
     spare.crash();
