@@ -74,4 +74,4 @@ In the first two runs that was when the first spares were made. In the first, th
 - A partition has one wanted spare at most. With two bad replicas it has two sound voters, and no slack.
 - A slow node is never rebuilt unasked, so its spares stay as long as it is slow.
 - A recovery [joins a spare's log](bugs/sr6-recovery-drops-a-spare.md) to the best whole one only if no gap lies between them. Otherwise what the spare has comes back in a stream of its own.
-- A spare avoids nodes with under half the median free space, by a survey that may be 20 s old. Nothing compares that space with how fast the spare will grow.
+- A spare avoids nodes with under half the median free space, by a survey that may be 20 s old. One that fills its disk all the same [is given up](bugs/sr10-spare-keeps-a-disk-full.md).

@@ -130,7 +130,7 @@ It excuses a partition whose spare has been declared dead or has had its disk ta
 
 ## Older tests that changed
 
-- A few stories need a bad replica to keep its vote, and so run `withoutSpares()`. Two of them, in `RegivenSlotTest` and `RestartWaitTest`, are about rollbacks, which are therefore not tried there with spares.
+- A few stories need a bad replica to keep its vote, and so run `withoutSpares()`. The rollbacks of `RegivenSlotTest` and `RestartWaitTest` run both ways.
 - `ArchiveChecker` lets any log without an ordinary slot begin where it was started. That is more than the spares: it also covers a log that awaits its deletion.
 - `SavedCopies` counts a dead learner as whole when another log is deleted.
 

@@ -11,3 +11,8 @@
 **Test.** `EarlyStatusTest.aSpareThatIsShownAsAVoterHidesASecondFault`.
 
 **Cost.** A new voter is `joining` for one or two commits longer. Kafka's Metadata still names it from the swap's beginning, before it carries a commit.
+
+## A second fault during the swap
+
+The chaos run had waited a second after a spare was shown, to step round this. It no longer does.
+`SpareTest.secondFaultAtAnyMomentOfTheSwapStopsNothing` cuts the power of each other replica after each of the swap's three entries, beside a slow disk. All 18 cases passed at once.

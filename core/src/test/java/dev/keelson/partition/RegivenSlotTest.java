@@ -6,17 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A folder is copied, its node loses a replica slot and is given a new one in the same partition,
  * and the copy is put back.
  */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class RegivenSlotTest {
   /**
    * With this seed, the assignments bring the partition back to the node, which has no replica of
@@ -25,14 +30,16 @@ class RegivenSlotTest {
   private static final int SEED = 1;
 
   private final SplittableRandom random = new SplittableRandom(SEED);
-  private final Simulation cluster =
-      Simulation.setup(5 + random.nextInt(3))
-          .seed(SEED)
-          .withoutSpares()
-          .start()
-          .withStreams("s", 14);
-  private final String name = "s" + random.nextInt(14);
-  private final long partitionId = cluster.partitionOf(name);
+  private final Simulation cluster;
+  private final String name;
+  private final long partitionId;
+
+  RegivenSlotTest(boolean hasSpares) {
+    Setup setup = Simulation.setup(5 + random.nextInt(3)).seed(SEED);
+    cluster = (hasSpares ? setup : setup.withoutSpares()).start().withStreams("s", 14);
+    name = "s" + random.nextInt(14);
+    partitionId = cluster.partitionOf(name);
+  }
 
   @Test
   void replicaForTheNewSlotWaitsForThePeerThatKnowsThoughItIsMadeLate() {

@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node restarts while the only peer that could know its disk to be old is away. */
@@ -335,9 +336,10 @@ class RestartWaitTest extends OnePartition {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void diskFromBeforeAMoveWaitsForThePeerThatItsOwnAssignmentDoesNotName(boolean isCopy) {
-    form(Simulation.setup(4).withoutSpares());
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void diskFromBeforeAMoveWaitsForThePeerThatItsOwnAssignmentDoesNotName(
+      boolean isCopy, boolean hasSpares) {
+    form(hasSpares ? Simulation.setup(4) : Simulation.setup(4).withoutSpares());
     cluster.runFor(seconds(5));
     List<SimNode> old = List.of(leader, stale);
     SimNode informedPeer =
@@ -354,6 +356,22 @@ class RestartWaitTest extends OnePartition {
     cluster.runFor(seconds(1));
     suspect.disk().thaw();
     cluster.runFor(seconds(5));
+    if (hasSpares) {
+      // The peer has the suspect's vote, and must lead to give it back. So it gets the longer log.
+      stale.host().isolate();
+      cluster.await("a publish", cluster.publish(informedPeer, "scans", "filler")::isSaved);
+      leader.crash();
+      stale.host().rejoin();
+      stale.cutFrom(suspect);
+      cluster.await("an election", () -> leaderNow() == informedPeer);
+      leader.start();
+      cluster.await(
+          "the suspect's vote",
+          () ->
+              cluster.votersOf(partitionId()).stream()
+                  .allMatch(voters -> voters.contains(suspect.id())));
+      cluster.runFor(seconds(1));
+    }
     old.forEach(informedPeer::cutFrom);
     cluster.runFor(seconds(4));
     saveParcelVia(informedPeer);

@@ -324,7 +324,12 @@ final class Diagnosis {
     }
     String worst = Words.latency(slow.stream().mapToDouble(Diagnosis::latency).max().orElseThrow());
     String who = Words.nodes(slow.stream().map(NodeView::id).toList());
-    if (slow.size() == 1) {
+    if (slow.stream().allMatch(this::isAsQuickAsTheOthers)) {
+      find(
+          Health.HEALTHY,
+          "%s had a slow disk until a moment ago, and now %s %s a sync"
+              .formatted(who, slow.size() == 1 ? "takes" : "take", worst));
+    } else if (slow.size() == 1) {
       find(Health.HEALTHY, who + "'s disk is slow, " + worst + " a sync");
       findHandOff(slow.getFirst());
     } else {
@@ -332,6 +337,15 @@ final class Diagnosis {
       Health effect = 2 * slow.size() >= nodes.size() ? Health.DEGRADED : Health.HEALTHY;
       find(effect, who + " have slow disks, up to " + worst + " a sync");
     }
+  }
+
+  /** A disk still counts as slow for some seconds after it has recovered. */
+  private boolean isAsQuickAsTheOthers(NodeView slow) {
+    return latency(slow) < SLOW_MILLIS
+        && nodes.stream()
+            .filter(node -> node.disk() != null)
+            .filter(has(Fitness.SLOW).negate())
+            .anyMatch(other -> latency(slow) <= 2 * latency(other) + 1);
   }
 
   /** An expired certificate ends no connection, but no new one can be made to its node. */

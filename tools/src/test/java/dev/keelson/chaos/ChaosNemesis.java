@@ -279,8 +279,6 @@ final class ChaosNemesis {
                 .map(one -> "no spare votes in " + one)
                 .findAny()
                 .orElse(null));
-    // A spare is shown as a voter from the beginning of its swap, and counts alone from the end.
-    sleep(1_000);
     inflict(anyOf(grave), second);
     awaitProgress(activity -> activity.matches("(idempotent|live-reader) on .*"));
   }

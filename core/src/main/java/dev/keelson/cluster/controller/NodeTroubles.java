@@ -216,11 +216,6 @@ final class NodeTroubles {
     return watches.values().stream().anyMatch(watch -> watch.isBad);
   }
 
-  /** Whether a spare on the node can be expected to keep up. */
-  boolean canKeepSpares(int node) {
-    return !isBad(node) && health.fitnessOf(node) != Fitness.FULL;
-  }
-
   boolean canTakeSpares(int node) {
     return !isFaulty(node)
         && !covered.contains(node)

@@ -1,8 +1,5 @@
 package dev.keelson.cluster.controller;
 
-import java.util.LinkedHashMap;
-import java.util.stream.Collectors;
-import dev.keelson.cluster.placement.SlowDrains;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
@@ -24,6 +21,7 @@ import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.cluster.placement.Rebalance;
 import dev.keelson.cluster.placement.Rebalance.Move;
+import dev.keelson.cluster.placement.SlowDrains;
 import dev.keelson.cluster.placement.SpreadRepairs;
 import dev.keelson.cluster.placement.StalledRepairs;
 import dev.keelson.loop.Headroom;
@@ -33,6 +31,7 @@ import dev.keelson.partition.Roster;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -300,10 +299,13 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   /** These replace the planned moves that could not begin. */
   private void planSlowDrains(MetadataDelta delta) {
     var moves = new LinkedHashMap<Long, Move>();
-    slowDrains.planTo(unfit, delta.committed()).forEach(move -> moves.put(move.from().partitionId(), move));
+    slowDrains
+        .planTo(unfit, delta.committed())
+        .forEach(move -> moves.put(move.from().partitionId(), move));
     for (Move move : planned) {
       long partitionId = move.from().partitionId();
-      if (moves.containsKey(partitionId) && canFinish(move.stepTo(move.to(), delta.version()), delta.committed())) {
+      if (moves.containsKey(partitionId)
+          && canFinish(move.stepTo(move.to(), delta.version()), delta.committed())) {
         moves.remove(partitionId);
       }
     }
@@ -436,7 +438,8 @@ final class ReplicaMover implements TrafficBalancer.Mover {
             slot ->
                 slot.generation() < placement.movedAt()
                     ? health.isUp(slot.node())
-                    : health.keepsUp(slot.node()) || slowDrains.needs(placement, slot.node(), metadata));
+                    : health.keepsUp(slot.node())
+                        || slowDrains.needs(placement, slot.node(), metadata));
   }
 
   private static boolean isMoving(MetadataDelta delta, long partitionId) {

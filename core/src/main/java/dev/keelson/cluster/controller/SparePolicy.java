@@ -15,6 +15,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.Assignment.Spare;
 import dev.keelson.partition.Roster;
+import dev.keelson.peer.health.DiskReport.Fitness;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -339,14 +340,19 @@ final class SparePolicy {
     private boolean isSound(Spare spare) {
       int node = spare.slot().node();
       return mayStay(spare)
-          && troubles.canKeepSpares(node)
+          && !troubles.isBad(node)
           && !lags.hasLasted(partitionId, node, SPARE_FAR_BEHIND_NANOS);
     }
 
-    /** Not on a node that is to be emptied, nor in a slot in which it is to become whole. */
+    /**
+     * Not on a node that is full or to be emptied, nor in a slot in which it is to become whole.
+     */
     private boolean mayStay(Spare spare) {
       Node node = delta.node(spare.slot().node());
-      return node != null && node.state() == Node.State.ACTIVE && !slots.contains(node.id());
+      return node != null
+          && node.state() == Node.State.ACTIVE
+          && health.fitnessOf(node.id()) != Fitness.FULL
+          && !slots.contains(node.id());
     }
   }
 }

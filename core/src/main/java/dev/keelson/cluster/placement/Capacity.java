@@ -1,6 +1,5 @@
 package dev.keelson.cluster.placement;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +112,10 @@ public final class Capacity {
     List<Integer> nodes = withSubstitutes(chosen, this::hasRoomOn, State.ACTIVE::equals);
     if (nodes == null) {
       nodes = withSubstitutes(chosen, this::hasRoomOn, state -> state != State.DRAINING);
-      nodes = nodes != null && 2 * nodes.stream().filter(isAvailable::test).count() > nodes.size() ? nodes : null;
+      nodes =
+          nodes != null && 2 * nodes.stream().filter(isAvailable::test).count() > nodes.size()
+              ? nodes
+              : null;
     }
     if (nodes != null) {
       nodes.forEach(reserved::incrementAndGet);
@@ -140,7 +143,8 @@ public final class Capacity {
    * Replaces each full node, or returns null if one has no substitute. A substitute never adds a
    * second replica to a rack: it is better to refuse the request.
    */
-  private @Nullable List<Integer> withSubstitutes(List<Integer> chosen, IntPredicate hasRoom, Predicate<State> mayBeIn) {
+  private @Nullable List<Integer> withSubstitutes(
+      List<Integer> chosen, IntPredicate hasRoom, Predicate<State> mayBeIn) {
     var result = new ArrayList<>(chosen);
     for (int i = 0; i < result.size(); i++) {
       if (hasRoom.test(result.get(i))) {

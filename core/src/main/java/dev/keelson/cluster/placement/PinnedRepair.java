@@ -1,10 +1,10 @@
 package dev.keelson.cluster.placement;
 
-import dev.keelson.partition.Roster;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.placement.Rebalance.Move;
+import dev.keelson.partition.Roster;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.keelson.cluster.placement;
 
-import dev.keelson.partition.leadership.RackRule;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.placement.Rebalance.Move;
+import dev.keelson.partition.leadership.RackRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -28,12 +28,15 @@ public final class SlowDrains {
     List<Integer> active = activeIn(metadata);
 
     for (Placement placement : metadata.samplePlacements()) {
-      if (placement.isMoving() || placement.replicas().stream().noneMatch(node -> isDraining(node, metadata))) {
+      if (placement.isMoving()
+          || placement.replicas().stream().noneMatch(node -> isDraining(node, metadata))) {
         continue;
       }
       for (int slow : slowNodes) {
         List<Integer> to =
-            placement.replicas().stream().map(node -> isDraining(node, metadata) ? slow : node).toList();
+            placement.replicas().stream()
+                .map(node -> isDraining(node, metadata) ? slow : node)
+                .toList();
         if (to.indexOf(slow) == to.lastIndexOf(slow) && isOnlyPlace(slow, to, active, metadata)) {
           moves.add(new Move(placement, to));
         }
@@ -48,8 +51,10 @@ public final class SlowDrains {
         && isOnlyPlace(node, move.replicas(), activeIn(metadata), metadata);
   }
 
-  private boolean isOnlyPlace(int node, List<Integer> replicas, List<Integer> active, Metadata metadata) {
-    return canTakeReplicas.test(node) && RackRule.isOnlyPlace(node, replicas, active, id -> rackOf(id, metadata));
+  private boolean isOnlyPlace(
+      int node, List<Integer> replicas, List<Integer> active, Metadata metadata) {
+    return canTakeReplicas.test(node)
+        && RackRule.isOnlyPlace(node, replicas, active, id -> rackOf(id, metadata));
   }
 
   private static String rackOf(int id, Metadata metadata) {

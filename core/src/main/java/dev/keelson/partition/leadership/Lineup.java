@@ -36,7 +36,7 @@ final class Lineup {
     COVERED,
     /** Slow, sick, full or behind. */
     BAD,
-    /** Out of touch, or frozen. */
+    /** Out of touch, frozen, or an unwanted spare that keeps a full disk from being freed. */
     DOWN,
     /** Its disk or its slot is gone, so it will never answer. */
     LOST
@@ -139,7 +139,12 @@ final class Lineup {
                           .filter(learner -> outranks(learner, voter) && maySwap(voter, learner))
                           .map(learner -> now.withSwap(voter, learner)));
     }
-    return steps.filter(raft::keepsHistory).filter(racks::allows).filter(this::needsNoSnapshot).findFirst().orElse(null);
+    return steps
+        .filter(raft::keepsHistory)
+        .filter(racks::allows)
+        .filter(this::needsNoSnapshot)
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -283,6 +288,9 @@ final class Lineup {
       return Rank.LOST;
     } else if (disk == null
         || disk.pendingNanos() >= FROZEN_NANOS
+        || (disk.fitness() == DiskReport.Fitness.FULL
+            && assignment.hasSpareOn(nodeOf(member))
+            && !isWanted(member))
         || !raft.isSelfOrFollower(member, raft::isInTouch)) {
       return Rank.DOWN;
     }

@@ -1,11 +1,11 @@
 package dev.keelson.partition.leadership;
 
-import dev.keelson.partition.ReplicaManager.Directory;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Membership;
@@ -14,7 +14,6 @@ import dev.keelson.raft.Raft;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

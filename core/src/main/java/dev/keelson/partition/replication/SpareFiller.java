@@ -1,8 +1,7 @@
 package dev.keelson.partition.replication;
 
-import static java.util.Objects.requireNonNull;
-import java.util.function.Function;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+import static java.util.Objects.requireNonNull;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -20,12 +19,14 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has a spare copy the history that it began without. It does so when it is to stay, when it has
- * outgrown a compacted log, and when its leader asks, because another voter may need a snapshot, the
- * spare cannot vote without it, or a move cannot end. A copy waits while the spare's disk has no room for it.
+ * outgrown a compacted log, and when its leader asks, because another voter may need a snapshot,
+ * the spare cannot vote without it, or a move cannot end. A copy waits while the spare's disk has
+ * no room for it.
  */
 final class SpareFiller {
   private static final long PAUSE_NANOS = Nanos.seconds(1);
@@ -124,7 +125,8 @@ final class SpareFiller {
         .filter(
             spare ->
                 raft.membership().members().stream()
-                    .noneMatch(old -> nodeOf(old) == spare.forNode() && raft.isKnownToHold(old, lacked)))
+                    .noneMatch(
+                        old -> nodeOf(old) == spare.forNode() && raft.isKnownToHold(old, lacked)))
         .map(spare -> spare.slot().node())
         .findAny();
   }

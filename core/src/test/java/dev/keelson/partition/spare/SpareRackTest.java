@@ -1,17 +1,16 @@
 package dev.keelson.partition.spare;
 
-import dev.keelson.cluster.Operator;
 import static dev.keelson.cluster.Stories.stopAndExpectAllSaved;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.list;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Cover;
+import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
@@ -205,7 +204,12 @@ class SpareRackTest {
         .doesNotHaveDuplicates();
 
     cluster.node(6).start();
-    cluster.await("its third replica", () -> cluster.replicasOf("new").size() == 3 && cluster.replicasOf("new").stream().allMatch(node -> node.log(cluster.partitionOf("new")) != null));
+    cluster.await(
+        "its third replica",
+        () ->
+            cluster.replicasOf("new").size() == 3
+                && cluster.replicasOf("new").stream()
+                    .allMatch(node -> node.log(cluster.partitionOf("new")) != null));
     assertThat(cluster.readAll("new")).containsExactly("scan");
   }
 

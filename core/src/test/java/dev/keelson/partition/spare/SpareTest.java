@@ -13,7 +13,6 @@ import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Cover;
@@ -25,6 +24,7 @@ import dev.keelson.partition.fetch.LocalFollower;
 import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.CleanupCommand;
+import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.raft.Entry;
 import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
@@ -38,10 +38,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -253,6 +256,47 @@ class SpareTest {
     new Cover(cluster).awaitVotersOff(old);
     save("after");
     assertHistoryThen("after");
+  }
+
+  /**
+   * Three entries add a spare, begin its swap and end that. Just after one is appended, or fsynced,
+   * another replica fails for good.
+   */
+  @ParameterizedTest
+  @MethodSource("momentsOfASwap")
+  void secondFaultAtAnyMomentOfTheSwapStopsNothing(int victim, int changes, int delayMillis) {
+    start();
+    List.of(leader, other, spare).forEach(node -> node.disk().setSyncNanos(millis(10)));
+    SimProducer producer = cluster.producer(STREAM).sendSteadily(20, 100);
+    old.disk().setSyncNanos(millis(300));
+    for (int seen = 0; seen < changes; seen++) {
+      long index = replicaOn(leader).raft().membership().index();
+      cluster.await("a change", () -> replicaOn(leader).raft().membership().index() > index);
+    }
+    cluster.runFor(millis(delayMillis));
+
+    cluster.node(victim).cutPower();
+    cluster.runFor(seconds(3));
+
+    assertThat(cluster.runUntil(cluster.publish(old, STREAM, "after")::isSaved, seconds(5)))
+        .isTrue();
+    producer.stop();
+    cluster.runFor(seconds(10));
+    assertThat(producer.unsaved()).isZero();
+    assertThat(cluster.readAll(STREAM))
+        .startsWith(HISTORY.toArray(String[]::new))
+        .contains("after");
+  }
+
+  private static Stream<Arguments> momentsOfASwap() {
+    return Stream.of(1, 2, 3)
+        .flatMap(
+            victim ->
+                Stream.of(1, 2, 3)
+                    .flatMap(
+                        changes ->
+                            Stream.of(0, 12)
+                                .map(delayMillis -> Arguments.of(victim, changes, delayMillis))));
   }
 
   /** The spare is killed before it has saved how far the leader had come. */
@@ -560,8 +604,13 @@ class SpareTest {
     cluster.runFor(millis(200));
     leader.cutFrom(other);
     save(NEWER);
-    cluster.await("the older segments' compaction", () -> replicaOn(leader).log().base().offset() > 0);
-    assertThat(cluster.runUntil(() -> replicaOn(leader).log().allowed().compactBelow() > HISTORY.size(), seconds(400))).isTrue();
+    cluster.await(
+        "the older segments' compaction", () -> replicaOn(leader).log().base().offset() > 0);
+    assertThat(
+            cluster.runUntil(
+                () -> replicaOn(leader).log().allowed().compactBelow() > HISTORY.size(),
+                seconds(400)))
+        .isTrue();
     leader.disk().setSegmentSyncNanos(seconds(10));
 
     other.disk().freeze();
@@ -629,6 +678,30 @@ class SpareTest {
     assertThat(replicaOn(spare).lacksHistory()).isTrue();
     spare.disk().setCapacityBytes(1L << 40);
     cluster.await("the copy", () -> !replicaOn(spare).lacksHistory());
+  }
+
+  /** A slow disk may stay so for weeks, and a full node is lost to all its partitions. */
+  @Test
+  void spareThatFillsItsDiskGivesItsVoteAndItsRoomBack() {
+    start();
+    old.disk().setSyncNanos(millis(300));
+    new Cover(cluster).awaitVotersOff(old);
+    long reserveBytes = cluster.setup.store.apply(spare.id()).reserveBytes();
+    spare.disk().setCapacityBytes(spare.disk().usedBytes() + reserveBytes + (3 << 20));
+    var random = new Random(1);
+    for (int i = 0; i < 1_000; i++) {
+      save(new BigInteger(40_000, random).toString(36));
+      cluster.runFor(millis(20));
+    }
+    cluster.runFor(seconds(60));
+
+    assertThat(isFull(spare)).as("full after a minute").isFalse();
+    save("after");
+    assertThat(cluster.readAll(STREAM)).startsWith(HISTORY.getFirst()).endsWith("after");
+  }
+
+  private static boolean isFull(SimNode node) {
+    return node.core().cluster().fitnessOf(node.id()) == Fitness.FULL;
   }
 
   @Test
