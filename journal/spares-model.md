@@ -104,6 +104,7 @@ A spare that goes back to before it was made was not searched either. That gave 
 ## What it leaves out
 
 - Five replicas, compaction, transactions, clones, and two disks that fail together. The simulator must cross spares with those.
+- A spare that two leaders make, each with its own start ([NR2](bugs/nr2-spare-starts-later-than-named.md)).
 - How a replica learns who is a spare. All know that at once, and a rollback never undoes it, nor a trim. So "the membership says" is only imitated.
 - A spare's part in repairs, copies and uploads. Its hand-over is a condition in promise 4, and never a step. Promise 3 looks only at where a log starts.
 - Stale metadata. The model knows at once which members the metadata names, and one step stands for "a leader has committed the version that lets this member go".

@@ -30,6 +30,7 @@ So the swap, the swap back, replacing a bad spare and refilling a wiped voter ar
 | rule | where | the test that fails without it |
 |---|---|---|
 | A majority of the new voters have fsynced what the spare lacks, at every change | `Raft.keepsHistory` | `slowVoterKeepsItsVoteWhile…`, and several in `SpareRulesTest` |
+| A spare that a deposed leader may have started lacks all that it really does | `Leader.lastIndexLackedBy` | `spareThatAnEarlierLeaderStarted…` |
 | The leader counts by its own disk | the same | `leaderHoldsHistoryOnlyByItsOwnDisk` |
 | One voter at most lacks history | the same | `secondSpareReplacesOnlyTheFirst` |
 | A holder counts by what it has said on its present link. The match index never falls below the commit index, so it cannot serve. | `Progress.hasAllUpTo` | `holderCountsOnlyByWhat…` |

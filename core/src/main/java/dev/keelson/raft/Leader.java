@@ -154,6 +154,22 @@ final class Leader implements Role {
         : null;
   }
 
+  /**
+   * The last entry that the spare may lack. A leader whose change was lost may have started it at a
+   * later commit than the membership names. That is ruled out if this leader has started it, or if
+   * the start was named after a commit in this term or the one just before.
+   */
+  long lastIndexLackedBy(Spare spare) {
+    Progress follower = progressOf(spare.member());
+    boolean isLatestStart =
+        spare.index() >= log.baseIndex()
+            && log.termAt(spare.index()) >= term - 1
+            && log.termAt(spare.index()) == log.termAt(raft.membership().index());
+    return isLatestStart || (follower != null && follower.wasStartedHere)
+        ? spare.index()
+        : Math.max(spare.index(), termStartIndex - 1);
+  }
+
   int sendSnapshot(Progress follower) {
     Raft.check(!raft.stateMachine.lacksHistory(), "a snapshot would pass on what its sender lacks");
     Raft.check(
@@ -162,6 +178,7 @@ final class Leader implements Role {
     Spare spare = awaitedStartOf(follower);
     long base = spare == null ? snapshotBase() : spare.index();
     follower.reportedDurable = 0;
+    follower.wasStartedHere = spare != null;
     follower.probed(host.nanos());
     follower.next = base + 1;
     ByteBuffer state =

@@ -27,6 +27,10 @@ public final class Progress {
   long reportedDurable;
 
   boolean lacksHistory;
+
+  /** Whether this leader has given the spare its start. */
+  boolean wasStartedHere;
+
   long commitSent;
   int failedTransfers;
   long readIndexRound;

@@ -287,7 +287,7 @@ public final class Raft {
     if (voting.size() != 1) {
       return voting.isEmpty();
     }
-    long lacked = voting.getFirst().index();
+    long lacked = leading().lastIndexLackedBy(voting.getFirst());
     return after.isMajority(voter -> !after.isSpare(voter) && isKnownToHold(voter, lacked));
   }
 

@@ -136,6 +136,66 @@ class SpareRulesTest {
     assertThat(next.canChangeTo(next.membership().withoutVoteOf(C))).isTrue();
   }
 
+  /** B has heard neither of the last commit nor of the spare, and so names an earlier start. */
+  @Test
+  void spareThatAnEarlierLeaderStartedNeedsHoldersOfAllThatItReallyLacks() {
+    long saved = leader.propose();
+    group.deliverExcept((to, _) -> to == C);
+    raft.changeMembership(now().withSpare(new Membership.Spare(D, saved, 1)), 0);
+    group.deliverExcept((to, _) -> to == B || to == C);
+    group.member(C).frozen = true;
+    group.cut(A, B, C, D);
+    Raft next = group.member(B).raft;
+    next.election.campaign();
+    group.deliver();
+
+    long start = group.member(B).commitIndex();
+    next.changeMembership(next.membership().withSpare(new Membership.Spare(D, start, 1)), 0);
+    group.deliver();
+    assertThat(group.member(D).baseIndex()).isEqualTo(saved).isGreaterThan(start);
+
+    assertThat(next.keepsHistory(next.membership().withSwap(A, D)))
+        .as("only B would have the saved entry")
+        .isFalse();
+    group.member(C).frozen = false;
+    group.deliver();
+    assertThat(next.keepsHistory(next.membership().withSwap(A, D))).isTrue();
+  }
+
+  /** A's change never reaches D, and B's reaches only D. A is then elected again. */
+  @Test
+  void spareThatALeaderInBetweenStartedNeedsHoldersOfAllThatItReallyLacks() {
+    group.member(C).frozen = true;
+    group.member(B).frozen = true;
+    long saved = save();
+    group.cut(A, D);
+    raft.changeMembership(now().withSpare(new Membership.Spare(D, saved - 1, 1)), 0);
+    group.deliverExcept((to, _) -> to != A);
+    group.member(B).frozen = false;
+    group.deliverExcept((to, _) -> to != A);
+    assertThat(leader.commitIndex()).isEqualTo(saved);
+    group.member(B).raft.commit(saved); // B hears of the commit, and not of the change.
+    group.cut(A, B, C);
+    Raft between = group.member(B).raft;
+    between.election.campaign();
+    group.deliverExcept((_, message) -> message instanceof Message.AppendEntries);
+    between.changeMembership(between.membership().withSpare(new Membership.Spare(D, saved, 1)), 0);
+    group.deliverExcept((to, _) -> to == C);
+    group.cut(B, C, D);
+
+    group.mend(A, C, D);
+    raft.election.sawTerm(between.term());
+    raft.election.campaign();
+    group.deliver();
+    assertThat(now().spares()).containsExactly(new Membership.Spare(D, saved - 1, 1));
+    assertThat(group.member(D).baseIndex()).isEqualTo(saved);
+
+    assertThat(maySwap(B, D)).as("only A would have the saved entry").isFalse();
+    group.member(C).frozen = false;
+    group.deliver();
+    assertThat(maySwap(B, D)).isTrue();
+  }
+
   @Test
   void leaderHandsOverToNoSpare() {
     addSpare(D);
