@@ -7,13 +7,14 @@ import java.util.function.LongSupplier;
  * size unless the {@link StateAccount} is short of heap. Any loop may call.
  */
 public final class RoomPart {
-  /** However short the heap is, a part has its full size divided by this. */
+  /** However short the heap is, a part may grow by its full size divided by this. */
   static final int FULL_PER_FLOOR = 32;
 
   private record Allowance(long heldBytes, double freeShare) {}
 
   private final LongSupplier usedBytes;
-  private volatile Allowance allowance = new Allowance(Long.MAX_VALUE / 2, 0);
+  private volatile Allowance allowance = new Allowance(0, 1);
+  private volatile boolean isCounted;
 
   public RoomPart(LongSupplier usedBytes) {
     this.usedBytes = usedBytes;
@@ -23,7 +24,7 @@ public final class RoomPart {
   public long limitBytes(long fullBytes) {
     Allowance now = allowance;
     long bytes = now.heldBytes + (long) (now.freeShare * (double) fullBytes);
-    return Math.clamp(bytes, fullBytes / FULL_PER_FLOOR, fullBytes);
+    return Math.min(fullBytes, bytes + fullBytes / FULL_PER_FLOOR);
   }
 
   long usedBytes() {
@@ -31,13 +32,12 @@ public final class RoomPart {
   }
 
   /**
-   * Lets it grow by this share of its full size. With nothing free the limit never rises, or else
-   * the use of a reserve beyond the limit would raise the limit, and so the reserve.
+   * Lets it grow by this share of its full size. With nothing free the limit stays. If it rose, the
+   * use of a reserve would raise the reserve. If it fell, a member that left could not come back.
    */
   void allow(double freeShare) {
-    allowance =
-        freeShare > 0
-            ? new Allowance(usedBytes(), Math.min(1, freeShare))
-            : new Allowance(Math.min(allowance.heldBytes, usedBytes()), 0);
+    long heldBytes = freeShare > 0 || !isCounted ? usedBytes() : allowance.heldBytes;
+    allowance = new Allowance(heldBytes, Math.clamp(freeShare, 0, 1));
+    isCounted = true;
   }
 }

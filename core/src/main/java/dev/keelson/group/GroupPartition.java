@@ -131,8 +131,7 @@ final class GroupPartition implements HostedCoordinator {
       roomVersion = metadata.contentVersion();
       fullRoom = GroupRoom.of(runtime.leadership.partitionId(), metadata, nodeBytes);
     }
-    long limitBytes = runtime.room.limitBytes(fullRoom.partitionBytes());
-    state.table().resize(new GroupRoom(limitBytes, fullRoom.recordBytes()));
+    state.table().resize(fullRoom.narrowedTo(runtime.room.limitBytes(fullRoom.fullBytes())));
   }
 
   void take(int from, Envelope envelope, int sizeBytes, Consumer<ByteBuffer> reply) {

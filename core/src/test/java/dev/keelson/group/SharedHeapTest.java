@@ -4,8 +4,12 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command.DeleteTopics;
+import dev.keelson.cluster.Command.RestoreHidden;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.coordinator.StateAccount;
 import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +24,9 @@ import org.junit.jupiter.api.Test;
 class SharedHeapTest {
   private static final int MEMBER_BYTES = 500_000;
 
-  private final GroupCluster rig = new GroupCluster();
+  private final GroupCluster rig =
+      new GroupCluster(
+          Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(600)).start());
   private final Map<Integer, StateAccount> accounts = new HashMap<>();
   private final Map<Integer, Long> leftBytes = new HashMap<>();
 
@@ -82,6 +88,47 @@ class SharedHeapTest {
     rig.cluster.runFor(seconds(5));
 
     assertThat(rig.describe().members()).hasSize(1);
+  }
+
+  @Test
+  void aDeletedStreamKeepsItsOffsetsThoughOtherStateHasNarrowedTheRoom() {
+    assertThat(rig.await(rig.consumer().commit(7))).isEqualTo(Errors.NONE);
+    assertThat(join(MEMBER_BYTES)).isEqualTo(Errors.NONE);
+    leaveNoHeapFree();
+    assertThat(join(2 * MEMBER_BYTES)).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+
+    Topic topic = Objects.requireNonNull(rig.cluster.metadata().topic(GroupCluster.TOPIC));
+    rig.cluster.submit(new DeleteTopics(List.of(topic.id())));
+    rig.cluster.runFor(seconds(59));
+    Topic hidden = List.copyOf(rig.cluster.metadata().hiddenTopics()).getFirst();
+    rig.cluster.submit(new RestoreHidden(hidden.id(), hidden.hiddenAt(), GroupCluster.TOPIC));
+    rig.cluster.runFor(seconds(1));
+
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(7);
+  }
+
+  @Test
+  void aGroupGrowsALittleThoughNoHeapIsFree() {
+    assertThat(join(MEMBER_BYTES)).isEqualTo(Errors.NONE);
+    leaveNoHeapFree();
+
+    assertThat(join(MEMBER_BYTES + 1_000)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void whatAGroupGivesUpWhileNoHeapIsFreeItMayTakeAgain() {
+    assertThat(join(MEMBER_BYTES)).isEqualTo(Errors.NONE);
+    leaveNoHeapFree();
+    assertThat(join(100)).isEqualTo(Errors.NONE);
+    rig.cluster.runFor(seconds(1));
+
+    assertThat(join(MEMBER_BYTES)).isEqualTo(Errors.NONE);
+  }
+
+  private void leaveNoHeapFree() {
+    rig.cluster.runFor(seconds(1));
+    rig.cluster.nodes().forEach(node -> leftBytes.put(node.id(), 0L));
+    rig.cluster.runFor(seconds(1));
   }
 
   private long keptBytesOn(SimNode node) {

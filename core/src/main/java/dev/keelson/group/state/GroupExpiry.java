@@ -100,7 +100,7 @@ public record GroupExpiry(
         yield alone && emptyMillis(key.group()) > GroupLimits.EMPTY_GROUP_MILLIS;
       }
       case Offset offset when runtime.cluster.metadata().isHidden(offset.partitionId()) ->
-          state.table().fullness() >= FULLNESS_FOR_DELETED;
+          state.table().shareOfFullRoom() >= FULLNESS_FOR_DELETED;
       case Offset offset ->
           isGone(offset.partitionId())
               ? !mayBeRestored(offset.partitionId(), walk)
@@ -120,7 +120,7 @@ public record GroupExpiry(
     long sinceMillis = walk.wereGone().getOrDefault(partitionId, state.nowMillis());
     walk.areGone().put(partitionId, sinceMillis);
     return state.nowMillis() - sinceMillis < runtime.cluster.backup().restorableMillis()
-        && state.table().fullness() < FULLNESS_FOR_DELETED;
+        && state.table().shareOfFullRoom() < FULLNESS_FOR_DELETED;
   }
 
   private boolean hasExpired(String group, Offset offset, Walk walk) {

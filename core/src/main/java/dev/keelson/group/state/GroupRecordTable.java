@@ -277,12 +277,15 @@ public final class GroupRecordTable {
     long freeGroups = room.groups() - summaries.size();
     Usage usage = usageOf(group);
     Holding own = holdingsByGroup.getOrDefault(group, holdingsByUser.get(actingUser));
+    boolean isKnown = summaries.containsKey(group);
+    // A narrowed room follows what is held, so an owner's share of it would stop its known groups.
+    long sharedBytes = freeBytes + (isKnown ? room.fullBytes() - room.partitionBytes() : 0);
     boolean fits =
-        usage.bytes + growthBytes <= room.groupBytes()
+        freeBytes >= 0
+            && usage.bytes + growthBytes <= room.groupBytes()
             && usage.recordBytes + ofRecords <= room.recordBytes()
-            && (own == null ? 0 : own.bytes + growthBytes) <= HELD_PER_FREE * freeBytes
-            && (summaries.containsKey(group)
-                || (own == null ? 0 : own.groups) < HELD_PER_FREE * freeGroups);
+            && (own == null ? 0 : own.bytes + growthBytes) <= HELD_PER_FREE * sharedBytes
+            && (isKnown || (own == null ? 0 : own.groups) < HELD_PER_FREE * freeGroups);
     refusals += fits ? 0 : 1;
     return fits;
   }
@@ -294,8 +297,17 @@ public final class GroupRecordTable {
 
   /** The share of the room for bytes or for groups that is in use, whichever is larger. */
   public double fullness() {
+    return shareOf(room);
+  }
+
+  /** As {@link #fullness}, were the room not narrowed. A narrowed one always looks nearly full. */
+  double shareOfFullRoom() {
+    return shareOf(GroupRoom.of(room.fullBytes()));
+  }
+
+  private double shareOf(GroupRoom whole) {
     return Math.max(
-        (double) usedBytes() / room.partitionBytes(), (double) groupCount / room.groups());
+        (double) usedBytes() / whole.partitionBytes(), (double) groupCount / whole.groups());
   }
 
   long usedBytes() {

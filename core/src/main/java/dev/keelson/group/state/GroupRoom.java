@@ -8,8 +8,9 @@ import dev.keelson.coordinator.StateTopic;
  * What the groups in one partition of the internal topic may hold.
  *
  * @param recordBytes for one group's members and its offsets' metadata, which one answer must hold
+ * @param fullBytes what {@code partitionBytes} is while no node is short of heap
  */
-public record GroupRoom(long partitionBytes, long recordBytes) {
+public record GroupRoom(long partitionBytes, long recordBytes, long fullBytes) {
   /** The internal topic has one partition for each node that is there at its creation, or this. */
   public static final int FEWEST_PARTITIONS = 8;
 
@@ -21,7 +22,7 @@ public record GroupRoom(long partitionBytes, long recordBytes) {
   }
 
   static GroupRoom of(long partitionBytes) {
-    return new GroupRoom(partitionBytes, GroupLimits.groupBytes(partitionBytes));
+    return new GroupRoom(partitionBytes, GroupLimits.groupBytes(partitionBytes), partitionBytes);
   }
 
   /** The room on a node that holds all of {@link #FEWEST_PARTITIONS}. */
@@ -37,11 +38,16 @@ public record GroupRoom(long partitionBytes, long recordBytes) {
    */
   public static GroupRoom of(long partitionId, Metadata metadata, long nodeBytes) {
     int sharers = Math.max(2, StateTopic.sharersOf(partitionId, metadata));
-    return new GroupRoom(nodeBytes / sharers, basic(nodeBytes).recordBytes());
+    long bytes = nodeBytes / sharers;
+    return new GroupRoom(bytes, basic(nodeBytes).recordBytes(), bytes);
+  }
+
+  public GroupRoom narrowedTo(long bytes) {
+    return new GroupRoom(bytes, recordBytes, fullBytes);
   }
 
   long groupBytes() {
-    return partitionBytes - partitionBytes / 4;
+    return fullBytes - fullBytes / 4;
   }
 
   /** Beyond {@code partitionBytes}: see {@link GroupRecordTable#hasReserve}. */
