@@ -1,5 +1,8 @@
 package dev.keelson.sim;
 
+import dev.keelson.sim.transactions.TransactionWorkload;
+import dev.keelson.sim.queues.Canary;
+import dev.keelson.sim.queues.SideQueues;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 
@@ -34,6 +37,39 @@ final class QueueRun {
         hasArchive,
         hasBadNodes,
         simulation -> new QueueWorkload(simulation, plant, false)::finish);
+  }
+
+  /** The jobs are what transactions write, also to a compacted stream. */
+  static SeededRun.Summary withTransactions(
+      long seed, @Nullable Consumer<String> trace, boolean hasArchive, boolean hasBadNodes, QueueWorkload.Plant plant) {
+    return WorkloadRun.run(seed, trace, hasArchive, hasBadNodes,
+        simulation -> {
+          var producers = new TransactionWorkload(simulation, TransactionWorkload.Plant.NONE);
+          var workers = new SideQueues(simulation, TransactionWorkload.STREAMS, plant);
+          var canary = new Canary(simulation, workers.nodes(), plant);
+          return () -> {
+            producers.finish();
+            canary.stop();
+            workers.finish(false);
+          };
+        });
+  }
+
+  static SeededRun.Summary withRecoveries(long seed, @Nullable Consumer<String> trace, boolean hasArchive) {
+    RecoveryRun run = hasArchive ? RecoveryRun.withAnArchive(seed, trace) : new RecoveryRun(seed, trace);
+    var workers = new SideQueues(run.cluster, RecoveryRun.STREAMS, QueueWorkload.Plant.NONE);
+    run.run();
+    workers.finish(true);
+    return SeededRun.Summary.of(run.cluster, 0, Liveness.Tally.NONE, false);
+  }
+
+  static SeededRun.Summary withARestore(long seed, @Nullable Consumer<String> trace) {
+    Simulation restored = RestoreRun.runWithTransactions(seed, trace, true,
+        old -> {
+          var workers = new SideQueues(old, TransactionWorkload.STREAMS, QueueWorkload.Plant.NONE);
+          return next -> workers.afterRestore(next).finish(true);
+        });
+    return SeededRun.Summary.of(restored, 0, Liveness.Tally.NONE, false);
   }
 
   private static SeededRun.Summary withSlowDisks(

@@ -1,5 +1,6 @@
 package dev.keelson.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +26,21 @@ class QueueRunTest {
     assertThatCode(() -> QueueRun.run(seed, null, seed % 3 == 0, false, Plant.NONE))
         .as("bin/simulate --queues%s --seed %d", seed % 3 == 0 ? " --archive" : "", seed)
         .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void seedPassesBesideTransactionsRecoveriesAndARestore(long seed) {
+    assertThatCode(() -> QueueRun.withTransactions(seed, null, seed == 2, false, Plant.NONE)).doesNotThrowAnyException();
+    assertThatCode(() -> QueueRun.withRecoveries(seed, null, seed == 2)).doesNotThrowAnyException();
+    assertThatCode(() -> QueueRun.withARestore(seed, null)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LOSES_A_JOB, EVERY_JOB_ENDS", "STOPS_DELIVERING, DUE_JOBS_ARE_DELIVERED"})
+  void theChecksBesideTransactionsFindAPlantedFault(Plant plant, String invariant) {
+    assertThatThrownBy(() -> firstSeeds().forEach(n -> QueueRun.withTransactions(n, null, false, false, plant)))
+        .hasMessageContaining(invariant);
   }
 
   @ParameterizedTest

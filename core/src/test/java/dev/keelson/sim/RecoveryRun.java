@@ -50,12 +50,12 @@ public final class RecoveryRun {
   /** Has a short retention, and gets messages only while a pause should keep them. */
   private static final String FLEETING = "fleeting";
 
-  private static final List<String> STREAMS = List.of("s0", "s1", "s2", "s3", COMPACTED);
+  static final List<String> STREAMS = List.of("s0", "s1", "s2", "s3", COMPACTED);
 
   private record Sent(String stream, String text, Publish publish, int wipesBefore) {}
 
   private final SplittableRandom random;
-  private final Simulation cluster;
+  final Simulation cluster;
   private final Operator operator;
   private final List<Sent> mustSurvive = new ArrayList<>();
   private final List<Sent> allSent = new ArrayList<>();
@@ -238,6 +238,8 @@ public final class RecoveryRun {
                         && log.base().offset() > 0
                         && (log.startOffset() > kept.state().unarchivedOffset()
                             || log.baseIndex() > kept.log().commitIndex()));
+    // So is one that has applied a queue's changes, which cannot be undone.
+    hasDroppedMore |= kept.state().queues().changes() > 0;
     away.forEach(this::kill);
     List<Sent> saved = savedIn(stream);
     cluster.network().heal();

@@ -1,5 +1,6 @@
 package dev.keelson.sim;
 
+import java.util.function.Function;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
@@ -85,6 +86,12 @@ final class RestoreRun {
    */
   static Simulation runWithTransactions(
       long seed, @Nullable Consumer<String> trace, boolean keepsCuts) {
+    return runWithTransactions(seed, trace, keepsCuts, _ -> _ -> {});
+  }
+
+  /** {@code startOthers} adds clients to the first cluster, and returns what ends and checks them in the second. */
+  static Simulation runWithTransactions(
+      long seed, @Nullable Consumer<String> trace, boolean keepsCuts, Function<Simulation, Consumer<Simulation>> startOthers) {
     var dice = new Dice(new SplittableRandom(~seed));
     RunSettings settings = RunSettings.draw(dice);
     Simulation old =
@@ -95,6 +102,7 @@ final class RestoreRun {
             .start();
     old.isolation = Isolation.STORED;
     var workload = new TransactionWorkload(old, TransactionWorkload.Plant.NONE);
+    Consumer<Simulation> finishOthers = startOthers.apply(old);
     old.runFor(dice.scaled(seconds(1), seconds(4)));
     boolean isCalm = dice.chance(0.2);
     Optional<MistakenDeletions> deletions =
@@ -113,6 +121,7 @@ final class RestoreRun {
     restoreAmidCrashes(cluster, dice);
     if (deletions.stream().allMatch(each -> each.undoIn(cluster))) {
       workload.afterRestore(cluster, !isCalm).finish();
+      finishOthers.accept(cluster);
     }
     return cluster;
   }

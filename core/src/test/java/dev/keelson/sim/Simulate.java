@@ -114,8 +114,8 @@ public final class Simulate implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (queues && (restores || crowds || longFaults || recoveries || transactions || keys)) {
-      System.err.println("--queues goes only with --archive and --spares");
+    if (queues && (crowds || longFaults || keys || (spares && recoveries))) {
+      System.err.println("--queues goes with --archive, --spares, --transactions, --restores, or --recoveries without --spares");
       return 2;
     }
     if (spares && (restores || crowds || longFaults || keys)) {
@@ -125,9 +125,18 @@ public final class Simulate implements Callable<Integer> {
     return replayed != null ? replay(replayed) : runMany();
   }
 
+  private SeededRun.Summary runWithQueues(long seed, @Nullable Consumer<String> trace) {
+    if (restores) {
+      return QueueRun.withARestore(seed, trace);
+    } else if (transactions) {
+      return QueueRun.withTransactions(seed, trace, archive, spares, QueueWorkload.Plant.NONE);
+    }
+    return recoveries ? QueueRun.withRecoveries(seed, trace, archive) : QueueRun.run(seed, trace, archive, spares, QueueWorkload.Plant.NONE);
+  }
+
   private SeededRun.Summary run(long seed, @Nullable Consumer<String> trace) {
     if (queues) {
-      return QueueRun.run(seed, trace, archive, spares, QueueWorkload.Plant.NONE);
+      return runWithQueues(seed, trace);
     }
     if (spares) {
       return runWithSpares(seed, trace);

@@ -170,9 +170,10 @@ public final class BatchFilter implements RecordFormat {
     return payload.clear();
   }
 
+  /** A recovery's jump is empty too, but a leader has appended it, and so a copy keeps it. */
   @Override
   public boolean isPlaceholder(ByteBuffer payload) {
-    return Payload.messages(payload) == 0;
+    return Payload.messages(payload) == 0 && Payload.leaderEpochOfBatch(Payload.batch(payload)) < 0;
   }
 
   /** Whether the batch has a record at each of its offsets. */

@@ -137,6 +137,9 @@ public enum Invariant {
    */
   EVERY_JOB_ENDS,
 
+  /** A partition that promptly saves jobs through a node also delivers them through that node. */
+  DUE_JOBS_ARE_DELIVERED,
+
   /** Once an acceptance is answered, the group is never given that job again. */
   ACCEPTED_STAYS_ACCEPTED,
 

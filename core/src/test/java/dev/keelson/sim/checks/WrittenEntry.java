@@ -1,5 +1,6 @@
 package dev.keelson.sim.checks;
 
+import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.CleanupCommand;
@@ -123,7 +124,7 @@ public final class WrittenEntry {
             && (recoveryVersion > 0
                 || isRestored
                 || (!previous.hasMessagesSoFar && isNamesake.getAsBoolean()))
-            && BatchFilter.INSTANCE.isPlaceholder(entry.payload());
+            && Payload.messages(entry.payload()) == 0;
     hasMessagesSoFar = previous.hasMessagesSoFar || (records > 0 && !isGap);
     endOffset = previous.endOffset + records;
     command = kind == Entry.Kind.COMMAND ? PartitionCommand.decode(entry.payload()) : null;

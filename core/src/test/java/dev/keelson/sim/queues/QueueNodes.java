@@ -1,5 +1,7 @@
 package dev.keelson.sim.queues;
 
+import dev.keelson.sim.checks.Invariant;
+import dev.keelson.sim.Dice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -111,12 +113,7 @@ public final class QueueNodes {
     var jobs = new ArrayList<Job>();
     for (Taken.Jobs some : taken.jobs()) {
       var texts = new HashMap<Long, String>();
-      for (ByteBuffer batch : some.batches()) {
-        RecordBatches.view(batch).ensureValid();
-        for (var each : MemoryRecords.readableRecords(batch.slice()).records()) {
-          texts.put(each.offset(), each.hasValue() ? UTF_8.decode(each.value()).toString() : "");
-        }
-      }
+      some.batches().forEach(batch -> addTexts(batch, texts));
       for (Taken.Locked range : some.locked()) {
         for (long offset = range.firstOffset(); offset <= range.lastOffset(); offset++) {
           String text = requireNonNull(texts.get(offset), "a job has no record");
@@ -155,21 +152,55 @@ public final class QueueNodes {
     }
   }
 
+  /** Runs until the queue has no unfinished job. {@code check} runs before each look. */
+  QueueCounts awaitNoLag(String group, long partitionId, Dice dice, Runnable check) {
+    long deadlineNanos = simulation.nanos() + Nanos.seconds(180);
+    while (true) {
+      check.run();
+      Optional<List<QueueCounts>> found = describe(dice.pick(simulation.nodes()), partitionId, group);
+      Optional<QueueCounts> counts = found.flatMap(all -> all.stream().findFirst());
+      if (counts.isPresent() && counts.orElseThrow().lag() == 0) {
+        return counts.orElseThrow();
+      } else if (simulation.nanos() > deadlineNanos) {
+        throw Invariant.EVERY_JOB_ENDS.broken("%s in s%d stays at %s".formatted(group, partitionId, found));
+      }
+      simulation.runFor(Nanos.millis(200));
+    }
+  }
+
   /** All that a dead-letter stream has in its first partition. */
   public List<Letter> letters(String stream) {
-    long partitionId = simulation.partitionOf(stream);
     var letters = new ArrayList<Letter>();
+    readAll(simulation.partitionOf(stream), batch -> addLetters(batch, letters));
+    return letters;
+  }
+
+  /** The committed messages, by offset. */
+  Map<Long, String> messagesOf(long partitionId) {
+    var texts = new TreeMap<Long, String>();
+    readAll(partitionId, batch -> addTexts(batch, texts));
+    return texts;
+  }
+
+  private void readAll(long partitionId, Consumer<ByteBuffer> onBatch) {
     long deadlineNanos = simulation.nanos() + Nanos.seconds(120);
     for (long offset = 0; simulation.nanos() < deadlineNanos; ) {
       ReadResult result = read(partitionId, offset);
       if (result instanceof ReadResult.Batches found && found.batches().isEmpty()) {
-        return letters;
+        return;
       } else if (result instanceof ReadResult.Batches found) {
-        found.batches().forEach(batch -> addLetters(batch, letters));
+        found.batches().forEach(onBatch);
         offset = RecordBatches.offsetAfter(found.batches().getLast());
       }
     }
-    throw new AssertionError("the dead letters cannot be read");
+    throw new AssertionError("s" + partitionId + " cannot be read");
+  }
+
+  private static void addTexts(ByteBuffer batch, Map<Long, String> texts) {
+    RecordBatches.view(batch).ensureValid();
+    for (var each : MemoryRecords.readableRecords(batch.slice()).records()) {
+      texts.put(each.offset(), each.hasValue() ? UTF_8.decode(each.value()).toString() : "");
+    }
   }
 
   private ReadResult read(long partitionId, long offset) {

@@ -35,7 +35,8 @@ public final class QueueWorkload {
     LOSES_A_LETTER,
     FORGETS_AN_ACCEPTANCE,
     COUNTS_NO_DEATH,
-    FAILS_IN_A_HAND_OFF
+    FAILS_IN_A_HAND_OFF,
+    STOPS_DELIVERING
   }
 
   static final String POISON = "poison";
@@ -181,17 +182,6 @@ public final class QueueWorkload {
   }
 
   private QueueCounts awaitNoLag(String group, long partitionId) {
-    long deadlineNanos = simulation.nanos() + seconds(180);
-    while (true) {
-      checkers.values().forEach(QueueChecker::throwIfBroken);
-      Optional<List<QueueCounts>> found = nodes.describe(pickNode(dice), partitionId, group);
-      Optional<QueueCounts> counts = found.flatMap(all -> all.stream().findFirst());
-      if (counts.isPresent() && counts.orElseThrow().lag() == 0) {
-        return counts.orElseThrow();
-      } else if (simulation.nanos() > deadlineNanos) {
-        throw Invariant.EVERY_JOB_ENDS.broken(nameOf(group, partitionId) + " stays at " + found);
-      }
-      simulation.runFor(millis(200));
-    }
+    return nodes.awaitNoLag(group, partitionId, dice, () -> checkers.values().forEach(QueueChecker::throwIfBroken));
   }
 }

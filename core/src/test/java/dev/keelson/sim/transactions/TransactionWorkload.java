@@ -43,6 +43,7 @@ public final class TransactionWorkload {
   static final String LEDGER = "ledger";
 
   public static final String TABLE = "table";
+  public static final List<String> STREAMS = List.of(LEDGER, TABLE);
   public static final List<String> IDS = List.of("a", "b", "c", "d");
 
   final Simulation simulation;
