@@ -19,3 +19,5 @@ It was a stated limit. So a user who might only take jobs could delete a stream'
 
 **Cost.** A queue's partition can take twice its `retention.bytes` on disk, with five minutes of commands on top while a follower is away. Shedding rewrites fewer bytes than it frees.
 A follower that is away for longer copies all the partition's messages, which are fewer bytes than the commands that it missed or had. Below level 8, a restart makes earlier commands count again.
+
+**Found on the way.** Queues' runs with recoveries showed that a copy of retained data left out a recovery's jump, as if it were compaction's placeholder. No reader missed a message. A copy now keeps it.

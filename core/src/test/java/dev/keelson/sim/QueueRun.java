@@ -1,15 +1,15 @@
 package dev.keelson.sim;
 
-import dev.keelson.sim.transactions.TransactionWorkload;
-import dev.keelson.sim.queues.Canary;
-import dev.keelson.sim.queues.SideQueues;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.raft.Raft;
 import dev.keelson.sim.checks.Liveness;
+import dev.keelson.sim.queues.Canary;
 import dev.keelson.sim.queues.QueueWorkload;
+import dev.keelson.sim.queues.SideQueues;
+import dev.keelson.sim.transactions.TransactionWorkload;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +41,16 @@ final class QueueRun {
 
   /** The jobs are what transactions write, also to a compacted stream. */
   static SeededRun.Summary withTransactions(
-      long seed, @Nullable Consumer<String> trace, boolean hasArchive, boolean hasBadNodes, QueueWorkload.Plant plant) {
-    return WorkloadRun.run(seed, trace, hasArchive, hasBadNodes,
+      long seed,
+      @Nullable Consumer<String> trace,
+      boolean hasArchive,
+      boolean hasBadNodes,
+      QueueWorkload.Plant plant) {
+    return WorkloadRun.run(
+        seed,
+        trace,
+        hasArchive,
+        hasBadNodes,
         simulation -> {
           var producers = new TransactionWorkload(simulation, TransactionWorkload.Plant.NONE);
           var workers = new SideQueues(simulation, TransactionWorkload.STREAMS, plant);
@@ -55,8 +63,10 @@ final class QueueRun {
         });
   }
 
-  static SeededRun.Summary withRecoveries(long seed, @Nullable Consumer<String> trace, boolean hasArchive) {
-    RecoveryRun run = hasArchive ? RecoveryRun.withAnArchive(seed, trace) : new RecoveryRun(seed, trace);
+  static SeededRun.Summary withRecoveries(
+      long seed, @Nullable Consumer<String> trace, boolean hasArchive) {
+    RecoveryRun run =
+        hasArchive ? RecoveryRun.withAnArchive(seed, trace) : new RecoveryRun(seed, trace);
     var workers = new SideQueues(run.cluster, RecoveryRun.STREAMS, QueueWorkload.Plant.NONE);
     run.run();
     workers.finish(true);
@@ -64,11 +74,16 @@ final class QueueRun {
   }
 
   static SeededRun.Summary withARestore(long seed, @Nullable Consumer<String> trace) {
-    Simulation restored = RestoreRun.runWithTransactions(seed, trace, true,
-        old -> {
-          var workers = new SideQueues(old, TransactionWorkload.STREAMS, QueueWorkload.Plant.NONE);
-          return next -> workers.afterRestore(next).finish(true);
-        });
+    Simulation restored =
+        RestoreRun.runWithTransactions(
+            seed,
+            trace,
+            true,
+            old -> {
+              var workers =
+                  new SideQueues(old, TransactionWorkload.STREAMS, QueueWorkload.Plant.NONE);
+              return next -> workers.afterRestore(next).finish(true);
+            });
     return SeededRun.Summary.of(restored, 0, Liveness.Tally.NONE, false);
   }
 

@@ -1,6 +1,5 @@
 package dev.keelson.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("long")
@@ -31,7 +31,8 @@ class QueueRunTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void seedPassesBesideTransactionsRecoveriesAndARestore(long seed) {
-    assertThatCode(() -> QueueRun.withTransactions(seed, null, seed == 2, false, Plant.NONE)).doesNotThrowAnyException();
+    assertThatCode(() -> QueueRun.withTransactions(seed, null, seed == 2, false, Plant.NONE))
+        .doesNotThrowAnyException();
     assertThatCode(() -> QueueRun.withRecoveries(seed, null, seed == 2)).doesNotThrowAnyException();
     assertThatCode(() -> QueueRun.withARestore(seed, null)).doesNotThrowAnyException();
   }
@@ -39,7 +40,9 @@ class QueueRunTest {
   @ParameterizedTest
   @CsvSource({"LOSES_A_JOB, EVERY_JOB_ENDS", "STOPS_DELIVERING, DUE_JOBS_ARE_DELIVERED"})
   void theChecksBesideTransactionsFindAPlantedFault(Plant plant, String invariant) {
-    assertThatThrownBy(() -> firstSeeds().forEach(n -> QueueRun.withTransactions(n, null, false, false, plant)))
+    assertThatThrownBy(
+            () ->
+                firstSeeds().forEach(n -> QueueRun.withTransactions(n, null, false, false, plant)))
         .hasMessageContaining(invariant);
   }
 

@@ -1,6 +1,5 @@
 package dev.keelson.sim;
 
-import java.util.function.Function;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
@@ -21,6 +20,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,9 +89,15 @@ final class RestoreRun {
     return runWithTransactions(seed, trace, keepsCuts, _ -> _ -> {});
   }
 
-  /** {@code startOthers} adds clients to the first cluster, and returns what ends and checks them in the second. */
+  /**
+   * {@code startOthers} adds clients to the first cluster, and returns what ends and checks them in
+   * the second.
+   */
   static Simulation runWithTransactions(
-      long seed, @Nullable Consumer<String> trace, boolean keepsCuts, Function<Simulation, Consumer<Simulation>> startOthers) {
+      long seed,
+      @Nullable Consumer<String> trace,
+      boolean keepsCuts,
+      Function<Simulation, Consumer<Simulation>> startOthers) {
     var dice = new Dice(new SplittableRandom(~seed));
     RunSettings settings = RunSettings.draw(dice);
     Simulation old =

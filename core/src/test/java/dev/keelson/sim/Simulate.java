@@ -115,7 +115,8 @@ public final class Simulate implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (queues && (crowds || longFaults || keys || (spares && recoveries))) {
-      System.err.println("--queues goes with --archive, --spares, --transactions, --restores, or --recoveries without --spares");
+      System.err.println(
+          "--queues goes with --archive, --spares, --transactions, --restores, or --recoveries without --spares");
       return 2;
     }
     if (spares && (restores || crowds || longFaults || keys)) {
@@ -131,7 +132,9 @@ public final class Simulate implements Callable<Integer> {
     } else if (transactions) {
       return QueueRun.withTransactions(seed, trace, archive, spares, QueueWorkload.Plant.NONE);
     }
-    return recoveries ? QueueRun.withRecoveries(seed, trace, archive) : QueueRun.run(seed, trace, archive, spares, QueueWorkload.Plant.NONE);
+    return recoveries
+        ? QueueRun.withRecoveries(seed, trace, archive)
+        : QueueRun.run(seed, trace, archive, spares, QueueWorkload.Plant.NONE);
   }
 
   private SeededRun.Summary run(long seed, @Nullable Consumer<String> trace) {

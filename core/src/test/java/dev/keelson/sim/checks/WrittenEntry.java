@@ -1,10 +1,9 @@
 package dev.keelson.sim.checks;
 
-import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.Transaction;
-import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.CleanupCommand;
 import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
 import dev.keelson.sim.clients.Publish;

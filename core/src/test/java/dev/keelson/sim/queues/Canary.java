@@ -47,7 +47,8 @@ public final class Canary {
     via = new Dice(simulation.scheduler.newRandom()).pick(simulation.nodes());
     partitionId = simulation.withStream(NAME).partitionOf(NAME);
     nodes.set(NAME, QueueSetting.SHARE_RECORD_LOCK_DURATION_MS, 1_000);
-    QueueOutcome opened = nodes.change(via, (queues, reply) -> queues.open(NAME, partitionId, 0, reply));
+    QueueOutcome opened =
+        nodes.change(via, (queues, reply) -> queues.open(NAME, partitionId, 0, reply));
     if (!opened.equals(QueueOutcome.DONE)) {
       throw new AssertionError("the canary's queue was not opened: " + opened);
     }
@@ -95,7 +96,12 @@ public final class Canary {
   }
 
   private void accept(List<Job> jobs, Holder holder) {
-    List<Acknowledgment> all = jobs.stream().map(job -> job.as(Acknowledgment.Kind.ACCEPT)).toList();
-    nodes.<QueueOutcome>ask(via, (queues, reply) -> queues.acknowledge(NAME, partitionId, holder, all, reply), new QueueOutcome.Unknown(), _ -> {});
+    List<Acknowledgment> all =
+        jobs.stream().map(job -> job.as(Acknowledgment.Kind.ACCEPT)).toList();
+    nodes.<QueueOutcome>ask(
+        via,
+        (queues, reply) -> queues.acknowledge(NAME, partitionId, holder, all, reply),
+        new QueueOutcome.Unknown(),
+        _ -> {});
   }
 }

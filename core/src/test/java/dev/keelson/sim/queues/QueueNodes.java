@@ -1,7 +1,5 @@
 package dev.keelson.sim.queues;
 
-import dev.keelson.sim.checks.Invariant;
-import dev.keelson.sim.Dice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -25,8 +23,10 @@ import dev.keelson.queue.Take;
 import dev.keelson.queue.Taken;
 import dev.keelson.queue.host.QueueHost;
 import dev.keelson.record.RecordBatches;
+import dev.keelson.sim.Dice;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.checks.Invariant;
 import dev.keelson.sim.clients.SimBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -157,12 +157,14 @@ public final class QueueNodes {
     long deadlineNanos = simulation.nanos() + Nanos.seconds(180);
     while (true) {
       check.run();
-      Optional<List<QueueCounts>> found = describe(dice.pick(simulation.nodes()), partitionId, group);
+      Optional<List<QueueCounts>> found =
+          describe(dice.pick(simulation.nodes()), partitionId, group);
       Optional<QueueCounts> counts = found.flatMap(all -> all.stream().findFirst());
       if (counts.isPresent() && counts.orElseThrow().lag() == 0) {
         return counts.orElseThrow();
       } else if (simulation.nanos() > deadlineNanos) {
-        throw Invariant.EVERY_JOB_ENDS.broken("%s in s%d stays at %s".formatted(group, partitionId, found));
+        throw Invariant.EVERY_JOB_ENDS.broken(
+            "%s in s%d stays at %s".formatted(group, partitionId, found));
       }
       simulation.runFor(Nanos.millis(200));
     }

@@ -15,14 +15,12 @@ import dev.keelson.queue.QueueOutcome;
 import dev.keelson.sim.Dice;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import dev.keelson.sim.checks.Invariant;
 import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.sim.queues.QueueNodes.Job;
 import dev.keelson.sim.queues.QueueNodes.Letter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -182,6 +180,7 @@ public final class QueueWorkload {
   }
 
   private QueueCounts awaitNoLag(String group, long partitionId) {
-    return nodes.awaitNoLag(group, partitionId, dice, () -> checkers.values().forEach(QueueChecker::throwIfBroken));
+    return nodes.awaitNoLag(
+        group, partitionId, dice, () -> checkers.values().forEach(QueueChecker::throwIfBroken));
   }
 }

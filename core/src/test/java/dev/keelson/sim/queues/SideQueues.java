@@ -20,11 +20,11 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.queues.QueueNodes.Job;
 import dev.keelson.sim.queues.QueueWorkload.Plant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,12 +48,17 @@ public final class SideQueues {
   private long holders;
 
   public SideQueues(Simulation simulation, List<String> streams, Plant plant) {
-    this(simulation, streams.stream().map(name -> requireNonNull(simulation.metadata().topic(name))).toList(), plant, new HashSet<>());
+    this(
+        simulation,
+        streams.stream().map(name -> requireNonNull(simulation.metadata().topic(name))).toList(),
+        plant,
+        new HashSet<>());
     nodes.set(GROUP, QueueSetting.SHARE_RECORD_LOCK_DURATION_MS, 1_000);
     nodes.set(GROUP, QueueSetting.SHARE_DELIVERY_COUNT_LIMIT, 25);
   }
 
-  private SideQueues(Simulation simulation, List<Topic> streams, Plant plant, Set<Message> delivered) {
+  private SideQueues(
+      Simulation simulation, List<Topic> streams, Plant plant, Set<Message> delivered) {
     this.simulation = simulation;
     this.streams = streams;
     this.plant = plant;
@@ -80,7 +85,9 @@ public final class SideQueues {
   private void take() {
     var holder = new Holder(++holders, Holder.ANY_NODE);
     long askedAtNanos = simulation.nanos();
-    var take = new Take(GROUP, holder, partitionIds, dice.pick(List.of(1, 5, 50)), false, 1 << 20, millis(500));
+    var take =
+        new Take(
+            GROUP, holder, partitionIds, dice.pick(List.of(1, 5, 50)), false, 1 << 20, millis(500));
     nodes.<Taken>ask(
         dice.pick(simulation.nodes()),
         (queues, reply) -> queues.take(take, reply),
@@ -95,7 +102,11 @@ public final class SideQueues {
   /** As the directory does, also for a queue that a recovery or a restore has lost. */
   private void openIfMissing(long partitionId, QueueOutcome.Refused refusal) {
     if (refusal.reason() == QueueOutcome.Reason.NO_QUEUE) {
-      nodes.<QueueOutcome>ask(dice.pick(simulation.nodes()), (queues, reply) -> queues.open(GROUP, partitionId, 0, reply), refusal, _ -> {});
+      nodes.<QueueOutcome>ask(
+          dice.pick(simulation.nodes()),
+          (queues, reply) -> queues.open(GROUP, partitionId, 0, reply),
+          refusal,
+          _ -> {});
     }
   }
 
@@ -110,7 +121,9 @@ public final class SideQueues {
     Kind kind = job.delivery() == 1 && dice.chance(0.1) ? Kind.RELEASE : Kind.ACCEPT;
     nodes.<QueueOutcome>ask(
         dice.pick(simulation.nodes()),
-        (queues, reply) -> queues.acknowledge(GROUP, job.partitionId(), job.holder(), List.of(job.as(kind)), reply),
+        (queues, reply) ->
+            queues.acknowledge(
+                GROUP, job.partitionId(), job.holder(), List.of(job.as(kind)), reply),
         new QueueOutcome.Unknown(),
         outcome -> {
           if (kind == Kind.ACCEPT && outcome.equals(QueueOutcome.DONE)) {
@@ -136,7 +149,8 @@ public final class SideQueues {
                 .filter(each -> !delivered.contains(each))
                 .toList();
         if (missed.size() > counts.dead()) {
-          throw EVERY_JOB_ENDS.broken("%s was never delivered, with %s".formatted(missed.getFirst(), counts));
+          throw EVERY_JOB_ENDS.broken(
+              "%s was never delivered, with %s".formatted(missed.getFirst(), counts));
         } else if (!mayHaveLost && !stream.settings().compacts()) {
           requireAllStored(partitionId, stored);
         }
@@ -150,10 +164,13 @@ public final class SideQueues {
   private void requireAllStored(long partitionId, Map<Long, String> stored) {
     Optional<Message> aborted =
         delivered.stream()
-            .filter(each -> each.partitionId == partitionId && !each.text.equals(stored.get(each.offset)))
+            .filter(
+                each ->
+                    each.partitionId == partitionId && !each.text.equals(stored.get(each.offset)))
             .findAny();
     if (aborted.isPresent()) {
-      throw TRANSACTIONS_ARE_WHOLE.broken(aborted.orElseThrow() + " was a job, but is no committed message");
+      throw TRANSACTIONS_ARE_WHOLE.broken(
+          aborted.orElseThrow() + " was a job, but is no committed message");
     }
   }
 }
