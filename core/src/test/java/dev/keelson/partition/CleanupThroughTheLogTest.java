@@ -459,10 +459,11 @@ class CleanupThroughTheLogTest {
   void damagedReplicasMendEachOtherThoughOneIsPutBackToBeforeItCompacted() {
     createCompacted();
     save(VALUE);
-    for (int key = 0; key < KEYS; key++) {
+    for (int key = 0; key < KEYS - 1; key++) {
       save(keyed(key) + (key == 50 ? "first" : key == 51 ? "second" : "") + PADDING);
     }
     save(TOMBSTONE);
+    save(keyed(KEYS - 1) + PADDING);
     cluster.runFor(millis(400));
     SimNode restored = cluster.node(4);
     SimDisk.Backup uncompacted = restored.disk().backup();
@@ -548,10 +549,12 @@ class CleanupThroughTheLogTest {
         set(DELETE_RETENTION_MS, 10_000));
   }
 
+  /** One key follows the tombstone, since a partition's last message never goes. */
   private void saveValueAndTombstone() {
     save(VALUE);
-    writeKeys();
+    writeKeys(KEYS - 1);
     save(TOMBSTONE);
+    save(keyed(KEYS - 1) + padding);
     cluster.runFor(millis(400));
   }
 
@@ -571,7 +574,11 @@ class CleanupThroughTheLogTest {
   }
 
   private void writeKeys() {
-    for (int key = 0; key < KEYS; key++) {
+    writeKeys(KEYS);
+  }
+
+  private void writeKeys(int count) {
+    for (int key = 0; key < count; key++) {
       save(keyed(key) + padding);
     }
   }

@@ -80,11 +80,12 @@ class CompactedTopicTest {
     SimNode absent = cluster.followersOf("parcels").getFirst();
     absent.crash();
     send(sequence++, keyed(0));
+    send(sequence++, all("loaded").getLast()); // A partition's last message never goes.
     cluster.runFor(seconds(40));
     assertThat(cluster.readAll("parcels"))
         .hasSize(KEYS)
-        .startsWith(all("loaded").subList(1, KEYS).toArray(String[]::new))
-        .endsWith(keyed(0));
+        .startsWith(all("loaded").subList(1, KEYS - 1).toArray(String[]::new))
+        .endsWith(keyed(0), all("loaded").getLast());
 
     absent.start();
     new Cover(cluster).awaitNoSpares();

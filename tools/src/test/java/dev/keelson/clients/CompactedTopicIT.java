@@ -45,26 +45,38 @@ class CompactedTopicIT {
       publishBatch(CODECS.get(i), 3 * i);
     }
     topics.publish("parcels", List.of("gone="));
+    publishLastMessage();
     assertThatThrownBy(this::publishWithoutKey).hasCauseInstanceOf(InvalidRecordException.class);
     var deletion = topics.admin.deleteRecords(Map.of(PARCELS, RecordsToDelete.beforeOffset(1)));
     assertThatThrownBy(deletion.all()::get).hasCauseInstanceOf(PolicyViolationException.class);
 
-    TopicsOf.await(() -> topics.readAll("parcels").size() == CODECS.size(), cluster::logs);
+    TopicsOf.await(() -> topics.readAll("parcels").size() == CODECS.size() + 1, cluster::logs);
 
-    var left = List.of("1 none", "4 gzip", "7 snappy", "10 lz4", "13 zstd");
+    var left = List.of("1 none", "4 gzip", "7 snappy", "10 lz4", "13 zstd", "16 last");
     assertThat(topics.readAll("parcels"))
         .map(record -> record.offset() + " " + record.key())
         .isEqualTo(left);
     assertThat(kcat("beginning").lines()).isEqualTo(left);
-    assertThat(kcat("5").lines()).isEqualTo(left.subList(2, 5));
-    assertThat(kcat("14")).isEmpty();
+    assertThat(kcat("5").lines()).isEqualTo(left.subList(2, 6));
+    assertThat(kcat("14").lines()).containsExactly("16 last");
+    assertThat(kcat("17")).isEmpty();
     assertThat(http("from=5&limit=2")).containsSubsequence("\"offset\":7", "10", "\"next\":12");
-    assertThat(http("from=14")).contains("\"messages\":[]", "\"next\":16");
+    assertThat(http("from=17")).contains("\"messages\":[]", "\"next\":18");
     assertThat(offset(OffsetSpec.earliest())).isZero();
     assertThat(offset(OffsetSpec.maxTimestamp())).isEqualTo(13);
-    assertThat(offset(OffsetSpec.latest())).isEqualTo(16);
+    assertThat(offset(OffsetSpec.latest())).isEqualTo(18);
     assertThat(offset(OffsetSpec.forTimestamp(EPOCH_MILLIS + 5))).isEqualTo(7);
     assertThat(offset(OffsetSpec.forTimestamp(EPOCH_MILLIS + 14))).isEqualTo(-1);
+  }
+
+  /** The last message never goes, but its marker does, and so the log ends with no record. */
+  private void publishLastMessage() {
+    try (var producer = topics.producer(Map.of("transactional.id", "last"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("parcels", 0, EPOCH_MILLIS, "last", "v"));
+      producer.commitTransaction();
+    }
   }
 
   /** Three records in one batch, of which the middle one stays. Their times go by their offsets. */

@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * <p>It may stop after any replacement. The cleaned offset moves only at the end, and the only
  * tombstones that go are those below the cleaned offset with which the pass began.
  *
+ * <p>The last message that it compacts stays, even as a tombstone, since that may be the log's
+ * last. Readers such as Connect's workers name a state of the log by the last message in it.
+ *
  * <p>A batch that cannot be filtered is kept whole, and the rest is compacted all the same. The
  * cleaned offset then stays, and with it the tombstones that hide the batch's replaced values. If
  * the map was full, the next pass goes on from the {@link Bookmark} instead.
@@ -98,6 +101,9 @@ final class CleaningPass {
   private long mapToOffset;
   private long purgedOffset;
   private long tombstonesEndOffset;
+
+  /** Of those below {@link #mapToOffset}, markers aside; -1 until one has been found. */
+  private long lastMessageOffset = -1;
 
   /** Of the batch that is being filtered. */
   private long writer = RecordFormat.NO_WRITER;
@@ -210,7 +216,7 @@ final class CleaningPass {
 
   private void mapFrom(int input, Point from) {
     if (from.offset() >= mapToOffset || mapFromOffset == mapToOffset) {
-      beginAt(0);
+      findLastMessage(inputs.size() - 1);
     } else if (from.position() == inputs.get(input).bytes()) {
       mapFrom(input + 1, inputs.get(input + 1).start());
     } else {
@@ -221,11 +227,39 @@ final class CleaningPass {
   private boolean addToMap(long offset, long keyHigh, long keyLow, boolean isTombstone) {
     if (offset >= mapFromOffset
         && offset < mapToOffset
-        && (keyHigh != RecordFormat.MARKER_KEY || keyLow != RecordFormat.MARKER_KEY)
+        && !isMarker(keyHigh, keyLow)
         && !(addWriterToMap(offset) && Objects.requireNonNull(map).put(keyHigh, keyLow, offset))) {
       mapToOffset = offset;
     }
+    return noteMessage(offset, keyHigh, keyLow, isTombstone);
+  }
+
+  private static boolean isMarker(long keyHigh, long keyLow) {
+    return keyHigh == RecordFormat.MARKER_KEY && keyLow == RecordFormat.MARKER_KEY;
+  }
+
+  private boolean noteMessage(long offset, long keyHigh, long keyLow, boolean isTombstone) {
+    if (offset < mapToOffset && !isMarker(keyHigh, keyLow)) {
+      lastMessageOffset = offset;
+    }
     return true;
+  }
+
+  /** Reads the inputs from this one backwards, if tombstones may go and mapping met no message. */
+  private void findLastMessage(int input) {
+    if (lastMessageOffset >= 0 || purgeBelowOffset == 0 || input < 0) {
+      beginAt(0);
+    } else {
+      noteMessagesFrom(input, inputs.get(input).start());
+    }
+  }
+
+  private void noteMessagesFrom(int input, Point from) {
+    if (from.offset() >= mapToOffset || from.position() == inputs.get(input).bytes()) {
+      findLastMessage(input - 1);
+    } else {
+      scan(input, from, this::noteMessage, read -> noteMessagesFrom(input, read.checked.upTo()));
+    }
   }
 
   private boolean addWriterToMap(long offset) {
@@ -243,6 +277,8 @@ final class CleaningPass {
       return true;
     } else if (Objects.requireNonNull(map).get(keyHigh, keyLow) > offset || replaced.has(offset)) {
       return false;
+    } else if (offset == lastMessageOffset && offset < purgeBelowOffset) {
+      return true; // It need not age again, and goes in the first pass that has a later message.
     } else if (isTombstone && offset < purgeBelowOffset) {
       purgedOffset = Math.max(purgedOffset, offset + 1);
       return false;

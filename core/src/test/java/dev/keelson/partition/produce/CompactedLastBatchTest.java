@@ -32,7 +32,6 @@ class CompactedLastBatchTest {
 
   /** Connect's workers name a version of their settings by the last record that they have read. */
   @Test
-  @KnownBug(id = "CS2", failsWith = "the last record")
   void thePartitionsLastRecordStaysThoughItIsATombstone() {
     operator.save("table", keyed("kept") + "value");
     operator.save("table", keyed("gone") + "value");

@@ -52,27 +52,57 @@ class CleanerTest {
   void goesExactlyAsFarAsItIsAllowedEvenWithinAnOpenSegment() {
     var never = new CompactionPolicy(FOR_EVER, FOR_EVER, FOR_EVER, 1, FOR_EVER, FOR_EVER);
     keyed.log().compact(new StoredLog.Compaction(never, BatchFilter.INSTANCE, () -> FOR_EVER));
-    Stream.of("a=1", "b=1", "a=", "b=2").forEach(keyed::save);
+    Stream.of("a=1", "b=1", "a=", "c=1", "b=2").forEach(keyed::save);
 
-    keyed.log().allow(new CleanupOffsets(0, 3, 0));
+    keyed.log().allow(new CleanupOffsets(0, 4, 0));
     rig.runMillis(3_000);
-    assertThat(keyed.read().values()).containsExactly("b=1", "a=", "b=2");
+    assertThat(keyed.read().values()).containsExactly("b=1", "a=", "c=1", "b=2");
 
-    keyed.log().allow(new CleanupOffsets(0, 3, 3));
+    keyed.log().allow(new CleanupOffsets(0, 4, 3));
     rig.runMillis(3_000);
-    assertThat(keyed.read().values()).containsExactly("b=1", "b=2");
+    assertThat(keyed.read().values()).containsExactly("b=1", "c=1", "b=2");
   }
 
   @Test
-  void tombstoneStaysForItsTimeAndThenAPlaceholderLeadsToTheEnd() {
+  void tombstoneStaysForItsTime() {
     keyed.compact(eager(10_000));
     keyed.save("a=1", "b=1");
-    keyed.save("a=");
+    keyed.save("a=", "c=1");
     rig.runMillis(10_500);
-    assertThat(keyed.read().values()).containsExactly("b=1", "a=");
+    assertThat(keyed.read().values()).containsExactly("b=1", "a=", "c=1");
 
     rig.runMillis(2_000);
-    assertThat(keyed.read().values()).containsExactly("b=1");
+    assertThat(keyed.read().values()).containsExactly("b=1", "c=1");
+  }
+
+  @Test
+  void lastMessageStaysUntilALaterOneIsCompacted() {
+    keyed.compact(eager(10_000));
+    keyed.save("a=1", "b=1", "c=1");
+    keyed.save("a=", "b=");
+    rig.runMillis(60_000);
+    assertThat(keyed.read().values()).containsExactly("c=1", "b=");
+
+    keyed.save("d=1");
+    rig.runMillis(3_000);
+    assertThat(keyed.read().values()).containsExactly("c=1", "d=1");
+  }
+
+  @Test
+  void lastMessageStaysThoughAnAbortedOneFollowsAndAPlaceholderLeadsToTheEnd() {
+    StoredLog.Settler abortsTheThird =
+        (_, toOffset, done) ->
+            done.accept(payload -> Payload.baseOffset(payload) == 2 ? null : payload, toOffset);
+    rig.allowWhatIsDue(keyed.log())
+        .compact(
+            new StoredLog.Compaction(
+                eager(1_000), BatchFilter.INSTANCE, () -> FOR_EVER, abortsTheThird));
+    Stream.of("a=1", "a=").forEach(keyed::save);
+    rig.runMillis(10_000);
+    keyed.save("b=1");
+    rig.runMillis(10_000);
+
+    assertThat(keyed.read().values()).containsExactly("a=");
   }
 
   @Test
