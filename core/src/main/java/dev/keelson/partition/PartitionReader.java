@@ -49,6 +49,14 @@ public interface PartitionReader {
     return false;
   }
 
+  /**
+   * Whether a reader at this offset has read messages that a recovery or a restore has given up,
+   * unless an empty batch has led it there.
+   */
+  default boolean isInJump(long offset) {
+    return false;
+  }
+
   /** The offset after the last saved message. See {@link #confirm} before reporting it as final. */
   long endOffset();
 

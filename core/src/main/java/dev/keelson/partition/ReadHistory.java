@@ -49,6 +49,12 @@ public record ReadHistory(int epoch, List<Recovery> recoveries) {
     return shared;
   }
 
+  /** Whether the offset is within a jump, and neither of its ends. */
+  public boolean isInJump(long offset) {
+    return recoveries.stream()
+        .anyMatch(each -> each.keptOffset < offset && offset < each.resumeOffset);
+  }
+
   /** The first offset from {@code offset} on that no recovery has jumped over. */
   public long afterJumps(long offset) {
     long after = offset;

@@ -1239,6 +1239,32 @@ class TransactionsTest {
     assertThat(read()).containsExactly("half");
   }
 
+  /** Kafka Streams resumes a table just after its last message, and rebuilds it only in a jump. */
+  @Test
+  @KnownBug(id = "NC2", failsWith = "the reader after it is told")
+  void aReaderIsToldThatARestoreHasAbortedTheLastMessageThatItRead() {
+    use(Simulation.setup(3).archive(true).start());
+    Holder holder = init("a", 100 * TIMEOUT_MILLIS);
+    write(holder, 0, "row");
+    cluster.runFor(seconds(60));
+    cluster.bucket().beforePut =
+        _ -> {
+          throw new IllegalStateException("refused");
+        };
+    end(holder, true);
+    assertThat(read()).containsExactly("row");
+    cluster.runFor(seconds(1));
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.bucket().beforePut = _ -> {};
+
+    restore();
+
+    assertThat(read()).isEmpty();
+    var reader = requireNonNull(cluster.leaderOf("orders").leadership(orders)).reader();
+    assertThat(reader.isInJump(2)).isTrue();
+    assertThat(reader.isInJump(1)).as("the reader after it is told").isTrue();
+  }
+
   private void backUpHalfATransaction() {
     use(Simulation.setup(3).archive(true).start());
     long invoices = cluster.withStream("invoices").partitionOf("invoices");

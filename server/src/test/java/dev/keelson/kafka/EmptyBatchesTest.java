@@ -4,6 +4,7 @@ import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +112,49 @@ class EmptyBatchesTest {
     scans.save(batch("a"));
     consumer.send(4, fetch("scans", 0));
     assertThat(batches()).containsExactly("1 records up to 6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"app-StateUpdater-1-restore-consumer", "app-global-consumer"})
+  void streamsIsToldToRebuildATableThatHasWhatARecoveryGaveUp(String clientId) {
+    recoverAfterOneMessage();
+    saveEmpty(99);
+    scans.save(batch("b"));
+    consumer.send(12, fetch("scans", 2));
+    assertThat(batches()).as("another consumer's").containsExactly("1 records up to 101");
+
+    consumer.clientId = clientId;
+    consumer.send(12, fetch("scans", 2).setMaxWaitMs(0));
+    node.runMillis(10);
+    var answer = consumer.answer(FetchResponseData.class).responses().getFirst();
+    assertThat(answer.partitions().getFirst().errorCode())
+        .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+
+    for (int offset : List.of(1, 100)) {
+      consumer.send(12, fetch("scans", offset));
+      node.runMillis(10);
+      assertThat(batches()).containsExactly("1 records up to 101");
+    }
+  }
+
+  /** Streams would be out of range there, and so rebuild its table for ever. */
+  @Test
+  void consumerIsNotLedIntoAJump() {
+    recoverAfterOneMessage();
+    saveEmpty(50);
+    consumer.send(12, fetch("scans", 1).setMaxWaitMs(0));
+    node.runMillis(20);
+    assertThat(batches()).isEmpty();
+
+    saveEmpty(49);
+    consumer.send(12, fetch("scans", 1).setMaxWaitMs(0));
+    node.runMillis(20);
+    assertThat(batches()).containsExactly("0 records up to 100");
+  }
+
+  private void recoverAfterOneMessage() {
+    scans.save(batch("a"));
+    scans.history = new ReadHistory(1, List.of(new ReadHistory.Recovery(0, 1, 1, 100)));
   }
 
   private void saveEmpty(int offsets) {

@@ -216,6 +216,7 @@ final class MemoryPartitions implements Partitions {
     boolean deposed;
     boolean losesPlaceInTrim;
     boolean startsAfterAJump;
+    ReadHistory history = ReadHistory.UNTOLD;
 
     /** If not null, ReadIndex rounds wait here for the test to end them. */
     @Nullable List<Consumer<Boolean>> rounds;
@@ -232,6 +233,11 @@ final class MemoryPartitions implements Partitions {
     private Led(long partitionId, int epoch) {
       this.partitionId = partitionId;
       this.epoch = epoch;
+    }
+
+    @Override
+    public boolean isInJump(long offset) {
+      return history.isInJump(offset);
     }
 
     @Override

@@ -302,6 +302,11 @@ class LastCopyTest {
     cluster.await("the end", reader.start()::isAtEnd);
 
     assertThat(read).isEqualTo(keyedTexts(40, 70));
+    var leadership = cluster.leaderOf("scans").leadership(cluster.partitionOf("scans"));
+    PartitionReader served = requireNonNull(leadership).reader();
+    assertThat(List.of(20L, 21L, 40L, served.endOffset() - 31, served.endOffset() - 30))
+        .map(served::isInJump)
+        .containsExactly(false, true, true, true, false);
   }
 
   /** Together the jumps are further than an int can count. */

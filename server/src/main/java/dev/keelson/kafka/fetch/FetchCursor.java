@@ -385,6 +385,10 @@ final class FetchCursor {
         return;
       }
     }
+    if (mustRebuildTable(call, serving)) {
+      fail(Errors.OFFSET_OUT_OF_RANGE);
+      return;
+    }
     if (empty != null && empty.holds(nextOffset)) {
       staged(0, empty.toOffset());
     }
@@ -392,8 +396,6 @@ final class FetchCursor {
       unservedSinceNanos = SERVED;
       cold = false;
       awaitMore(serving);
-    } else if (mustRebuildTable(call)) {
-      fail(Errors.OFFSET_OUT_OF_RANGE);
     } else if (hasStagedEnough()) {
       poll.revisit(this);
     } else {
@@ -414,7 +416,9 @@ final class FetchCursor {
 
   /** An offset that may be out of range is left for a visit that is confirmed. */
   private void readAhead(PartitionReader serving, int roomBytes) {
-    if (nextOffset < serving.startOffset() || nextOffset > serving.endOffset()) {
+    if (nextOffset < serving.startOffset()
+        || nextOffset > serving.endOffset()
+        || serving.isInJump(clientOffset)) {
       return;
     } else if (nextOffset >= serving.endOffset(poll.isolation())) {
       awaitMore(serving);
@@ -456,12 +460,13 @@ final class FetchCursor {
   }
 
   /**
-   * Others are led from a deleted stream's offsets to its namesake's start. Kafka Streams would
-   * then keep the deleted rows: it empties a table only if the consumer that fills it is out of
-   * range.
+   * Others are led from a deleted stream's offsets to its namesake's start, and across a jump.
+   * Kafka Streams would then keep rows that the partition lacks: it empties a table only if the
+   * consumer that fills it is out of range.
    */
-  private boolean mustRebuildTable(Call call) {
-    return 0 < nextOffset && nextOffset < startOffset && call.client().fillsTable();
+  private boolean mustRebuildTable(Call call, PartitionReader serving) {
+    return call.client().fillsTable()
+        && ((0 < nextOffset && nextOffset < startOffset) || serving.isInJump(clientOffset));
   }
 
   /**
@@ -882,9 +887,14 @@ final class FetchCursor {
   void send(EmptyRange.Form form) {
     sending = true;
     emptyEnding =
-        empty != null && empty.toOffset() == nextOffset && form != EmptyRange.Form.NOTHING
+        empty != null && form != EmptyRange.Form.NOTHING && mayEndWith(empty)
             ? empty.batch(form)
             : null;
+  }
+
+  /** No consumer is led into a jump, so that one which is there has read what was given up. */
+  private boolean mayEndWith(EmptyRange range) {
+    return range.toOffset() == nextOffset && (reader == null || !reader.isInJump(nextOffset));
   }
 
   int sendingBytes() {
