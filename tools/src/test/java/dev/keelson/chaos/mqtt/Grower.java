@@ -3,10 +3,7 @@ package dev.keelson.chaos.mqtt;
 import dev.keelson.chaos.ChaosClient;
 import java.time.Duration;
 
-/**
- * An operator who adds half to the streams' partitions, less and less often, whatever is broken. So
- * keys move between the old partitions too.
- */
+/** An operator who doubles the streams' partitions, less and less often, whatever is broken. */
 final class Grower extends ChaosClient {
   static final int FIRST_PARTITIONS = 2;
   private static final int MAX_PARTITIONS = 16;
@@ -24,18 +21,14 @@ final class Grower extends ChaosClient {
         && history.nanos() > partitions * WAIT_NANOS_PER_PARTITION
         && grow(Site.SCANS)
         && grow(Site.PRESENCE)) {
-      partitions = nextCount();
+      partitions *= 2;
     }
     rest(250);
   }
 
-  private int nextCount() {
-    return partitions + Math.ceilDiv(partitions, 2);
-  }
-
   private boolean grow(String stream) {
     String path = "/v1/streams/" + stream + "/partitions";
-    String body = "{\"partitions\":" + nextCount() + "}";
+    String body = "{\"partitions\":" + 2 * partitions + "}";
     return cluster.call(cluster.anyMember(), "PUT", path, body).status() / 100 == 2;
   }
 
