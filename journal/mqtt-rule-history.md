@@ -7,7 +7,7 @@ all in a plain rolling restart ([DV3](bugs/dv3-new-rule-drops-backlog.md), [DV4]
 
 - A session follows every list that some node has had since the session's place: their streams, and the topics that they make of a record.
 - When no node has a list any more, the session finds its partitions' ends. Once it has acknowledged all up to there, that list no longer counts for it (`RuleChange`).
-- Until then a message waits for the partitions where its topic went by older lists. If two wait for each other, the first goes.
+- Until then a message waits for the partitions where its topic went by older lists. If two wait for each other, the first goes. A list that is taken up again has [a new era](bugs/dx2-rule-taken-back-reorders.md).
 - A will is placed anew if no node has the rules any more by which it was accepted.
 - Rights are still judged by the present rules when a subscription is made, and by stream and key for each message.
 
@@ -33,4 +33,3 @@ The nodes took 6.9 to 8.9 s of CPU in 0.6.0 (mean 7.8), and 6.2 to 9.3 s with th
 - A shared subscription has no single place. Its members follow all lists since it was made ([DV15](bugs/dv15-new-worker-misses-backlog.md)), in no order between streams, and up to the opening after the last one's end ([FW1](bugs/fw1-former-stream-poses-to-workers.md)).
 - A node whose metadata lacks another's new list passes over a message that this has stored under a new key in the same stream.
 
-- If a rule is taken back while a device is away, the messages from its time come before the older ones ([DX2](bugs/dx2-rule-taken-back-reorders.md), open).

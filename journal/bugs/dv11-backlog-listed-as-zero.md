@@ -13,3 +13,5 @@
 **What is left.** An older stream that a rule or a merge has brought counts only once the client has returned.
 
 **Test.** `MqttOperatorTest.aBacklogCountsWhatIsUnacknowledgedAndStreamsThatAreNew`.
+
+**The rest.** If a rule or a merge has brought an older stream, the session has yet to find where it begins there. The list now gives no backlog then, where it gave one that was too low (`aBacklogIsNotGivenWithoutAStreamThatARuleHasBrought`). To find those starts would ask every such partition for each row of the list.

@@ -15,3 +15,11 @@
 **What is left.** A device's numbers count for each stream, so they begin again when a rule names another. `aNumberedRepeatIsStoredOnceThoughItsTopicHasMovedToAnotherStream` is expected to fail.
 
 **Test.** `MqttRuleChangeTest.aRepeatAtQos2IsStoredOnce` and `aNumberedRepeatIsToldFromAnotherMessageWithItsNumber`.
+
+## Across streams
+
+**Fix.** Before a number is refused as a gap or as reused, the topic's former streams are asked. One that has passed the number compares the message, and never stores it. So a true repeat is acknowledged (`aRepeatIsRecognizedInItsFormerStreamIfTheNewOneWouldRefuseItsNumber`).
+
+**Cost.** After such a rule, each of those refusals takes one more question, and waits while the former stream's partition is down.
+
+**What is left.** A repeat whose number is the next one in the new stream, such as 0. A device that was told of the gap, and numbers a new message with the same content from 0, sends the same bytes. To take that for a repeat would lose it.

@@ -1,6 +1,6 @@
 # DX2: A backlog loses its order when a rule is taken back
 
-**Found by** a model, testing the fixes that followed 0.6.0. It is open.
+**Found by** a model, testing the fixes that followed 0.6.0.
 
 **How it showed.** A rule moved a topic to another stream, and was taken back while a device was away. The device got every command once, but those from the rule's time came first.
 
@@ -15,4 +15,10 @@
 | Date each message by the openings, and have it wait for its topic's earlier eras. | A partition does not wait for one that is itself held back, so the newest messages would still go first. Without that rule, this order and `KeyOrder` can wait for each other. |
 | Read all partitions up to that opening first. | The same circle with `KeyOrder`, and one partition that is down would stop all of a session's newer messages. |
 
-**Test.** `MqttRuleChangeTest.aBacklogKeepsItsOrderThoughARuleIsTakenBack` is expected to fail.
+**Fix.** The first design, with a better rule against circles. A list has an era for each time that it was taken up, and the opening after an era's end parts two stays in one partition. A partition still does not wait for one that is held back, but only if that one could not go on now. So a circle is broken as before, and a partition that is merely about to be let go is waited for.
+
+**Cost.** A session that crosses a change of rules also asks for each partition's milestones.
+
+**What stays.** If some node kept the old list all the time, both lists were in force at once, and their messages have no order between the two streams.
+
+**Test.** `MqttRuleChangeTest.aBacklogKeepsItsOrderThoughARuleIsTakenBack`.

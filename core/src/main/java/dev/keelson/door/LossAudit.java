@@ -1,6 +1,7 @@
 package dev.keelson.door;
 
 import static dev.keelson.door.Survey.ifAnswered;
+import static java.util.Comparator.comparingInt;
 
 import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.record.Home;
@@ -24,6 +25,7 @@ final class LossAudit {
   private final Map<Home, Integer> leastByHome = new HashMap<>();
   private int countedBelow;
   private int keptFromRequest;
+  private int wholeBelow;
   private boolean hasWrittenSince;
 
   LossAudit(Survey survey) {
@@ -74,7 +76,11 @@ final class LossAudit {
 
   private void countFrom(int sequence, Consumer<@Nullable Refusal> done) {
     if (hasLost() && !hasWrittenSince) {
-      survey.askCountsFrom(sequence, (_, count) -> keptFromRequest += count, done);
+      survey.askCountsFrom(
+          ProducerQuestion.Kind.MESSAGES_FROM,
+          sequence,
+          (_, count) -> keptFromRequest += count,
+          done);
     } else {
       done.accept(null);
     }
@@ -82,6 +88,53 @@ final class LossAudit {
 
   private void askIfWrittenSince(List<Home> homes, Consumer<@Nullable Refusal> done) {
     survey.askIfWrittenSinceTheLoss(homes, () -> hasWrittenSince = true, done);
+  }
+
+  /**
+   * Follows a {@link #run}, and finds {@link #wholeBelow}. The homes are asked again, since a count
+   * must include no message beyond its home's next number.
+   */
+  void findFirstLoss(Consumer<@Nullable Refusal> done) {
+    Runnable begin =
+        () -> {
+          long count = 0;
+          for (Home home :
+              leastByHome.keySet().stream().sorted(comparingInt(survey::nextIn)).toList()) {
+            count += leastByHome.getOrDefault(home, 0);
+            wholeBelow = count >= survey.nextIn(home) ? survey.nextIn(home) : wholeBelow;
+          }
+          search(survey.highestNext(), 1, done);
+        };
+    survey.ask(survey.allHomes(), () -> false, ifAnswered(begin, done));
+  }
+
+  /**
+   * Steps back from a number below which some may be missing, and then halves. A loss is recent,
+   * and each question reads the log from its end.
+   */
+  private void search(int doubted, long step, Consumer<@Nullable Refusal> done) {
+    if (doubted - wholeBelow <= 1 || !survey.maySearchForFirstLoss()) {
+      done.accept(null);
+      return;
+    }
+    int number = (int) Math.max(doubted - step, (doubted + wholeBelow) >>> 1);
+    var belowByHome = new HashMap<>(leastByHome);
+    Runnable goOn =
+        () -> {
+          boolean isWhole = sumOf(belowByHome) >= number;
+          wholeBelow = isWhole ? number : wholeBelow;
+          search(isWhole ? doubted : number, 2 * step, done);
+        };
+    survey.askCountsFrom(
+        ProducerQuestion.Kind.MOST_MESSAGES_FROM,
+        number,
+        (home, later) -> belowByHome.computeIfPresent(home, (_, all) -> Math.max(0, all - later)),
+        ifAnswered(goOn, done));
+  }
+
+  /** The counts prove that every lower number was stored, and has not been lost. */
+  int wholeBelow() {
+    return wholeBelow;
   }
 
   boolean mayHaveLost() {

@@ -361,7 +361,16 @@ public abstract class MessagePublication extends Publication {
     audit(
         audit -> {
           int lost = audit.mayHaveLost() ? survey().lowestPossiblyLost() : expected;
-          end(new Outcome.OutOfSequence(Math.min(expected, lost)));
+          Runnable tell =
+              () -> {
+                int first = Math.max(Math.min(expected, lost), audit.wholeBelow());
+                ifGap(() -> end(new Outcome.OutOfSequence(first)));
+              };
+          if (isAfterLoss()) {
+            audit.findFirstLoss(ifAnswered(tell));
+          } else {
+            tell.run();
+          }
         });
   }
 
@@ -379,8 +388,7 @@ public abstract class MessagePublication extends Publication {
           if (audit.hasUntoldLossBelow(first, saved.cardinality())
               || (isInDoubt
                   && (survey().isKnownInACutHome() || survey().writesToACutHome(unsent)))) {
-            progress.noteToldToResendFrom(survey().lowestPossiblyLost(), first);
-            end(new Outcome.OutOfSequence(survey().lowestPossiblyLost()));
+            audit.findFirstLoss(ifAnswered(() -> tellOfLoss(audit, progress)));
             return;
           } else if (isInDoubt) {
             progress.putOffAudit();
@@ -390,6 +398,16 @@ public abstract class MessagePublication extends Publication {
           plan();
         };
     audit.runUnlessSettled(numbering.sequence(), ifAnswered(then));
+  }
+
+  private void tellOfLoss(LossAudit audit, ProducerProgress progress) {
+    int first = Math.max(survey().lowestPossiblyLost(), audit.wholeBelow());
+    if (audit.wholeBelow() >= numbering.sequence()) {
+      plan();
+    } else {
+      progress.noteToldToResendFrom(first, numbering.sequence());
+      end(new Outcome.OutOfSequence(first));
+    }
   }
 
   /** In a stream that has had no loss, the audit asks nothing and finds nothing lost. */

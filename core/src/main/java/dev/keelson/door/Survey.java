@@ -12,6 +12,7 @@ import dev.keelson.partition.ProducerQuestion;
 import dev.keelson.quota.QuotaMeter;
 import dev.keelson.record.Home;
 import dev.keelson.record.Refusal;
+import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -153,7 +154,10 @@ final class Survey {
     if (lacking.isEmpty() || (isUsed(present, number) && !isAbsent(present, number))) {
       return present;
     }
-    List<Home> open = latestFirst.stream().filter(home -> !isUsed(home, number)).toList();
+    List<Home> open =
+        latestFirst.stream()
+            .filter(home -> !isUsed(home, number) && mayHaveHadOriginals(home))
+            .toList();
     if (!mayStoreLostNumbers || open.stream().noneMatch(this::wasCut)) {
       return lacking.get();
     }
@@ -161,6 +165,15 @@ final class Survey {
     int passed =
         latestFirst.stream().filter(home -> isUsed(home, number)).toList().getLast().spread();
     return open.stream().filter(home -> home.spread() < passed).findFirst().orElse(open.getFirst());
+  }
+
+  /**
+   * Every stream counts as having begun with one partition, though few have. A producer that used
+   * that spread has its first numbers there, and otherwise it would be the wrong partition for a
+   * key.
+   */
+  private boolean mayHaveHadOriginals(Home home) {
+    return home.spread() != 1 || isUsed(home, 0) || numbering.sequence() == 0;
   }
 
   private boolean isAbsent(Home home, int number) {
@@ -347,12 +360,22 @@ final class Survey {
     new Round(homes, bound, numbersTo(counts), () -> false, done).askMore();
   }
 
-  /** Asks how many messages from this number on each home has at least. */
+  /** Asks each home that has passed this number how many messages it has from there on. */
   void askCountsFrom(
-      int number, BiConsumer<Home, Integer> counts, Consumer<@Nullable Refusal> done) {
+      ProducerQuestion.Kind bound,
+      int number,
+      BiConsumer<Home, Integer> counts,
+      Consumer<@Nullable Refusal> done) {
     List<Home> homes = allHomes().stream().filter(home -> isUsed(home, number)).toList();
-    var question = new ProducerQuestion(ProducerQuestion.Kind.MESSAGES_FROM, number);
-    new Round(homes, question, numbersTo(counts), () -> false, done).askMore();
+    askCounts(new ProducerQuestion(bound, number), homes, counts, done);
+  }
+
+  boolean maySearchForFirstLoss() {
+    return door.cluster.metadata().isOn(Feature.EXACT_GAPS);
+  }
+
+  int nextIn(Home home) {
+    return nextByHome.getOrDefault(home, 0);
   }
 
   /** Says whether a message with this number is found in any home. No answer counts as no. */

@@ -55,6 +55,12 @@ public record ProducerQuestion(Kind kind, int number) {
     HAS_NUMBER,
 
     /**
+     * As {@link #MESSAGES_FROM}, but at most, and with those that have been removed. It is {@link
+     * #NO_NUMBER} if the log cannot tell. It needs feature level 8.
+     */
+    MOST_MESSAGES_FROM,
+
+    /**
      * About no producer. The answer is 0, once the log has committed that it takes no batch of a
      * lower spread than the asker's.
      */
@@ -73,6 +79,6 @@ public record ProducerQuestion(Kind kind, int number) {
 
   /** Whether the answer needs a search of the log, and not just what is in memory. */
   public boolean searchesLog() {
-    return kind == Kind.MESSAGES_FROM || kind == Kind.HAS_NUMBER;
+    return kind == Kind.MESSAGES_FROM || kind == Kind.HAS_NUMBER || kind == Kind.MOST_MESSAGES_FROM;
   }
 }

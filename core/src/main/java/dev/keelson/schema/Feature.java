@@ -13,6 +13,7 @@ public enum Feature {
   PARTIAL_CUTS(8, "a partition that is down and has had no transaction holds up no other's backup"),
   FIRST_PLACES(8, "returned messages can be read in the order that they first had"),
   GROWTH_BARRIER(8, "a message that is on its way as partitions are added keeps its order"),
+  EXACT_GAPS(8, "after a recovery, a device with several keys resends only from its first loss"),
   FIRST_PASSWORD(8, "a restore onto nodes with new secrets keeps their administrator's password"),
   WIDER_IF_MATCH(
       8, "lower defaults, grants, and ending a pause, a session or dead letters need If-Match"),

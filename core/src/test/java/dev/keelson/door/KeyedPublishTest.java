@@ -38,11 +38,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -467,6 +469,48 @@ class KeyedPublishTest {
     assertThat(stream.connect(2).publish(40, "parcel-7=next"))
         .as("the answer to the next number")
         .isInstanceOf(OutOfSequence.class);
+  }
+
+  @Test
+  void aDevicesFirstMessagesAreTakenAgainThoughTheyWereLostWithTheOnlyPartitionOfTheirTime() {
+    startWithABucket(1);
+    stream.cluster.runFor(seconds(10));
+    Set<String> early = Set.copyOf(stream.cluster.bucket().objects.keySet());
+    List<String> texts = IntStream.range(0, 6).mapToObj(i -> keyIn(1, 0) + "=" + i).toList();
+    IntStream.range(0, 4).forEach(i -> stream.connect(1).publish(i, texts.get(i)));
+    stream.growTo(3);
+    stream.connect(1).publish(4, texts.get(4));
+    stream.cluster.runFor(seconds(10));
+    restoreWithOnly(early, 0);
+    Client device = stream.connect(2);
+    assertThat(device.publish(5, texts.get(5))).isEqualTo(new OutOfSequence(0));
+
+    IntStream.range(0, 6).forEach(i -> device.publish(i, texts.get(i)));
+
+    assertThat(stream.readAll()).isEqualTo(texts);
+  }
+
+  /** The device has one key or two, and so no message in most partitions. */
+  @ParameterizedTest(name = "{0} keys, and the last is {1}")
+  @CsvSource({"1, 39", "2, 38", "2, 39"})
+  void aDeviceIsSentBackOnlyToItsFirstLostMessage(int keys, int last) {
+    startWithABucket(3);
+    IntFunction<String> text = i -> keyIn(1 + i % keys, 0) + "=" + i;
+    IntStream.range(0, 25).forEach(i -> stream.connect(1).publish(i, text.apply(i)));
+    stream.cluster.runFor(seconds(10));
+    Set<String> early = Set.copyOf(stream.cluster.bucket().objects.keySet());
+    IntStream.rangeClosed(25, last).forEach(i -> stream.connect(1).publish(i, text.apply(i)));
+    stream.cluster.runFor(seconds(10));
+    restoreWithOnly(early, 1);
+    int firstLost = keys == 1 ? 25 : 26;
+
+    assertThat(stream.connect(2).publish(last + 1, text.apply(last + 1)))
+        .isEqualTo(new OutOfSequence(firstLost));
+    IntStream.rangeClosed(firstLost, last + 1)
+        .forEach(i -> stream.connect(1 + i % 3).publish(i, text.apply(i)));
+    assertThat(stream.readAll())
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(0, last + 1).mapToObj(text).toList());
   }
 
   @Test
@@ -1031,9 +1075,15 @@ class KeyedPublishTest {
     Client client = stream.connect(2);
 
     var gap = (OutOfSequence) client.publish(40, "parcel-19=next");
-    var reused = (Reused) client.publish(gap.expected(), "parcel-19=next");
+    Object answer = client.publish(gap.expected(), "parcel-19=next");
+    while (answer instanceof Outcome.Used(int next)) {
+      answer = client.publish(next, "parcel-19=next");
+    }
 
-    assertThat(client.publish(reused.next(), "parcel-19=next")).isInstanceOf(Saved.class);
+    assertThat(client.publish(((Reused) answer).next(), "parcel-19=next"))
+        .isInstanceOf(Saved.class);
+    assertThat(stream.read(Home.of("parcel-19".getBytes(UTF_8), 3).partition()))
+        .endsWith("parcel-19=next");
   }
 
   @Test
@@ -1081,7 +1131,10 @@ class KeyedPublishTest {
 
     var gap = (OutOfSequence) stream.connect(2).publish(41, "parcel-7=early");
 
-    assertThat(gap.expected()).isBetween(1, 20);
+    List<String> kept = stream.readAll();
+    assertThat(gap.expected())
+        .isEqualTo(
+            IntStream.range(0, 40).filter(i -> !kept.contains(SCANS[i])).min().orElseThrow());
   }
 
   @Test

@@ -96,7 +96,9 @@ final class Outflow {
     unacknowledged = new Unacknowledged(client, window, sources.state().historyOf(name));
     retained = new RetainedSearch(sources, client, name.user(), this::onPage);
     keyOrder = new KeyOrder(sources, own);
-    ruleChange = new RuleChange(sources, own, heldBack::containsKey);
+    ruleChange =
+        new RuleChange(
+            sources, own, each -> !heldBack.getOrDefault(each, () -> true).getAsBoolean());
     formerRules = new FormerRules(sources);
     this.isUpToDate = isUpToDate;
   }
@@ -257,7 +259,7 @@ final class Outflow {
     boolean isInOrder =
         !cursor.reading().equals(own)
             || (!retained.holdsBack(topic)
-                && ruleChange.allows(cursor, place, topic)
+                && ruleChange.allows(cursor, offset, place, topic)
                 && keyOrder.allows(cursor.partitionId, offset, place, onlyRepeats));
     return isInOrder && (offset < cursor.sentBelow || !onlyRepeats);
   }

@@ -1,12 +1,15 @@
 package dev.keelson.mqtt.deliver;
 
+import dev.keelson.cluster.metadata.LastOpening;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Spreads;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.RuleHistory;
+import dev.keelson.mqtt.topic.RuleHistory.Stay;
 import dev.keelson.record.Home;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -26,9 +29,13 @@ final class RuleChange {
   private final Predicate<Reading.Cursor> isHeldBack;
 
   /** By partition, as they were found after {@link #history} was the latest. */
-  private final Map<Long, Long> ends = new HashMap<>();
+  private final Map<Long, PartitionEnd> ends = new HashMap<>();
 
   private RuleHistory history;
+  private long sinceVersion;
+
+  /** While it is asked whether a cursor that is held back may go on. */
+  private boolean isAskingAnother;
 
   RuleChange(Sources sources, Reading reading, Predicate<Reading.Cursor> isHeldBack) {
     this.sources = sources;
@@ -38,7 +45,8 @@ final class RuleChange {
   }
 
   /** Chooses the lists that count, before a review. Returns whether some are now behind it. */
-  boolean follow(RuleHistory latest, Unacknowledged unacknowledged, OffsetSearch<Long> search) {
+  boolean follow(
+      RuleHistory latest, Unacknowledged unacknowledged, OffsetSearch<PartitionEnd> search) {
     boolean isOver = isOver(unacknowledged);
     if (isOver) {
       passedVersion = history.versionAfterEnded();
@@ -48,7 +56,8 @@ final class RuleChange {
       ends.clear();
       history = latest;
     }
-    reading.lists = history.since(passedVersion == 0 ? reading.oldestVersion() : passedVersion);
+    sinceVersion = passedVersion == 0 ? reading.oldestVersion() : passedVersion;
+    reading.lists = history.since(sinceVersion);
     return isOver;
   }
 
@@ -66,7 +75,8 @@ final class RuleChange {
   }
 
   private long endOf(Reading.Cursor cursor) {
-    return ends.getOrDefault(cursor.partitionId, Long.MAX_VALUE);
+    PartitionEnd end = ends.get(cursor.partitionId);
+    return end == null ? Long.MAX_VALUE : end.offset();
   }
 
   Stream<Long> unknownEnds() {
@@ -78,24 +88,64 @@ final class RuleChange {
         : Stream.empty();
   }
 
-  void onEnd(long partitionId, long end) {
+  void onEnd(long partitionId, PartitionEnd end) {
     ends.put(partitionId, end);
   }
 
-  /**
-   * Whether a cursor's next message may be sent now. Topics can move both ways between two
-   * partitions, so none waits for one whose own next message waits.
-   */
-  boolean allows(Reading.Cursor cursor, Destination place, String topic) {
-    return !reading.lists.areSeveral()
-        || reading.lists.placesBefore(place, topic).stream()
-            .flatMap(this::cursorsFor)
-            .allMatch(each -> each.equals(cursor) || isHeldBack.test(each) || hasReadAll(each));
+  /** Whether a cursor's next message may be sent now. */
+  boolean allows(Reading.Cursor cursor, long offset, Destination place, String topic) {
+    List<Stay> stays =
+        reading.lists.areSeveral() ? history.staysOf(topic, sinceVersion) : List.of();
+    int own = -1;
+    for (int i = 0; i < stays.size(); i++) {
+      if (stays.get(i).place().equals(place)) {
+        if (own >= 0 && cursor.isLive() && !ends.containsKey(cursor.partitionId)) {
+          return false;
+        }
+        own = own < 0 || offset >= endOf(cursor, stays, own) ? i : own;
+      }
+    }
+    for (int i = 0; i < own; i++) {
+      for (Reading.Cursor other : cursorsFor(stays.get(i).place()).toList()) {
+        if (!other.equals(cursor) && !hasRead(other, endOf(other, stays, i)) && !isStuck(other)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
-  private boolean hasReadAll(Reading.Cursor cursor) {
+  /** Where a stay's messages end. If the topic came back to its place, an opening parts the two. */
+  private long endOf(Reading.Cursor cursor, List<Stay> stays, int index) {
+    Stay stay = stays.get(index);
+    PartitionEnd end = ends.get(cursor.partitionId);
+    if (end == null
+        || stays.stream().skip(index + 1L).noneMatch(each -> each.place().equals(stay.place()))) {
+      return endOf(cursor);
+    }
+    boolean isNewer =
+        LastOpening.versionIn(sources.cluster().metadata()) > stay.untilVersion()
+            && !sources.settled().isOpenedAfter(cursor.partitionId, stay.untilVersion());
+    return end.milestones().openingAfter(stay.untilVersion()).orElse(isNewer ? 0 : end.offset());
+  }
+
+  private static boolean hasRead(Reading.Cursor cursor, long endOffset) {
     cursor.catchUp();
-    return cursor.isDormant() || cursor.readOffset >= endOf(cursor);
+    return cursor.isDormant() || cursor.readOffset >= endOffset;
+  }
+
+  /**
+   * Topics can move both ways between two partitions, so none waits for one whose own next message
+   * waits. That one is judged without this excuse, or each would take the other for free.
+   */
+  private boolean isStuck(Reading.Cursor cursor) {
+    if (isAskingAnother) {
+      return false;
+    }
+    isAskingAnother = true;
+    boolean isStuck = isHeldBack.test(cursor);
+    isAskingAnother = false;
+    return isStuck;
   }
 
   private Stream<Reading.Cursor> cursorsFor(Destination place) {

@@ -95,7 +95,7 @@ public final class Subscriber {
   private final Bookmarks bookmarks = new Bookmarks();
   private final StartSearch startSearch;
   private final OffsetSearch<PartitionEnd> keyEnds;
-  private final OffsetSearch<Long> ruleEnds;
+  private final OffsetSearch<PartitionEnd> ruleEnds;
   private final OffsetSearch<Long> formerEnds;
   private final OffsetSearch<Map<Since, Long>> starts;
   private final List<OffsetSearch<?>> searches;
@@ -148,7 +148,7 @@ public final class Subscriber {
             sources,
             client,
             outflow.ruleChange::unknownEnds,
-            () -> (id, answer) -> PartitionEnd.findOffset(sources, id, answer),
+            () -> (id, answer) -> PartitionEnd.find(sources, id, answer),
             outflow.ruleChange::onEnd,
             outflow::sendMore);
     formerEnds =
@@ -794,12 +794,12 @@ public final class Subscriber {
   /** Reads as much of what a subscriber has written as an operator is shown. */
   public static SavedProgress progressIn(Decoder in) {
     long nextPartitionId = in.number();
-    in.number();
+    long metadataVersion = in.number();
     List<Interest> interests = in.list(() -> Interest.read(in));
     var _ = in.list(in::text);
     Map<Long, Long> offsets = Reading.offsetsIn(in);
     Unacknowledged.lowerToFirst(offsets, in);
-    return new SavedProgress(interests, nextPartitionId, offsets);
+    return new SavedProgress(interests, nextPartitionId, metadataVersion, offsets);
   }
 
   public Subscriptions describe() {

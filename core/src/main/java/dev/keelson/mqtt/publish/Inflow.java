@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.publish;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.metadata.Topic;
@@ -7,6 +8,7 @@ import dev.keelson.door.ClientSession;
 import dev.keelson.door.MessagePublication;
 import dev.keelson.door.Numbering;
 import dev.keelson.door.OfferedBatch;
+import dev.keelson.door.UsedNumbers;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
@@ -28,6 +30,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -112,8 +115,8 @@ public final class Inflow {
     boolean wasSent;
     boolean wasStreamRefused;
 
-    /** Null until its number has turned out to be used by what seems another message. */
-    @Nullable Iterator<TopicMap> untriedRules;
+    /** Null until its number has turned out to be wrong. */
+    @Nullable WrongNumber wrongNumber;
 
     /** A numbered message that is tried again once those before it are answered. */
     boolean isParked;
@@ -141,6 +144,14 @@ public final class Inflow {
       return !numbering.isNone();
     }
   }
+
+  /**
+   * A refusal that stands unless other rules have stored the message before.
+   *
+   * @param isUsed whether the stream has passed the number, and not fallen short of it
+   */
+  private record WrongNumber(
+      ReasonCode reason, String stream, boolean isUsed, Iterator<TopicMap> untriedRules) {}
 
   private record Aside(int bytes, Runnable then) {
     static final Aside NOTHING = new Aside(0, () -> {});
@@ -516,7 +527,12 @@ public final class Inflow {
 
     @Override
     protected boolean mayRenumber() {
-      return ProducerProperties.isNumberedByNode(first.message);
+      return ProducerProperties.isNumberedByNode(first.message) || isInAFormerStream();
+    }
+
+    /** There it is only compared, and must not be stored even in the place of a lost message. */
+    private boolean isInAFormerStream() {
+      return first.wrongNumber != null && !first.wrongNumber.stream().equals(first.to.stream());
     }
 
     @Override
@@ -538,11 +554,12 @@ public final class Inflow {
         case Outcome.Reused _, Outcome.OutOfSequence _
             when ProducerProperties.isNumberedByNode(first.message) ->
             finish(batch, NEEDS_NEW_NUMBER);
+        case Outcome.Used _, Outcome.OutOfSequence _ when isInAFormerStream() ->
+            tryOtherRules(requireNonNull(first.wrongNumber));
         case Outcome.Used(int next) -> refuse(ProducerProperties.used(next));
-        case Outcome.Reused _ when tryOtherRules() -> {}
-        case Outcome.Reused(_, int next) -> refuse(ProducerProperties.reused(next));
-
-        case Outcome.OutOfSequence(int next) when wasOldest -> refuse(ProducerProperties.gap(next));
+        case Outcome.Reused(_, int next) -> onWrongNumber(ProducerProperties.reused(next), true);
+        case Outcome.OutOfSequence(int next) when wasOldest ->
+            onWrongNumber(ProducerProperties.gap(next), false);
         case Outcome.OutOfSequence _ -> tryAgain(ReasonCode.BUSY);
         case Outcome.Refused(Outcome.Reason reason) when reason == Outcome.Reason.SUPERSEDED ->
             ifStillHolder(
@@ -594,28 +611,58 @@ public final class Inflow {
       }
     }
 
-    /**
-     * Compares a numbered message again, with the key and the headers that another list of rules
-     * gives it. Its number is used in this stream, so it cannot come to be stored so.
-     */
-    private boolean tryOtherRules() {
-      if (first.untriedRules == null) {
-        first.untriedRules = owner.otherRules().iterator();
+    private void onWrongNumber(ReasonCode reason, boolean isUsed) {
+      if (first.wrongNumber == null) {
+        first.wrongNumber =
+            new WrongNumber(reason, first.to.stream(), isUsed, owner.otherRules().iterator());
       }
-      while (first.untriedRules.hasNext()) {
-        TopicMap rules = first.untriedRules.next();
+      tryOtherRules(first.wrongNumber);
+    }
+
+    /**
+     * Compares a numbered message again, with the stream, the key and the headers that another list
+     * of rules gives it. That is done only where its number is used, so it cannot come to be
+     * stored.
+     */
+    private void tryOtherRules(WrongNumber wrong) {
+      while (wrong.untriedRules().hasNext()) {
+        TopicMap rules = wrong.untriedRules().next();
         Destination to = rules.destinationOf(first.message.topic());
-        if (to != null
-            && to.stream().equals(first.to.stream())
-            && user.rights()
+        if (to == null
+            || !user.rights()
                 .allowKey(AclOperation.WRITE, to.stream(), requireNonNullElse(to.key(), ""))) {
-          first.to = to;
-          first.message = rules.withTopic(first.message.without(ApplicationMessage.TOPIC), to);
-          tryAgain(ReasonCode.BUSY);
-          return true;
+          continue;
+        }
+        if (!to.stream().equals(wrong.stream())) {
+          Consumer<Optional<Boolean>> goOn =
+              isUsed -> {
+                if (isUsed.isEmpty()) {
+                  giveUp(ReasonCode.BUSY);
+                } else if (isUsed.get()) {
+                  compareAs(rules, to);
+                } else {
+                  tryOtherRules(wrong);
+                }
+              };
+          UsedNumbers.ask(
+              door,
+              to.stream(),
+              to.keyBytes(),
+              first.numbering,
+              isUsed -> owner.execute(() -> goOn.accept(isUsed)));
+          return;
+        } else if (wrong.isUsed()) {
+          compareAs(rules, to);
+          return;
         }
       }
-      return false;
+      refuse(wrong.reason());
+    }
+
+    private void compareAs(TopicMap rules, Destination to) {
+      first.to = to;
+      first.message = rules.withTopic(first.message.without(ApplicationMessage.TOPIC), to);
+      tryAgain(ReasonCode.BUSY);
     }
 
     /** A refusal says that the message is not stored, which must be true of every attempt. */

@@ -151,6 +151,15 @@ final class SessionKeeper {
     return runs.keySet().stream().filter(id -> !runOf(id).sessionsByConnection.isEmpty()).toList();
   }
 
+  /**
+   * The clock of the partition's leaders stands still while it has none. The time of day goes on.
+   */
+  long awayMillisOf(StoredSession left) {
+    return left.leftMillis() == 0
+        ? nowMillis() - left.changedMillis()
+        : Math.max(0, timeOfDay.earliestMillis() - left.leftMillis());
+  }
+
   private long nowMillis() {
     return clock.millis();
   }
@@ -528,7 +537,10 @@ final class SessionKeeper {
   }
 
   /** Stores a session that nobody holds, or removes it if it has expired and left no will. */
-  private void settle(SessionName name, StoredSession left) {
+  private void settle(SessionName name, StoredSession settled) {
+    StoredSession old = sessions.get(name);
+    StoredSession left =
+        old != null && old.isHeld() ? settled.leftAt(timeOfDay.earliestMillis()) : settled;
     put(name, left.terms().will() == null && left.expiresMillis() <= nowMillis() ? null : left);
   }
 

@@ -52,7 +52,7 @@ public final class SettledMetadata {
   }
 
   /** Whether the partition's leader is to note an opening that follows this version. */
-  boolean isOpenedAfter(long partitionId, long version) {
+  public boolean isOpenedAfter(long partitionId, long version) {
     return LastOpening.versionFor(partitionId, cluster.metadata()) > version;
   }
 

@@ -129,7 +129,7 @@ final class StateLeader implements HostedCoordinator {
               && !session.isHeld()
               && name.owner().equals(name)
               && session.terms().expirySeconds() > 0) {
-            long awayMillis = runtime.clock.millis() - session.changedMillis();
+            long awayMillis = sessions.awayMillisOf(session);
             visitor.visit(
                 new Kept(
                     name,

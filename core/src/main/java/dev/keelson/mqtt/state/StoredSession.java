@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
  *     connection ended.
  * @param contents which only the holder's node understands
  * @param beganMillis the time of day at which that connection first claimed it, or 0
+ * @param leftMillis the time of day at which that connection ended, or 0. It is only shown.
  */
 record StoredSession(
     long run,
@@ -23,8 +24,34 @@ record StoredSession(
     long changedMillis,
     long revision,
     ByteBuffer contents,
-    long beganMillis) {
+    long beganMillis,
+    long leftMillis) {
   private static final int OVERHEAD_BYTES = 400;
+
+  StoredSession(
+      long run,
+      long connection,
+      boolean isResumed,
+      SessionTerms terms,
+      long changedMillis,
+      long revision,
+      ByteBuffer contents,
+      long beganMillis) {
+    this(run, connection, isResumed, terms, changedMillis, revision, contents, beganMillis, 0);
+  }
+
+  StoredSession leftAt(long timeOfDayMillis) {
+    return new StoredSession(
+        run,
+        connection,
+        isResumed,
+        terms,
+        changedMillis,
+        revision,
+        contents,
+        beganMillis,
+        timeOfDayMillis);
+  }
 
   boolean isHeld() {
     return run != 0;
@@ -51,7 +78,8 @@ record StoredSession(
         isHeld() ? nowMillis : changedMillis,
         newRevision,
         newContents,
-        beganMillis);
+        beganMillis,
+        leftMillis);
   }
 
   StoredSession left(SessionTerms lastTerms, long nowMillis) {
@@ -63,7 +91,8 @@ record StoredSession(
         isHeld() ? nowMillis : changedMillis,
         revision,
         contents,
-        beganMillis);
+        beganMillis,
+        leftMillis);
   }
 
   long weightBytes(SessionName name) {
@@ -81,6 +110,7 @@ record StoredSession(
         .number(revision)
         .bytes(contents)
         .ignorable(1, beganMillis, 0L, out::number)
+        .ignorable(2, leftMillis, 0L, out::number)
         .end();
   }
 
@@ -94,6 +124,7 @@ record StoredSession(
             in.number(),
             in.number(),
             in.bytes(),
-            in.tagged(1, in::number, 0L)));
+            in.tagged(1, in::number, 0L),
+            in.tagged(2, in::number, 0L)));
   }
 }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * in the metadata, with the version that it knew then.
  *
  * @param own this node's
- * @param eras one for each list that has been noted, the oldest first
+ * @param eras one for each time that a list has been taken up while no node had it, the oldest
+ *     first
  * @param digestByNode each node's present list
  * @param firstDigest of the list that was noted first, which the release before had too
  * @param version is above that of every note
@@ -37,7 +38,7 @@ public record RuleHistory(
   /** A character takes three bytes at most. */
   private static final int RULES_PIECE_CHARS = Command.MAX_VALUE_BYTES / 4;
 
-  /** From when a node last took up the list, until the last node gave it up. */
+  /** From when a node last took up the list, until no node had it. */
   record Era(TopicMap rules, long fromVersion, long untilVersion) {
     Era join(Era other) {
       return new Era(
@@ -60,7 +61,7 @@ public record RuleHistory(
     }
     long version = last + 1;
     var listByDigest = new TreeMap<Long, TopicMap>(Map.of(own.digest(), own));
-    var eraByDigest = new TreeMap<Long, Era>();
+    var erasOfNodes = new ArrayList<Era>();
     var digestByNode = new TreeMap<Integer, Long>();
     notesByNode.forEach(
         (node, notes) -> {
@@ -71,14 +72,13 @@ public record RuleHistory(
                 TopicMap rules = listByDigest.computeIfAbsent(digest, _ -> read(metadata, digest));
                 Long next = notes.higherKey(from);
                 if (rules != null) {
-                  eraByDigest.merge(
-                      digest, new Era(rules, from, next == null ? IN_FORCE : next), Era::join);
+                  erasOfNodes.add(new Era(rules, from, next == null ? IN_FORCE : next));
                 }
               });
         });
     return new RuleHistory(
         own,
-        eraByDigest.values().stream()
+        joinOverlapping(erasOfNodes).stream()
             .sorted(Comparator.comparingLong(Era::untilVersion).thenComparingLong(Era::fromVersion))
             .toList(),
         digestByNode,
@@ -88,6 +88,22 @@ public record RuleHistory(
             .map(Map.Entry::getValue)
             .orElse(NO_LIST),
         version);
+  }
+
+  private static List<Era> joinOverlapping(List<Era> erasOfNodes) {
+    var ended = new ArrayList<Era>();
+    var latestByDigest = new TreeMap<Long, Era>();
+    erasOfNodes.sort(Comparator.comparingLong(Era::fromVersion));
+    for (Era era : erasOfNodes) {
+      Era latest = latestByDigest.put(era.rules.digest(), era);
+      if (latest != null && latest.untilVersion >= era.fromVersion) {
+        latestByDigest.put(era.rules.digest(), latest.join(era));
+      } else if (latest != null) {
+        ended.add(latest);
+      }
+    }
+    ended.addAll(latestByDigest.values());
+    return ended;
   }
 
   /** Null if the metadata lacks a piece. */
@@ -151,9 +167,35 @@ public record RuleHistory(
   /** The lists by which a message may have been stored from this version on. */
   public RuleLists since(long fromVersion) {
     List<TopicMap> lists =
-        eras.stream().filter(each -> each.untilVersion >= fromVersion).map(Era::rules).toList();
+        erasSince(fromVersion).reversed().stream().map(Era::rules).distinct().toList().reversed();
     return new RuleLists(
         own, lists.contains(own) ? lists : Stream.concat(lists.stream(), Stream.of(own)).toList());
+  }
+
+  private List<Era> erasSince(long version) {
+    return eras.stream().filter(each -> each.untilVersion >= version).toList();
+  }
+
+  /** A time in which a topic's messages went to one place, and the version at which it ended. */
+  public record Stay(Destination place, long untilVersion) {}
+
+  /** Where a topic's messages have gone from this version on, the oldest first. */
+  public List<Stay> staysOf(String topic, long fromVersion) {
+    var stays = new ArrayList<Stay>();
+    var all = new ArrayList<>(erasSince(fromVersion));
+    if (all.stream().noneMatch(each -> each.rules.equals(own))) {
+      all.add(new Era(own, version, IN_FORCE));
+    }
+    for (Era era : all) {
+      Destination place = era.rules.destinationOf(topic);
+      if (place != null) {
+        if (!stays.isEmpty() && stays.getLast().place.equals(place)) {
+          stays.removeLast();
+        }
+        stays.add(new Stay(place, era.untilVersion));
+      }
+    }
+    return stays;
   }
 
   /** The lowest version {@link #since} which only the lists in force count. */

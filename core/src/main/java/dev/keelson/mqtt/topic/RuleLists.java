@@ -63,11 +63,4 @@ public record RuleLists(TopicMap own, List<TopicMap> all) {
         .map(stored::on)
         .orElse(stored);
   }
-
-  /** Where a topic's messages went by the lists before the first that puts them in this place. */
-  public List<Destination> placesBefore(Destination place, String topic) {
-    List<Destination> earlier =
-        all.stream().flatMap(list -> Stream.ofNullable(list.destinationOf(topic))).toList();
-    return earlier.subList(0, Math.max(0, earlier.indexOf(place)));
-  }
 }

@@ -76,10 +76,7 @@ final class SpreadComparison extends Comparison {
     cursor = Math.max(cursor, tiered().startOffset());
     boolean hasEarlier = lowestSeen > first && from > tiered().startOffset();
     if (question != null && (readBytes >= MAX_READ_BYTES || (cursor >= to && !hasEarlier))) {
-      int found =
-          question.kind() == ProducerQuestion.Kind.HAS_NUMBER
-              ? (firstOffset < 0 ? 0 : 1)
-              : seenFromFirst;
+      int found = foundFor(question);
       answer(QuestionCodec.outcomeOf(new ProducerAnswer.Value(found)));
     } else if (question == null && (sought.isEmpty() || readBytes >= MAX_READ_BYTES)) {
       conclude(sought.isEmpty(), firstOffset);
@@ -93,6 +90,17 @@ final class SpreadComparison extends Comparison {
     } else {
       concludeWithSomeMissing();
     }
+  }
+
+  private int foundFor(ProducerQuestion asked) {
+    if (asked.kind() == ProducerQuestion.Kind.HAS_NUMBER) {
+      return firstOffset < 0 ? 0 : 1;
+    }
+    long wholeFrom = Math.max(tiered().startOffset(), replica.state().cleanup().compactBelow());
+    boolean hasSeenAll = cursor >= to && lowestSeen <= first && from >= wholeFrom;
+    return hasSeenAll || asked.kind() == ProducerQuestion.Kind.MESSAGES_FROM
+        ? seenFromFirst
+        : ProducerQuestion.NO_NUMBER;
   }
 
   /** A number that the producer has passed, and that nothing can have deleted, was never here. */

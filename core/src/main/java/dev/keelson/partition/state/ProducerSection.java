@@ -361,7 +361,7 @@ public final class ProducerSection implements Section {
       case LEAST_MESSAGES -> new ProducerAnswer.Value(saved().leastMessagesOf(key));
       case DEVICES -> new ProducerAnswer.Value(devices());
       case CLOSE -> new ProducerAnswer.Value(0);
-      case MESSAGES_FROM, HAS_NUMBER ->
+      case MESSAGES_FROM, HAS_NUMBER, MOST_MESSAGES_FROM ->
           throw new IllegalArgumentException(question + " needs the log");
     };
   }

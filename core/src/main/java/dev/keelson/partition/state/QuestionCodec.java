@@ -40,6 +40,7 @@ public final class QuestionCodec {
       case HAS_NUMBER -> 6;
       case CLOSE -> 7;
       case DEVICES -> 8;
+      case MOST_MESSAGES_FROM -> 9;
     };
   }
 
@@ -85,6 +86,8 @@ public final class QuestionCodec {
   public static ProducerAnswer answerIn(Outcome outcome, ProducerQuestion question) {
     return switch (outcome) {
       case Outcome.OutOfSequence(int value) -> new ProducerAnswer.Value(value);
+      case Outcome.Used _ when question.kind() == Kind.MOST_MESSAGES_FROM ->
+          new ProducerAnswer.Value(ProducerQuestion.NO_NUMBER);
       case Outcome.Used _ when question.searchesLog() -> new ProducerAnswer.Value(0);
       case Outcome.Used(int next) -> new ProducerAnswer.AtLeast(next);
       case Outcome.Refused _ when outcome.equals(FENCED) ->

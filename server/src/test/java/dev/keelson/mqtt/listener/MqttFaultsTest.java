@@ -1,15 +1,23 @@
 package dev.keelson.mqtt.listener;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.MqttSettings;
+import dev.keelson.mqtt.topic.TopicMap;
+import dev.keelson.mqtt.topic.TopicRule;
 import dev.keelson.sim.Dice;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -37,18 +45,7 @@ class MqttFaultsTest {
   void everyMessageIsStoredAndDeliveredInOrderAndOnceUnlessItIsPlainQos1(long seed) {
     Simulation cluster = clusterFor(seed).withStream("scans");
     var mqtt = new SimMqtt(cluster);
-    var trucks = new ArrayList<SimTruck>();
-    for (SimTruck.Mode mode : SimTruck.Mode.values()) {
-      trucks.add(new SimTruck(mqtt, mode + "-a", mode, MqttVersion.MQTT_5));
-      trucks.add(
-          new SimTruck(
-              mqtt,
-              mode + "-b",
-              mode,
-              mode == SimTruck.Mode.NUMBERED ? MqttVersion.MQTT_5 : MqttVersion.MQTT_3_1_1));
-    }
-
-    cluster.await("the subscriptions", () -> trucks.stream().allMatch(SimTruck::isSubscribed));
+    List<SimTruck> trucks = subscribedTrucks(mqtt);
     trucks.forEach(truck -> truck.setCalm(false));
     inflictFaults(cluster, "scans");
     trucks.forEach(truck -> truck.setCalm(true));
@@ -68,6 +65,75 @@ class MqttFaultsTest {
             trucks.stream()
                 .allMatch(
                     each -> !each.received.isEmpty() && each.received.getLast().equals("end")));
+    assertEachGotAllInOrder(trucks);
+  }
+
+  /** The rules change in a rolling restart, and give the same topics another header. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void slowAndFastDevicesGetEachMessageInOrderThroughGrowthAndNewRules(long seed) {
+    var scans = new Command.NewTopic("scans", 1 + (int) (seed / 2 % 2), 3, TopicSettings.DEFAULT);
+    Simulation cluster = clusterFor(seed).withTopics(List.of(scans));
+    var mqtt = new SimMqtt(cluster);
+    var dice = new Dice(cluster.scheduler.newRandom());
+    List<SimTruck> trucks = subscribedTrucks(mqtt);
+    trucks.forEach(truck -> truck.setCalm(false));
+    UUID id = requireNonNull(cluster.metadata().topic("scans")).id();
+
+    for (int total : List.of(3, 4, 7, 9)) {
+      trucks.forEach(truck -> truck.setSlow(dice.chance(0.3)));
+      SimNode late = dice.pick(cluster.nodes());
+      if (dice.chance(0.5)) {
+        late.host().setLagNanos(dice.scaled(Nanos.millis(5), Nanos.millis(200)));
+      } else {
+        late.disk().freeze();
+      }
+      cluster.runFor(dice.scaled(Nanos.millis(5), Nanos.millis(300)));
+      cluster.submit(cluster.node(late.id() % 3 + 1), new Command.AddPartitions(id, total));
+      cluster.runFor(dice.scaled(Nanos.millis(50), Nanos.seconds(1)));
+      cluster.network().heal();
+      late.disk().thaw();
+      if (total == 4) {
+        var rules = new TopicMap(List.of(TopicRule.parse("scans/{key}/#=scans")));
+        mqtt.settings = new MqttSettings(rules, 1);
+        for (SimNode node : cluster.nodes()) {
+          node.restart();
+          cluster.runFor(Nanos.seconds(1));
+        }
+      }
+    }
+    trucks.forEach(truck -> truck.setCalm(true));
+    trucks.forEach(truck -> truck.setSlow(false));
+    cluster.await("every answer", () -> trucks.stream().allMatch(SimTruck::isDone));
+    int published = trucks.stream().mapToInt(each -> each.published().size()).sum();
+    for (int i = 0;
+        i < 60 && trucks.stream().anyMatch(each -> Set.copyOf(each.received).size() < published);
+        i++) {
+      cluster.runFor(Nanos.seconds(1));
+    }
+
+    assertThat(requireNonNull(cluster.metadata().topic("scans")).partitions()).isEqualTo(9);
+    assertThat(published).isGreaterThan(100);
+    assertEachGotAllInOrder(trucks);
+  }
+
+  private static List<SimTruck> subscribedTrucks(SimMqtt mqtt) {
+    var trucks = new ArrayList<SimTruck>();
+    for (SimTruck.Mode mode : SimTruck.Mode.values()) {
+      trucks.add(new SimTruck(mqtt, mode + "-a", mode, MqttVersion.MQTT_5));
+      trucks.add(
+          new SimTruck(
+              mqtt,
+              mode + "-b",
+              mode,
+              mode == SimTruck.Mode.NUMBERED ? MqttVersion.MQTT_5 : MqttVersion.MQTT_3_1_1));
+    }
+
+    mqtt.cluster.await("the subscriptions", () -> trucks.stream().allMatch(SimTruck::isSubscribed));
+    return trucks;
+  }
+
+  private static void assertEachGotAllInOrder(List<SimTruck> trucks) {
     for (SimTruck subscriber : trucks) {
       for (SimTruck publisher : trucks) {
         Stream<String> own =

@@ -3,10 +3,12 @@ package dev.keelson.mqtt.listener;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
+import dev.keelson.mqtt.MqttSettings;
+import dev.keelson.mqtt.topic.TopicMap;
+import dev.keelson.mqtt.topic.TopicRule;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -81,7 +83,6 @@ class MqttOperatorTest {
   }
 
   @Test
-  @KnownBug(id = "CN5", failsWith = "since when it is away")
   void aRestartDoesNotChangeSinceWhenAClientIsAway() {
     truck().subscribe(1, "commands/#").leave();
     long sinceMillis = Long.parseLong(list("truck").text("/clients/0/sinceMillis"));
@@ -109,6 +110,23 @@ class MqttOperatorTest {
     cluster.runFor(seconds(2));
 
     assertThat(list("truck").text("/clients/0/backlog")).isEqualTo("2");
+  }
+
+  @Test
+  void aBacklogIsNotGivenWithoutAStreamThatARuleHasBrought() {
+    cluster.withStream("orders");
+    truck().subscribe(1, "commands/#").leave();
+    var rules = new TopicMap(List.of(TopicRule.parse("commands/{key}=orders")));
+    mqtt.settings = new MqttSettings(rules, 1);
+    for (SimNode node : cluster.nodes()) {
+      node.restart();
+      cluster.runFor(seconds(5));
+    }
+    mqtt.publish("commands/7", "owed");
+
+    ReceivedResponse list = list("truck");
+    assertThat(list.text("/clients/0/etag")).isNotEmpty();
+    assertThat(list.json().at("/clients/0/backlog").isNumber()).as(list.body()).isFalse();
   }
 
   @Test

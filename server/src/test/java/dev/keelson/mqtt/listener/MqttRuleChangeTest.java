@@ -217,6 +217,21 @@ class MqttRuleChangeTest {
   }
 
   @Test
+  void aRepeatIsRecognizedInItsFormerStreamIfTheNewOneWouldRefuseItsNumber() {
+    SimMqttClient before = truck(1);
+    assertThat(before.send(Packets.numbered(DOOR, "first", 1, 0)).next()).isEqualTo("PUBACK 1");
+    assertThat(before.send(Packets.numbered(DOOR, "second", 2, 1)).next()).isEqualTo("PUBACK 2");
+    restartWith("commands/{key}/#=orders", 1, 2, 3);
+    SimMqttClient truck = truck(2);
+
+    assertThat(truck.send(Packets.numbered(DOOR, "second", 2, 1)).next()).isEqualTo("PUBACK 2");
+    assertThat(truck.send(Packets.numbered(DOOR, "other", 3, 1)).next()).isEqualTo("PUBACK 3 0x83");
+    assertThat(truck.send(Packets.numbered(DOOR, "third", 4, 2)).next()).isEqualTo("PUBACK 4 0x83");
+    assertThat(mqtt.values("commands")).containsExactly("first", "second");
+    assertThat(mqtt.values("orders")).isEmpty();
+  }
+
+  @Test
   @KnownBug(id = "DV6", failsWith = "the other stream")
   void aNumberedRepeatIsStoredOnceThoughItsTopicHasMovedToAnotherStream() {
     assertThat(truck(1).send(Packets.numbered(DOOR, "first", 1, 0)).next()).isEqualTo("PUBACK 1");
@@ -290,7 +305,6 @@ class MqttRuleChangeTest {
   }
 
   @Test
-  @KnownBug(id = "DX2", failsWith = "the order")
   void aBacklogKeepsItsOrderThoughARuleIsTakenBack() {
     truck(1).subscribe(1, DOOR).leave();
     var owed = new ArrayList<>(send(DOOR, "before ", 3));

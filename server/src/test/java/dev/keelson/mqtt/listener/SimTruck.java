@@ -67,6 +67,7 @@ final class SimTruck {
   private boolean isSubscribed;
   private boolean isCalm = true;
   private boolean isAway;
+  private int packetsPerStep = Integer.MAX_VALUE;
   private long heardNanos;
   private int published;
 
@@ -87,6 +88,11 @@ final class SimTruck {
   /** While it is away it has no connection. */
   void setAway(boolean value) {
     isAway = value;
+  }
+
+  /** It then reads more slowly than the trucks publish. */
+  void setSlow(boolean value) {
+    packetsPerStep = value ? 1 : Integer.MAX_VALUE;
   }
 
   boolean isSubscribed() {
@@ -121,7 +127,10 @@ final class SimTruck {
       }
       client = null;
     } else {
-      for (MqttMessage packet; (packet = client.poll()) != null; heardNanos = nowNanos) {
+      int left = packetsPerStep;
+      for (MqttMessage packet;
+          left-- > 0 && (packet = client.poll()) != null;
+          heardNanos = nowNanos) {
         onPacket(client, packet);
       }
       int packetId = 1 + published % PACKET_IDS;

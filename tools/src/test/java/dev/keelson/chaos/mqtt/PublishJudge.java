@@ -89,7 +89,7 @@ final class PublishJudge extends Judge {
     return fate.attempts > 1 && later.sentNanos < fate.firstAckNanos;
   }
 
-  /** A gap is true if the message that it names had not been saved, or a loss has come since. */
+  /** A gap is true if the message that it names had not been saved, or a loss may have taken it. */
   private void judgeRefusal(Refusal refusal) {
     Fate named = refusal.named() == null ? null : ledger.find(refusal.named());
     String evidence =
@@ -99,12 +99,8 @@ final class PublishJudge extends Judge {
       verdict.count("gaps told", 1);
       long savedNanos = named.firstAckNanos;
       String stream = named.message.stream();
-      if (savedNanos > refusal.atNanos()) {
-        return;
-      } else if (!ledger.mayBeUndone(stream, savedNanos, refusal.atNanos())) {
+      if (savedNanos <= refusal.atNanos() && !ledger.mayBeUndone(stream, savedNanos, savedNanos)) {
         verdict.breach(MqttPromise.NO_FALSE_REFUSAL, evidence);
-      } else if (!ledger.mayBeUndone(stream, savedNanos, savedNanos)) {
-        verdict.excuse("a gap named an earlier number than any that was lost");
       }
     } else {
       breachUnless(
