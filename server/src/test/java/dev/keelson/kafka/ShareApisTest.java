@@ -21,6 +21,8 @@ import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.Quota;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.Groups;
 import dev.keelson.group.SimGroups;
@@ -28,6 +30,7 @@ import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.MemoryAccount;
+import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.queue.Queues;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -62,6 +65,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Share groups through Kafka's requests, on simulated nodes. */
 class ShareApisTest implements KafkaAuthorizer {
@@ -671,6 +676,66 @@ class ShareApisTest implements KafkaAuthorizer {
     assertThat(client.take()).isEmpty();
     publish(1);
     assertThat(client.take()).containsExactly("2#1");
+  }
+
+  /** The leader of the first partition opens an added one within a second. */
+  @ParameterizedTest
+  @ValueSource(
+      ints = {
+        0, 100, 200, 300, 400, 500, 600, 700, 800, 900, 1000, 1100, 1200, 1300, 1400, 1500, 1600
+      })
+  void anAddedPartitionsLateOpeningLeavesNoQueueOfADeletedGroup(int stallAtMillis) {
+    cluster = serve(Simulation.ofNodes(3).withStream("jobs", 1));
+    SimNode keeper = cluster.leaderOf("jobs");
+    worker(keeper);
+    cluster.runFor(seconds(5));
+    keeper.host().setLagNanos(millis(60));
+    cluster.submit(new Command.AddPartitions(requireNonNull(Routing.idIn(id())), 2));
+    cluster.runFor(millis(stallAtMillis));
+    SimNode added = cluster.leaderOf(partitionId(1));
+    SimNode door =
+        cluster.nodes().stream()
+            .filter(node -> !node.equals(keeper) && !node.equals(added))
+            .findFirst()
+            .orElseThrow();
+    keeper.host().stallDataTo(added.host());
+    cluster.runFor(millis(130));
+    keeper.host().setLagNanos(0);
+
+    assertThat(
+            new Client(door).errorOf(new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP))))
+        .isEqualTo(Errors.NONE);
+    cluster.network().heal();
+    cluster.runFor(seconds(15));
+
+    var state =
+        requireNonNull(((ReplicaHost) added.core().partitions()).replica(partitionId(1))).state();
+    assertThat(state.queues().copyWindows(0)).isEmpty();
+  }
+
+  @Test
+  void aWorkerIsToldThatItsJobsCannotBeRead() {
+    var brief =
+        TopicSettings.DEFAULT.with(List.of(SettingEdit.set(TopicSetting.LOCAL_RETENTION_MS, 100)));
+    cluster =
+        serve(
+            Simulation.setup(3)
+                .archive(true)
+                .start()
+                .withTopics(List.of(new Command.NewTopic("jobs", 1, 3, brief))));
+    worker(cluster.leaderOf("jobs"));
+    publish(1);
+    cluster.runFor(seconds(20));
+    cluster.bucket().failures = 1;
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.awaitReady().runFor(seconds(10));
+
+    var answer =
+        new Client(cluster.leaderOf("jobs")).fetched(fetch("m", 0, id(), 0).setMaxWaitMs(5_000));
+
+    assertThat(answer)
+        .singleElement()
+        .satisfies(each -> assertThat(each.errorMessage()).contains("cannot be read now"));
   }
 
   @Test

@@ -236,20 +236,47 @@ public final class QueueDirectory {
           }
           Consumer<Errors> done =
               error -> isComplete.accept(areAllAnswered && error == Errors.NONE);
-          startsOf(
-              new Ask(group, new Caller("", "", "")),
-              stream,
-              starts ->
-                  changeEach(
-                      missing.stream().filter(starts::containsKey).toList(),
-                      (id, opened) ->
-                          queues.open(group, id, Objects.requireNonNull(starts.get(id)), opened),
-                      done),
-              done);
+          var ask = new Ask(group, new Caller("", "", ""));
+          startsOf(ask, stream, starts -> openAt(ask, stream, missing, starts, done), done);
         });
   }
 
-  /** The starts that are decided, by partition ID. */
+  /**
+   * A whole deletion can pass while an opening is on its way, so the starts are asked for again.
+   */
+  private void openAt(
+      Ask ask, Topic stream, List<Long> missing, Map<Long, Long> starts, Consumer<Errors> done) {
+    if (starts.isEmpty()) {
+      done.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+      return;
+    }
+    List<Long> ids = missing.stream().filter(starts::containsKey).toList();
+    Runnable undo =
+        () -> changeEach(ids, (id, deleted) -> queues.delete(ask.group, id, deleted), done);
+    changeEach(
+        ids,
+        (id, opened) -> queues.open(ask.group, id, Objects.requireNonNull(starts.get(id)), opened),
+        outcome ->
+            startsOf(
+                ask,
+                stream,
+                now -> {
+                  if (now.isEmpty()) {
+                    undo.run();
+                  } else {
+                    done.accept(outcome);
+                  }
+                },
+                error -> {
+                  if (error == Errors.GROUP_ID_NOT_FOUND) {
+                    undo.run();
+                  } else {
+                    done.accept(error);
+                  }
+                }));
+  }
+
+  /** The starts that are decided, by partition ID. None if the group does not list the stream. */
   private void startsOf(
       Ask ask, Topic stream, Consumer<Map<Long, Long>> done, Consumer<Errors> refused) {
     var asked =
@@ -264,7 +291,7 @@ public final class QueueDirectory {
                   .filter(each -> each.topicId().equals(TopicIds.idOf(stream)))
                   .flatMap(each -> each.partitions().stream())
                   .toList();
-          if (starts.size() != stream.partitions()) {
+          if (!starts.isEmpty() && starts.size() != stream.partitions()) {
             refused.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
           } else {
             done.accept(

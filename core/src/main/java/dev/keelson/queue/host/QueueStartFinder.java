@@ -3,8 +3,14 @@ package dev.keelson.queue.host;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
 import dev.keelson.queue.Queues;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.record.decode.RecordReader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -18,6 +24,9 @@ import java.util.function.Consumer;
 final class QueueStartFinder {
   private static final long PATIENCE_NANOS = Nanos.seconds(10);
   private static final long AGAIN_NANOS = Nanos.millis(50);
+
+  /** A batch is unpacked on the caller's loop, so only this far. */
+  private static final int MAX_SCANNED_BYTES = 1 << 20;
 
   private final Loop loop;
   private final Partitions partitions;
@@ -50,7 +59,7 @@ final class QueueStartFinder {
 
   void askLeader() {
     if (fromMillis >= 0) {
-      partitions.findByTime(partitionId, fromMillis, this::onAnswer);
+      partitions.findByTime(partitionId, fromMillis, this::onBatchFound);
       return;
     }
     partitions.findExtent(
@@ -61,6 +70,47 @@ final class QueueStartFinder {
                     ? OptionalLong.empty()
                     : OptionalLong.of(
                         fromMillis == Queues.LATEST ? extent.endOffset() : extent.startOffset())));
+  }
+
+  private void onBatchFound(OptionalLong found) {
+    if (found.isEmpty()) {
+      onAnswer(found);
+      return;
+    }
+    long offset = found.getAsLong();
+    partitions.read(
+        partitionId,
+        offset,
+        1,
+        0,
+        Isolation.STORED,
+        result ->
+            done.accept(
+                OptionalLong.of(
+                    result instanceof ReadResult.Batches read
+                            && !read.batches().isEmpty()
+                            && RecordBatches.view(read.batches().getFirst()).maxTimestamp()
+                                >= fromMillis
+                        ? Math.max(offset, firstInTime(read.batches().getFirst()))
+                        : offset)));
+  }
+
+  /** No record before the answer is in time. */
+  private long firstInTime(ByteBuffer batch) {
+    long offset = -1;
+    try (RecordReader records = RecordReader.ofStored(batch)) {
+      for (long bytes = 0;
+          bytes < MAX_SCANNED_BYTES && records.next();
+          bytes += records.recordBytes()) {
+        offset = records.offset();
+        if (records.timeMillis() >= fromMillis) {
+          break;
+        }
+      }
+    } catch (IOException _) {
+      // What was read of it still holds.
+    }
+    return offset;
   }
 
   private void onAnswer(OptionalLong found) {

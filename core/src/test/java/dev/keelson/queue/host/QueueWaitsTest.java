@@ -22,6 +22,8 @@ import dev.keelson.sim.queues.QueueNodes.Job;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What keeps a queue's workers from jobs that they could have. */
 class QueueWaitsTest {
@@ -213,6 +215,35 @@ class QueueWaitsTest {
     assertThat(rig.say(Kind.ACCEPT, held)).isEqualTo(QueueOutcome.DONE);
     assertThat(QueueRig.texts(List.of(rig.takeOne(), rig.takeOne())))
         .containsExactly("waiting", "last");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWaitingTakeFollowsANewLeaderWithinTwoSeconds(boolean isPaused) {
+    var rig = new QueueRig(Simulation.ofNodes(4).withStream(JOBS)).open(Queues.EARLIEST);
+    List<SimNode> replicas = rig.cluster.replicasOf(JOBS);
+    rig.via =
+        rig.cluster.nodes().stream()
+            .filter(node -> !replicas.contains(node))
+            .findFirst()
+            .orElseThrow();
+    var taken = new ArrayList<Job>();
+    rig.nodes.take(rig.via, rig.request(rig.newToken(), 1, seconds(30)), taken::addAll);
+    rig.cluster.runFor(millis(100));
+    SimNode old = rig.leader();
+    List<SimNode> followers = rig.cluster.followersOf(JOBS);
+    if (isPaused) {
+      old.pause();
+    } else {
+      old.host().isolate();
+    }
+    rig.cluster.await(
+        "a new leader",
+        () -> followers.stream().anyMatch(node -> node.leadership(rig.partition()) != null));
+    rig.publish("job");
+    rig.cluster.runFor(seconds(2));
+
+    assertThat(taken).hasSize(1);
   }
 
   private static void renewOften(QueueRig rig, Job held, int times) {

@@ -21,6 +21,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.window.Holder;
 import dev.keelson.queue.Acknowledgment;
@@ -30,6 +31,7 @@ import dev.keelson.queue.QueueOutcome.Reason;
 import dev.keelson.queue.Queues;
 import dev.keelson.queue.Take;
 import dev.keelson.queue.Taken;
+import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.queues.QueueNodes;
@@ -38,6 +40,7 @@ import dev.keelson.store.disk.SimDisk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -285,6 +288,29 @@ class QueuesTest {
     assertThat(rig.nodes.describe(rig.via, rig.partition(), GROUP)).contains(List.of());
     rig.cluster.runFor(seconds(1));
     assertThat(rig.nodes.on(rig.leader()).fullness()).isZero();
+  }
+
+  @Test
+  void aStartByTimePassesOverTheOlderJobsOfItsBatch() {
+    long nowMillis = rig.cluster.wallMillis();
+    ByteBuffer batch =
+        RecordBatches.build(
+            new SimpleRecord(nowMillis - 7_200_000, new byte[1]),
+            new SimpleRecord(nowMillis, new byte[1]));
+    rig.leader()
+        .<Outcome>request(
+            (core, reply) ->
+                core.partitions().publish(rig.partition(), Partitions.NO_PRODUCER, batch, reply),
+            new Outcome.Unknown(),
+            _ -> {});
+    rig.cluster.runFor(seconds(1));
+
+    assertThat(
+            rig.nodes.<OptionalLong>await(
+                rig.via,
+                (queues, reply) -> queues.findStart(rig.partition(), nowMillis - 3_600_000, reply),
+                OptionalLong.empty()))
+        .hasValue(1);
   }
 
   @Test
