@@ -14,5 +14,3 @@
 `ConsoleKeysIT.aKeysMessagesGoWhenItsStreamIsMadeAgain`, and `ActivityRoutesTest.aClientThatHasAnotherAddressByNowIsNotSaidToBeAbsent`.
 
 **Cost.** None.
-
-**Left.** CN2, CN5, CN7, CN8 and CN11 are among the known issues. A simulated cluster with a bucket and a slow disk did not show CN11.

@@ -294,6 +294,10 @@ final class GroupCommand {
       table.add("Assignor", printable(group.assignor()));
     }
     table.add("Lag", lagText(group.lag(), group.lagAtMost(), lag -> Words.count(lag, "message")));
+    long expired = group.partitions().stream().filter(GroupView.Partition::expired).count();
+    if (expired > 0) {
+      table.add("Expired", "messages may have gone unread in " + Words.count(expired, "partition"));
+    }
     return table;
   }
 

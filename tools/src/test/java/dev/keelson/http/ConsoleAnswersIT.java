@@ -10,7 +10,6 @@ import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.Route.FulfillOptions;
-import dev.keelson.KnownBug;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
@@ -132,12 +131,11 @@ class ConsoleAnswersIT {
   }
 
   @Test
-  @KnownBug(id = "CN2", failsWith = "the newest messages")
   void aMessageThatIsDatedEarlyHidesNoOtherOfItsPartition() throws IOException {
     create("dated", 2);
-    publishDated(0, "older", 2_000, 60);
-    publishDated(1, "newer", 3_000, 60);
-    publishDated(1, "late", 1_000, 1);
+    publishDated("dated", 0, "older", 2_000, 60);
+    publishDated("dated", 1, "newer", 3_000, 60);
+    publishDated("dated", 1, "late", 1_000, 1);
 
     tab.open(HOME, "streams/dated/messages");
 
@@ -145,11 +143,29 @@ class ConsoleAnswersIT {
     Assertions.assertThat(values.allTextContents()).as("the newest messages").contains("newer");
   }
 
-  private static void publishDated(int partition, String value, long timeMillis, int times)
-      throws IOException {
+  @Test
+  void liveShowsNewMessagesHoweverEarlyTheyAreDated() throws IOException {
+    create("backdated", 2);
+    publishDated("backdated", 0, "older", 2_000, 60);
+    tab.open(HOME, "streams/backdated/messages");
+    tab.press("Live");
+    assertThat(values).hasCount(50);
+
+    publishDated("backdated", 1, "late", 1_000, 30);
+    assertThat(values.first()).hasText("late");
+    publishDated("backdated", 0, "next", 3_000, 1);
+
+    assertThat(values.first()).hasText("next");
+    assertThat(values.nth(30)).hasText("late");
+  }
+
+  private static void publishDated(
+      String stream, int partition, String value, long timeMillis, int times) throws IOException {
     var messages = Collections.nCopies(times, Map.of("value", value, "timestamp", timeMillis));
     API.send(
-        "POST", "/v1/streams/dated/batches?partition=" + partition, Map.of("messages", messages));
+        "POST",
+        "/v1/streams/" + stream + "/batches?partition=" + partition,
+        Map.of("messages", messages));
   }
 
   @Test

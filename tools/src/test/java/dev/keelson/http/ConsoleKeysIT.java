@@ -4,7 +4,6 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
-import dev.keelson.KnownBug;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
@@ -99,11 +98,13 @@ class ConsoleKeysIT {
   }
 
   @Test
-  @KnownBug(id = "CN7", failsWith = "the binary key's messages")
   void aBinaryKeyIsFoundAsItIsShown() throws IOException {
     API.send("PUT", "/v1/streams/binary", Map.of("partitions", 1));
     var message = Map.of("keyBase64", "/wAABw==", "value", "found");
-    API.send("POST", "/v1/streams/binary/batches", Map.of("messages", List.of(message)));
+    API.send(
+        "POST",
+        "/v1/streams/binary/batches",
+        Map.of("messages", List.of(message, Map.of("key", "ff 00 00 07", "value", "lookalike"))));
     tab.open(HOME, "streams/binary/messages");
     assertThat(page.locator("#messages")).containsText("ff 00 00 07");
 
@@ -115,6 +116,8 @@ class ConsoleKeysIT {
     Assertions.assertThat(values.allTextContents())
         .as("the binary key's messages")
         .containsExactly("found");
+    tab.press("Read it as text");
+    assertThat(values).hasText("lookalike");
   }
 
   @Test

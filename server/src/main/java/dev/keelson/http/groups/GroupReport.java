@@ -120,11 +120,19 @@ final class GroupReport {
     int number = partition.partition();
     Long committed = position.committedOffset;
     if (log == null) {
-      return new Partition(stream, number, committed, null, null, null, position.member);
+      return new Partition(stream, number, committed, null, null, null, false, position.member);
     }
     Long lag = committed == null ? null : log.messagesFrom(committed);
+    boolean expired = committed != null && committed >= 0 && committed < log.startOffset();
     return new Partition(
-        stream, number, committed, log.startOffset(), log.endOffset(), lag, position.member);
+        stream,
+        number,
+        committed,
+        log.startOffset(),
+        log.endOffset(),
+        lag,
+        expired,
+        position.member);
   }
 
   /** Where the group has committed nothing, its consumers may start at either end. */

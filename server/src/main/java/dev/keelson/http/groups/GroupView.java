@@ -49,6 +49,7 @@ public record GroupView(
   /**
    * One partition. The start and the end are null if its leader did not answer.
    *
+   * @param expired the committed offset lies before the start, so messages may have gone unread
    * @param member the ID of the member that reads it
    */
   public record Partition(
@@ -58,5 +59,6 @@ public record GroupView(
       @Nullable Long startOffset,
       @Nullable Long endOffset,
       @Nullable Long lag,
+      boolean expired,
       @Nullable String member) {}
 }

@@ -593,6 +593,7 @@ paths:
                         startOffset: &fromLeader {type: [integer, "null"], description: Null if no leader answered.}
                         endOffset: *fromLeader
                         lag: {type: [integer, "null"]}
+                        expired: {type: boolean, description: "The committed offset lies before the start, so messages may have gone unread."}
                         member: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
     delete:

@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Operator;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
@@ -219,16 +218,16 @@ class PositionTest {
   }
 
   @Test
-  @KnownBug(id = "CN8", failsWith = "the group that has missed them")
   void aGroupShowsThatUnreadMessagesHaveExpired() {
     save("read", "unread", "unread");
     assertThat(lagFrom(1)).isEqualTo("2");
+    assertThat(http.connect(via).get("/v1/groups/night").body()).contains("\"expired\":false");
     cluster.trimBefore(cluster.partitionOf("scans"), 3);
     cluster.runFor(seconds(1));
 
     assertThat(http.connect(via).get("/v1/groups/night").body())
         .as("the group that has missed them")
-        .contains("expired");
+        .contains("\"expired\":true");
   }
 
   private String lagFrom(long offset) {

@@ -76,6 +76,7 @@ function partitionColumns({ partitions, members }) {
     { title: 'Committed offset', kind: 'number wide', cell: row => offsetText(row.committedOffset) },
     { title: 'End offset', kind: 'number wide', cell: row => offsetText(row.endOffset) },
     { title: 'Lag', kind: 'number', hint: LAG_HINT, cell: row => (row.endOffset === null ? badge('no leader', 'bad') : h('b', {}, row.lag === null ? quiet('no commit') : lagText(row))) },
+    { title: '', cell: row => row.expired && h('span', { title: 'The committed offset lies before the start, so messages may have gone unread.' }, badge('offset expired', 'warn')) },
     { title: '', kind: 'wide bar', cell: row => h('meter', { max: most, value: row.lag ?? 0, 'aria-hidden': 'true' }) },
   ];
 }

@@ -12,6 +12,12 @@ const KINDS = [['latest', 'Latest message'], ['history', 'All its messages']];
 /** The most partitions that the nodes search at once. */
 const MAX_PARTITIONS = 256;
 
+/** How the list shows a key that is not text. A text key can look the same. */
+const HEX = /^[0-9a-f]{2}( [0-9a-f]{2})*$/;
+
+/** Unless the user has said otherwise, two characters are likelier to be text. */
+const isBinary = ({ key, as }) => HEX.test(key) && (as ? as === 'bytes' : key.length > 2);
+
 export class KeyFinder {
   #stream;
   #asked;
@@ -48,8 +54,9 @@ export class KeyFinder {
     const { key, show, from, to } = this.#asked;
     const partition = stream.partitions.length > MAX_PARTITIONS && 'home';
     const isLatest = show !== 'history';
-    const parameters = Object.entries(isLatest ? { key, partition } : { key, partition, from, to, limit: MESSAGES_PER_STEP });
-    const query = new URLSearchParams(parameters.filter(([, value]) => value));
+    const parameters = Object.entries(isLatest ? { partition } : { partition, from, to, limit: MESSAGES_PER_STEP });
+    const escaped = isBinary(this.#asked) ? `key=%${key.replaceAll(' ', '%')}` : new URLSearchParams({ key });
+    const query = [escaped, ...parameters.filter(([, value]) => value).map(pair => new URLSearchParams([pair]))].join('&');
     this.#streamId = idOf(stream);
     this.close();
     this.#list.closeAll();
@@ -62,10 +69,23 @@ export class KeyFinder {
     const search = this.#search;
     return panel('browser', false, this.#controls(stream), search ? [
       stream.partitions.length > MAX_PARTITIONS && notice('info', 'This stream is so wide that only the partitions which Keelson chooses for the key are searched.'),
+      HEX.test(this.#asked.key) && this.#otherReading(stream),
       [...search.notices].map(text => notice('info', text)),
       this.#list.view(search.found, stream.partitions.length > 1),
       this.#footer(search),
     ] : empty('Give a key, exactly as it was published.'));
+  }
+
+  #otherReading(stream) {
+    const [present, other] = isBinary(this.#asked) ? ['bytes', 'text'] : ['text', 'bytes'];
+    const onclick = () => this.#ask({ ...this.#asked, as: other }, stream);
+    return notice('info', [`The key is read as ${present}. `, h('button', { onclick }, `Read it as ${other}`)]);
+  }
+
+  #ask(asked, stream) {
+    this.#asked = asked;
+    history.replaceState(null, '', link(['streams', this.#stream, 'keys'], asked));
+    this.#begin(stream);
   }
 
   #controls(stream) {
@@ -73,9 +93,7 @@ export class KeyFinder {
       event.preventDefault();
       const { key, show, from, to } = Object.fromEntries(new FormData(event.target));
       const instant = local => (local ? new Date(local).toISOString() : '');
-      this.#asked = { key, show, from: instant(from), to: instant(to) };
-      history.replaceState(null, '', link(['streams', this.#stream, 'keys'], this.#asked));
-      this.#begin(stream);
+      this.#ask({ key, show, from: instant(from), to: instant(to) }, stream);
     };
     const time = (label, name) =>
       field(label, h('input', { name, type: 'datetime-local', step: 1, value: this.#asked[name] && timeField(Date.parse(this.#asked[name])) }));

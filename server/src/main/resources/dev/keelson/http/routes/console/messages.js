@@ -58,6 +58,7 @@ export class MessageBrowser {
       await this.#begin(stream, Boolean(before));
     } else if ((this.#live && !this.#list.hasOpen) || (before.isAtEnd && !before.searched && endsOf(stream) !== before.ends)) {
       const fresh = this.#newSearch(stream);
+      if (this.#live) fresh.follow(before);
       await fresh.step();
       if (this.#search === before && !this.#list.hasOpen && !(fresh.interruption && before.searched)) {
         if (this.#live) this.#missed += fresh.missedSince(before);
@@ -188,6 +189,10 @@ class Search {
 
   get interruption() {
     return this.#reader.interruption;
+  }
+
+  follow(earlier) {
+    this.#reader.follow(earlier.#reader);
   }
 
   /** About how many messages lie between those that `earlier` has read and those that this has. */

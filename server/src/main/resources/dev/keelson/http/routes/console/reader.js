@@ -1,5 +1,5 @@
 // Reads several partitions as one sequence, forward from a position or backward from the end.
-// Each partition keeps its order, and the partitions are merged by timestamp.
+// Each partition keeps its order. The partitions are merged by when Live first saw a message, and then by timestamp.
 
 import { call, streamPath } from './api.js';
 import { sum } from './format.js';
@@ -8,6 +8,9 @@ const FIRST_STRIDE = 50;
 
 /** About the most that a cursor holds when it reads backward. Going forward, the node limits a page. */
 const MAX_HELD_CHARS = 2_000_000;
+
+/** How many of a partition's earlier ends Live remembers. */
+const MAX_SIGHTINGS = 1_000;
 
 const lasting = message => Object.assign(new Error(message), { status: 410 });
 
@@ -18,6 +21,9 @@ class Cursor {
 
   /** Where the partition ended when it was first read. */
   endOffset;
+
+  /** The partition's ends at Live's earlier looks, newest first: each `end`, with the last `look` that saw it. */
+  sightings = [];
   #stream;
   #pageMessages;
 
@@ -36,6 +42,11 @@ class Cursor {
     this.#position = from;
     this.#pageMessages = pageMessages;
     this.#stride = Math.min(pageMessages, FIRST_STRIDE);
+  }
+
+  /** The last look that the next message was too new for, or 0. */
+  get lastMissedAt() {
+    return this.sightings.find(({ end }) => end <= this.unread[0].offset)?.look ?? 0;
   }
 
   /** Fails if a position no longer holds, because the stream was made again or recovered. */
@@ -92,12 +103,24 @@ export class Reader {
   interruption;
   #cursors;
   #backward;
+  #look = 1;
 
   /** `from` is as the API takes it, or undefined to read backward from the end. */
   constructor(stream, partitions, from, messagesAtOnce) {
     const pageMessages = Math.max(5, Math.ceil(messagesAtOnce / partitions.length));
     this.#cursors = partitions.map(partition => new Cursor(stream, partition, from, pageMessages));
     this.#backward = from === undefined;
+  }
+
+  /** Puts what has been saved since `earlier` read the partitions first, however it is dated. */
+  follow(earlier) {
+    const before = new Map(earlier.#cursors.map(cursor => [cursor.partition, cursor]));
+    this.#look = earlier.#look + 1;
+    for (const cursor of this.#cursors) {
+      const { endOffset, sightings = [] } = before.get(cursor.partition) ?? {};
+      const latest = endOffset === undefined ? [] : [{ end: endOffset, look: earlier.#look }];
+      cursor.sightings = [...latest, ...sightings.filter(({ end }) => end !== endOffset)].slice(0, MAX_SIGHTINGS);
+    }
   }
 
   get isAtEnd() {
@@ -119,11 +142,12 @@ export class Reader {
     await Promise.all(Array.from({ length: 4 }, async () => {
       for (let cursor; isWanted() && !this.interruption && (cursor = waiting.pop()); ) await this.#read(cursor);
     }));
-    const direction = this.#backward ? -1 : 1;
+    // A message that is dated out of order must not hold back those behind it.
+    const rank = ({ unread }) => Math.max(...unread.map(({ timestamp }) => (this.#backward ? timestamp : -timestamp)));
     while (!this.isAtEnd && !this.#cursors.some(needsPage)) {
       yield this.#cursors
         .filter(cursor => cursor.unread.length)
-        .reduce((a, b) => (direction * (b.unread[0].timestamp - a.unread[0].timestamp) < 0 ? b : a))
+        .reduce((a, b) => ((b.lastMissedAt - a.lastMissedAt || rank(b) - rank(a)) > 0 ? b : a))
         .unread.shift();
     }
   }
