@@ -32,6 +32,7 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.queue.Queues;
+import dev.keelson.sim.Dice;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -43,8 +44,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -763,6 +766,40 @@ class ShareApisTest implements KafkaAuthorizer {
     }
     cluster.runFor(seconds(2));
     assertThat(client.take()).containsExactly("1#1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void underRandomReadQuotasEachJobComesJustOnce(long seed) {
+    var dice = new Dice(new SplittableRandom(seed));
+    var shortLock = Map.of(QueueSetting.SHARE_RECORD_LOCK_DURATION_MS.key(), "1000");
+    cluster.submit(new Command.AlterQueueSettings(GROUP, shortLock, List.of()));
+    List<Client> workers =
+        Stream.generate(() -> worker(cluster.leaderOf("jobs"))).limit(3).toList();
+    var published = new ArrayList<String>();
+    var taken = new ArrayList<String>();
+
+    for (int step = 0; step < 2_000 && taken.size() < 40; step++) {
+      if (step % 20 == 0) {
+        var rate = Map.of(Quota.CONSUMER_BYTE_RATE, (double) dice.between(2_000, 20_000));
+        cluster.submit(new Command.AlterQuotas(Quota.DEFAULT_USER, rate, List.of()));
+      }
+      for (int i = dice.below(4); i > 0 && published.size() < 40; i--) {
+        cluster.await(
+            "a job", cluster.publish("jobs", "x".repeat(dice.between(1, 12_000)))::isSaved);
+        published.add(published.size() + "#1");
+      }
+      Client worker = dice.pick(workers);
+      for (var part : worker.fetched(fetch("m", worker.epoch++, id()))) {
+        taken.addAll(jobsIn(List.of(part)));
+        for (var range : part.acquiredRecords()) {
+          assertThat(worker.finish(range.firstOffset(), range.lastOffset(), ACCEPT))
+              .isEqualTo(Errors.NONE);
+        }
+      }
+    }
+
+    assertThat(taken).hasSize(40).containsExactlyInAnyOrderElementsOf(published);
   }
 
   private Simulation serve(Simulation nodes) {
