@@ -5,7 +5,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.partition.Extent;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
@@ -73,7 +72,6 @@ class LongTransactionsTest {
   }
 
   @Test
-  @KnownBug(id = "RE3", failsWith = "the bytes read for one replay")
   void aReplayReadsTheLogOnlyAFewTimesThoughManyAbortsHaveFollowed() {
     cluster.isolation = Isolation.STORED;
     var overlapping = new ArrayList<Holder>();

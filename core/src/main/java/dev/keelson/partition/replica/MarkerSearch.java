@@ -58,6 +58,11 @@ public final class MarkerSearch {
       new ConcurrentSkipListMap<>(
           Comparator.comparing(Place::transaction).thenComparingLong(Place::offset));
 
+  /**
+   * The last search, if it has read beyond the beginnings of transactions that it left unsettled.
+   */
+  private volatile @Nullable Search unfinished;
+
   /** {@code state} gives null once the log may no longer be read. */
   public MarkerSearch(
       Loop loop,
@@ -71,7 +76,12 @@ public final class MarkerSearch {
     this.tiered = tiered;
     this.state = state;
     this.maxPerSearch = maxPerSearch;
-    share = room.new Share(found::clear);
+    share = room.new Share(this::forget);
+  }
+
+  private void forget() {
+    found.clear();
+    unfinished = null;
   }
 
   /** For a payload that was below the stable offset when {@code aborts} was taken. */
@@ -183,7 +193,28 @@ public final class MarkerSearch {
       aborts = now.aborts();
       endOffset = fromOffset < aborts.restoredBelow() ? aborts.restoredBelow() : now.endOffset();
       limitOffset = Math.min(now.stableOffset(), endOffset);
+      Search earlier = unfinished;
+      if (earlier != null && earlier.hasPassed(fromOffset)) {
+        takeOver(earlier);
+      }
       readOn();
+    }
+
+    /** Whether this search has read that offset, and has yet to settle it. */
+    private boolean hasPassed(long offset) {
+      return reached() <= offset
+          && offset < Math.min(limitOffset, aborts.knownFrom())
+          && offset < cursor
+          && cursor < endOffset;
+    }
+
+    /** Otherwise a replay would read the log again for each of many overlapping transactions. */
+    private void takeOver(Search earlier) {
+      sought.putAll(earlier.sought);
+      cursor = earlier.cursor;
+      endOffset = earlier.endOffset;
+      limitOffset = earlier.limitOffset;
+      taken = earlier.taken;
     }
 
     private void readOn() {
@@ -213,6 +244,7 @@ public final class MarkerSearch {
       } else {
         sought.forEach(
             (each, first) -> found.put(new Place(each, cursor), new Found(first, Ending.ABORTED)));
+        sought.clear();
         end(limitOffset);
       }
     }
@@ -244,7 +276,8 @@ public final class MarkerSearch {
 
     private void end(long reached) {
       searches.removeFirst();
-      share.onIdle(found.size());
+      unfinished = reached > fromOffset && !sought.isEmpty() ? this : null;
+      share.onIdle(found.size() + sought.size());
       if (!searches.isEmpty()) {
         loop.execute(searches.getFirst()::begin);
       }
