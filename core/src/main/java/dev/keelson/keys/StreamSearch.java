@@ -4,6 +4,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.keys.KeyAnswer.Certainty;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
+import dev.keelson.loop.Nanos;
 import dev.keelson.record.Home;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** One call's search of a stream: it asks the partitions, and puts their messages in one order. */
 final class StreamSearch {
   private static final int AT_ONCE = 32;
+  private static final long AWAIT_ROOM_NANOS = Nanos.seconds(10);
+  private static final long LOOK_FOR_ROOM_NANOS = Nanos.millis(20);
 
   private static final Comparator<PartitionAnswer> BY_FIRST =
       Comparator.comparing(answer -> answer.messages().getFirst(), KeyMessage.AGE);
@@ -36,9 +39,14 @@ final class StreamSearch {
   private final KeyQuestion question;
   private final @Nullable KeyCursor cursor;
   private final Consumer<KeyAnswer> done;
-  private final long deadlineNanos;
+  private final long awaitRoomUntilNanos;
   private final Queue<Integer> unasked = new ArrayDeque<>();
+
+  /** The partitions whose messages found no room here. They are asked again once there is some. */
+  private final Queue<Integer> crowdedOut = new ArrayDeque<>();
+
   private final NavigableMap<Integer, PartitionAnswer> answers = new TreeMap<>();
+  private long deadlineNanos;
   private int awaited;
   private long heldBytes;
 
@@ -60,6 +68,7 @@ final class StreamSearch {
     this.cursor = cursor;
     this.done = done;
     deadlineNanos = loop.nanos() + KeyReads.BUDGET_NANOS;
+    awaitRoomUntilNanos = loop.nanos() + AWAIT_ROOM_NANOS;
   }
 
   void begin(List<Integer> partitions) {
@@ -90,19 +99,41 @@ final class StreamSearch {
               !topic.earlierCounts().isEmpty()),
           answer -> loop.execute(() -> received(partition, answer)));
     }
-    if (awaited == 0) {
+    if (awaited == 0 && !crowdedOut.isEmpty()) {
+      awaitRoom();
+    } else if (awaited == 0) {
       share.charge(-heldBytes);
       done.accept(question.wantsLatest() ? latest() : page());
     }
   }
 
+  /** A search that holds messages always has room, so that some search can end. */
+  private boolean hasRoom() {
+    return heldBytes > 0 || !share.isFull();
+  }
+
+  private void awaitRoom() {
+    if (hasRoom() || loop.nanos() >= awaitRoomUntilNanos) {
+      unasked.addAll(crowdedOut);
+      crowdedOut.clear();
+      deadlineNanos = loop.nanos() + KeyReads.BUDGET_NANOS;
+      askMore();
+    } else {
+      loop.schedule(loop.random().nextLong(LOOK_FOR_ROOM_NANOS), this::awaitRoom);
+    }
+  }
+
   private void received(int partition, PartitionAnswer answer) {
     awaited--;
-    boolean hasRoom = answer.messages().isEmpty() || heldBytes > 0 || !share.isFull();
-    answers.put(
-        partition, hasRoom ? answer : PartitionAnswer.unavailable(progressBefore(partition)));
-    if (!answer.messages().isEmpty()) {
+    if (answer.messages().isEmpty()) {
+      answers.put(partition, answer);
+    } else if (hasRoom()) {
+      answers.put(partition, answer);
       dropWhatCannotBeSent();
+    } else if (loop.nanos() < awaitRoomUntilNanos) {
+      crowdedOut.add(partition);
+    } else {
+      answers.put(partition, PartitionAnswer.unavailable(progressBefore(partition)));
     }
     askMore();
   }

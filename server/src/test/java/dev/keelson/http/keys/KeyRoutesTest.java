@@ -250,7 +250,6 @@ class KeyRoutesTest {
   }
 
   @Test
-  @KnownBug(id = "KE2", failsWith = "the answers.*503")
   void manySearchesAtOnceForLargeMessagesAreAllAnswered() {
     grow(32);
     for (int partition = 0; partition < 32; partition++) {
