@@ -23,3 +23,8 @@ In the same 30 s Java now gets 1,924 messages of the backlog, kafka-python 1,924
 An HTTP read and an MQTT feed each wait for their own read of one partition, and keep what it gives, so they did not have the fault.
 
 **Tests.** `SlowConsumerTest`.
+## The rest
+
+Once the wait has reached its 8 s, the batches of a read that still missed it are kept though memory is short, for twice the consumer's last pause and at most five minutes.
+Only reads of over 4 s take the wait that far, so a client cannot bring this about. **Cost.** Such a consumer holds one paced read for each partition while others wait for memory.
+**Test.** `backlogArrivesThoughMemoryIsShortAndEachReadTakesLongerThanAnyFetchWaits`.

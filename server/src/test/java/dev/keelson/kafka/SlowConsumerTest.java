@@ -4,7 +4,6 @@ import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -105,7 +104,6 @@ class SlowConsumerTest {
   }
 
   @Test
-  @KnownBug(id = "PA1", failsWith = "messages of the backlog")
   void backlogArrivesThoughMemoryIsShortAndEachReadTakesLongerThanAnyFetchWaits() {
     leadBacklogs(1);
     readMillis = 10_000;

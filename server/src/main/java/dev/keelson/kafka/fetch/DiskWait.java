@@ -26,6 +26,9 @@ final class DiskWait {
   /** Well within the time after which clients give a request up. */
   private static final long LONGEST_LIMIT_NANOS = Nanos.seconds(8);
 
+  /** By default, a consumer that pauses for longer has left its group. */
+  private static final long LONGEST_KEPT_NANOS = Nanos.seconds(300);
+
   private final Loop loop;
   private final ResponseBudget budget;
   private long fetches;
@@ -97,9 +100,14 @@ final class DiskWait {
     return untilNanos;
   }
 
-  /** Whether batches that have waited for {@link #UNCLAIMED_NANOS} go on waiting. */
+  /**
+   * Whether batches that have waited for {@link #UNCLAIMED_NANOS} go on waiting. If no fetch can
+   * wait as long as a read takes, they must, however short memory is.
+   */
   boolean keepsUnclaimed() {
-    return comesBackLate && budget.hasRoomToSpare();
+    boolean isDue = loop.nanos() - answeredAtNanos < Math.min(2 * pauseNanos, LONGEST_KEPT_NANOS);
+    return comesBackLate
+        && (budget.hasRoomToSpare() || (insistsForNanos == LONGEST_LIMIT_NANOS && isDue));
   }
 
   void onUnclaimedLetGo() {
