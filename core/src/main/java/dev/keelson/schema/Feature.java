@@ -14,6 +14,7 @@ public enum Feature {
   FIRST_PLACES(8, "returned messages can be read in the order that they first had"),
   GROWTH_BARRIER(8, "a message that is on its way as partitions are added keeps its order"),
   EXACT_GAPS(8, "after a recovery, a device with several keys resends only from its first loss"),
+  STORED_WRITERS(8, "a move of its coordinator does not fail an older client's commit"),
   FIRST_PASSWORD(8, "a restore onto nodes with new secrets keeps their administrator's password"),
   WIDER_IF_MATCH(
       8, "lower defaults, grants, and ending a pause, a session or dead letters need If-Match"),

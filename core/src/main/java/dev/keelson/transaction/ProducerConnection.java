@@ -90,7 +90,7 @@ public final class ProducerConnection {
         };
     if (joins) {
       coordinator.ask(
-          new TransactionRequest.Join(holder, participants, Origin.NONE, true), onVerdict);
+          new TransactionRequest.Join(holder, participants, Origin.NONE, true, false), onVerdict);
     } else {
       admit(holder, participants, false, challenge, coordinator, onVerdict);
     }

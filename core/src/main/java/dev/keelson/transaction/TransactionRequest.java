@@ -53,11 +53,18 @@ public sealed interface TransactionRequest {
    * Adds participants to the holder's transaction, and begins that if need be.
    *
    * @param isEarly a grant may come before it is saved: see {@link Admission}
+   * @param provesRepeats the client's writes are never suspects, so its {@link Writers} need not be
+   *     stored. If one is all the same, the worst is assumed.
    */
-  record Join(Holder holder, Participants participants, Origin origin, boolean isEarly)
+  record Join(
+      Holder holder,
+      Participants participants,
+      Origin origin,
+      boolean isEarly,
+      boolean provesRepeats)
       implements TransactionRequest {
     public Join(Holder holder, Participants participants, Origin origin) {
-      this(holder, participants, origin, false);
+      this(holder, participants, origin, false, false);
     }
   }
 
@@ -118,7 +125,8 @@ public sealed interface TransactionRequest {
       case Join join ->
           join.origin
               .write(join.participants.write(join.holder.write(out.number(1))))
-              .ignorable(1, join.isEarly, false, out::flag);
+              .ignorable(1, join.isEarly, false, out::flag)
+              .ignorable(2, join.provesRepeats, false, out::flag);
       case Verify verify ->
           verify
               .participants
@@ -157,7 +165,8 @@ public sealed interface TransactionRequest {
                   Holder.read(in),
                   Participants.read(in),
                   Origin.read(in),
-                  in.tagged(1, in::flag, false));
+                  in.tagged(1, in::flag, false),
+                  in.tagged(2, in::flag, false));
           case 2 ->
               new Verify(
                   Holder.read(in),

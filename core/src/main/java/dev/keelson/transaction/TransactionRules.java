@@ -7,6 +7,7 @@ import dev.keelson.coordinator.StateClock;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Transaction;
+import dev.keelson.schema.Feature;
 import dev.keelson.transaction.TransactionRequest.Holder;
 import dev.keelson.transaction.TransactionRequest.Origin;
 import dev.keelson.transaction.TransactionalId.Commit;
@@ -96,7 +97,7 @@ final class TransactionRules {
       case TransactionRequest.Init init -> init(init);
       case TransactionRequest.Join join -> {
         noteIfParted(join);
-        yield ifHeld(join.holder(), id -> join(id, join.participants(), join.origin()));
+        yield ifHeld(join.holder(), id -> join(id, join));
       }
       case TransactionRequest.Verify verify -> ifHeld(verify.holder(), id -> verify(id, verify));
       case TransactionRequest.End end -> end(end);
@@ -224,6 +225,15 @@ final class TransactionRules {
     id.heldSinceNanos = loop.nanos();
     ids.save(id);
     return id.granted();
+  }
+
+  private TransactionReply join(TransactionalId id, TransactionRequest.Join request) {
+    if (!id.isOpen()) {
+      // A coordinator of 0.6.0 would leave the stored writers as they are, and then incomplete.
+      id.expectsSuspects =
+          !request.provesRepeats() && cluster.metadata().isOn(Feature.STORED_WRITERS);
+    }
+    return join(id, request.participants(), request.origin());
   }
 
   private TransactionReply join(TransactionalId id, Participants more, Origin origin) {
@@ -530,6 +540,7 @@ final class TransactionRules {
     id.participants = Participants.NONE;
     id.doubted = Origin.NONE;
     id.hasSuspect = false;
+    id.expectsSuspects = false;
     id.writers = null;
     id.leavesWritesBehind = false;
     id.previous = id.current;

@@ -99,6 +99,9 @@ final class TransactionalId {
    */
   @Nullable Writers writers;
 
+  /** Whether the open transaction's writers are stored from its beginning. */
+  boolean expectsSuspects;
+
   /** Whether the holder has said so since its last transaction ended. It goes with the writers. */
   boolean leavesWritesBehind;
 
@@ -146,10 +149,10 @@ final class TransactionalId {
 
   /**
    * Whether each change of the writers is saved, for the next coordinator. That costs a round of
-   * fsyncs, so it is done only where a suspect is known or likely.
+   * fsyncs, so it is done only where a suspect is known or possible.
    */
   boolean storesWriters() {
-    return writers != null && (hasSuspect || current.serial() == abortedBelow);
+    return writers != null && (hasSuspect || expectsSuspects || current.serial() == abortedBelow);
   }
 
   boolean isIdle() {
@@ -252,6 +255,7 @@ final class TransactionalId {
     id.abortedMillis = in.tagged(3, in::number, id.savedMillis);
     id.hasSuspect = in.tagged(4, in::flag, false);
     id.writers = in.tagged(5, () -> Writers.read(in));
+    id.expectsSuspects = id.writers != null;
     if (id.writers == null && id.isOpen() && id.abortedBelow > 0 && !id.hasSuspect) {
       id.writers = Writers.unknownOf(id.participants);
     }

@@ -582,14 +582,16 @@ class TransactionApisTest {
   }
 
   /**
-   * The writers are not stored here: the abort is not the last transaction, and no write is suspect
-   * before the move. Only those of a partition that had joined by then are unknown.
+   * The writers are not stored here: the abort is not the last transaction, no write is suspect
+   * before the move, and Java has added the participants. Only those of a partition that had joined
+   * by then are unknown.
    */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, true"})
   void aNewCoordinatorJudgesAPartitionThatJoinsAfterItsMove(
       boolean joinsBefore, boolean hasLateWrite) {
     client = new Client(cluster.node(coordinator() % 3 + 1));
+    client.introduce("apache-kafka-java", "3.9.1");
     var idle = new Client(client.node);
     var late = new Client(client.node);
     addPartition(3);
@@ -617,20 +619,29 @@ class TransactionApisTest {
     assertThat(end(3, true)).containsOnly(hasLateWrite ? Errors.UNKNOWN_PRODUCER_ID : Errors.NONE);
   }
 
-  @Test
-  @KnownBug(id = "KC7", failsWith = "a sound commit.*UNKNOWN_PRODUCER_ID")
-  void aNewCoordinatorJudgesAPartitionThatJoinedBeforeItsMove() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewCoordinatorJudgesAPartitionThatJoinedBeforeItsMove(boolean hasOtherWriter) {
     client = new Client(cluster.node(coordinator() % 3 + 1));
     addPartition(3);
     end(3, false);
     client.ask(3, addingGroup());
     end(3, true);
     addPartition(3);
+    if (hasOtherWriter) {
+      var newer = new Client(client.node);
+      newer.introduce("librdkafka", "1.9.2");
+      assertThat(newer.errorsOf(7, request("other").setTransactionalId("a")))
+          .containsOnly(Errors.NONE);
+      sequence++;
+    }
     cluster.node(coordinator()).crash();
     cluster.runFor(seconds(10));
-    produce(7, "own");
 
-    assertThat(end(3, true)).as("a sound commit").containsOnly(Errors.NONE);
+    produce(7, "suspect");
+
+    assertThat(end(3, true))
+        .containsOnly(hasOtherWriter ? Errors.UNKNOWN_PRODUCER_ID : Errors.NONE);
   }
 
   /** As when a disk has slowed down. kafka-python has no handshake, but a version of its own. */

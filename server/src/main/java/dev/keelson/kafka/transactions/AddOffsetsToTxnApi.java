@@ -3,7 +3,6 @@ package dev.keelson.kafka.transactions;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.transaction.Participants;
-import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Holder;
 import java.security.Signature;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
@@ -25,8 +24,8 @@ record AddOffsetsToTxnApi(TransactionRelay relay) implements Api<AddOffsetsToTxn
     relay.send(
         call,
         TransactionRelay.refusalOf(call, holder.id(), request.groupId()),
-        new TransactionRequest.Join(
-            holder, Participants.ofGroup(request.groupId()), TransactionRelay.originOf(call)),
+        TransactionRelay.joinOf(
+            call, holder, Participants.ofGroup(request.groupId()), TransactionRelay.originOf(call)),
         reply ->
             call.reply(
                 new AddOffsetsToTxnResponseData()

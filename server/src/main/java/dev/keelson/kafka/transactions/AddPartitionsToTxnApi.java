@@ -6,7 +6,6 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.transaction.Participants;
-import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Holder;
 import dev.keelson.transaction.TransactionRequest.Origin;
 import java.security.Signature;
@@ -68,8 +67,8 @@ record AddPartitionsToTxnApi(TransactionRelay relay, Cluster cluster, MetadataWa
       }
     }
     var join =
-        new TransactionRequest.Join(
-            holder, Participants.ofPartitions(List.copyOf(partitionIds)), origin);
+        TransactionRelay.joinOf(
+            call, holder, Participants.ofPartitions(List.copyOf(partitionIds)), origin);
     relay.send(call, refusal, join, reply -> answer(call, request, (_, _) -> reply.error()));
   }
 

@@ -6,6 +6,7 @@ import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.transaction.Participants;
 import dev.keelson.transaction.ProducerConnection;
 import dev.keelson.transaction.TransactionReply;
 import dev.keelson.transaction.TransactionRequest;
@@ -53,6 +54,13 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
 
   static ProducerConnection connectionOf(Call call) {
     return call.client().asProducer(call.loop());
+  }
+
+  /** The older protocol's request to add participants. */
+  static TransactionRequest.Join joinOf(
+      Call call, TransactionRequest.Holder holder, Participants participants, Origin origin) {
+    return new TransactionRequest.Join(
+        holder, participants, origin, false, call.client().has(Quirk.CLOSES_AT_TIMEOUT));
   }
 
   static Origin originOf(Call call) {
