@@ -74,3 +74,10 @@ A review proposed to keep each epoch's highest timestamp. That takes eight bytes
 **What is left.** The batch is stored twice if over 32 MiB follow it, and over 32 MiB lie between it and the log's first message that is as late. With `LogAppendTime` the search can miss it if the producer's clock is ahead.
 
 **Tests.** `RenumberedBatchTest.batchIsNotStoredAgainThoughManyHaveFollowedIt`. `batchIsNotStoredAgainThoughVeryMuchWithLaterTimesIsOnBothSidesOfIt` is expected to fail.
+## K6: the original was compacted
+
+A renumbered retry was stored over the later value that had replaced its original. Java renumbers a batch whole, so [the remembered checksums](ug1-retry-after-compaction.md#all-eight-remembered-batches-have-checksums) now find it, and it gets "unknown".
+A checksum has no timestamps, and a table's writer often repeats a value. So the batch must also be no later than what the log has left at that place. And since each refusal raises the epoch, a program with earlier times is refused at most once for each remembered batch.
+
+**Left.** A batch that is compressed, cut differently, or before the last eight, and one whose timestamp is later than those that follow it. **Tests.** `CompactedLastBatchTest`.
+The test that had shown K6 gave its retry another header than the original, so no comparison could have passed it. It now sends the same bytes.

@@ -14,3 +14,11 @@ The batch's own CRC would have been free, but kafkajs gives each attempt new tim
 **What is left.** As in [J13](j13-retry-of-an-expired-message.md), an earlier, compressed or transactional batch still gets the error.
 
 **Test.** `RemovedOriginalTest`.
+## All eight remembered batches have checksums
+
+A client retries only what it has in flight, which is five batches at most. The checksum now moves with a batch into the row's earlier ones, and the ignorable section 23 of a snapshot has those.
+So a plain retry of kafkajs is recognized whichever batch it was, and so are a device's last eight requests.
+
+One running digest of all messages would not do. It could confirm a retry only from the digest of what came before, which is what is missing.
+
+**Cost.** Up to 28 bytes more for a busy producer, in memory and in a snapshot. **Left:** compressed and transactional batches, and a producer whose earlier batches a crowded node has dropped.

@@ -57,7 +57,7 @@ abstract sealed class Comparison implements LogScans.Scan
 
   /** No message differs. {@code offset} is that of the first original, or -1. */
   final void conclude(boolean areAllFound, long offset) {
-    if (!areAllFound && !trail.endsWith(publish.payload())) {
+    if (!areAllFound && !trail.has(publish.payload())) {
       answer(new Outcome.Used(trail.next()));
     } else if (ifEqual instanceof Outcome.Duplicate duplicate && duplicate.offset() < 0) {
       answer(new Outcome.Duplicate(offset));

@@ -4,12 +4,15 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
+import dev.keelson.record.RecordBatches;
 import dev.keelson.record.decode.RecordReader;
 import dev.keelson.store.StoredLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Looks for the first message of a Kafka client's new epoch among the batches of its last. After
@@ -21,7 +24,7 @@ final class RenumberingComparison extends Comparison {
   /** The most that is read from each end of the batches that the partition does not remember. */
   private static final long MAX_SEARCH_BYTES = 32 << 20;
 
-  private final ArrayDeque<Long> offsets = new ArrayDeque<>();
+  private final ArrayDeque<ProducerTrail.Batch> remembered;
   private final Runnable ifNew;
   private final long sentMillis;
 
@@ -42,7 +45,7 @@ final class RenumberingComparison extends Comparison {
     super(scans, replica, publish, trail, new Outcome.Used(trail.next()));
     this.ifNew = ifNew;
     sentMillis = Payload.firstTimeMillis(publish.payload());
-    trail.latest().forEach(batch -> offsets.add(batch.offset()));
+    remembered = new ArrayDeque<>(trail.latest());
   }
 
   /** Answers the publish, or runs {@code ifNew} in a later turn. */
@@ -56,7 +59,7 @@ final class RenumberingComparison extends Comparison {
   }
 
   private void readNext() {
-    cursor = offsets.remove();
+    cursor = remembered.element().offset();
     scans.request(this);
   }
 
@@ -64,9 +67,13 @@ final class RenumberingComparison extends Comparison {
   void compare(List<ByteBuffer> payloads) {
     if (windowEnd >= 0) {
       compareWindow(payloads);
-    } else if (!payloads.isEmpty() && hasFirstMessage(payloads.getFirst())) {
+      return;
+    }
+    ProducerTrail.Batch batch = remembered.remove();
+    if (!payloads.isEmpty()
+        && (hasFirstMessage(payloads.getFirst()) || wasCompactedFrom(batch, payloads))) {
       answer(new Outcome.Used(trail.next()));
-    } else if (!offsets.isEmpty()) {
+    } else if (!remembered.isEmpty()) {
       readNext();
     } else if (trail.next()
         == trail.latest().stream().mapToLong(ProducerTrail.Batch::records).sum()) {
@@ -74,6 +81,28 @@ final class RenumberingComparison extends Comparison {
     } else {
       findFloor();
     }
+  }
+
+  /**
+   * Whether the original may be a remembered batch whose first message compaction has removed. Its
+   * timestamp went with it, but a new message is later than what is left there. Each refusal raises
+   * the client's epoch, so a program with earlier times gets no more than there are such batches.
+   */
+  private boolean wasCompactedFrom(ProducerTrail.Batch batch, List<ByteBuffer> rest) {
+    ByteBuffer sent = publish.payload();
+    ByteBuffer first = rest.getFirst();
+    return Payload.producerEpoch(sent) - trail.epoch() <= trail.latest().size()
+        && batch.hasContentOf(sent)
+        && !(Payload.baseOffset(first) == batch.offset() && isWhole(first))
+        && rest.stream().anyMatch(stored -> batchOf(stored).maxTimestamp() >= sentMillis);
+  }
+
+  private static boolean isWhole(ByteBuffer stored) {
+    return Objects.equals(batchOf(stored).countOrNull(), Payload.records(stored));
+  }
+
+  private static RecordBatch batchOf(ByteBuffer stored) {
+    return RecordBatches.view(Payload.batch(stored));
   }
 
   /** The original is in no batch before the first that is as late as the message. */

@@ -31,6 +31,7 @@ public final class ProducerSection implements Section {
   private static final int DROPPED_PERIODS = 17;
   private static final int NOTES = 18;
   private static final int CHECKSUMS = 22;
+  private static final int EARLIER_CHECKSUMS = 23;
 
   /** Where a producer stands after its newest uncommitted batch, which is at {@code index}. */
   private record Ahead(long index, Producer producer, boolean isNew) {}
@@ -162,6 +163,12 @@ public final class ProducerSection implements Section {
         false,
         (_, out) -> all.encodeChecksums(out),
         all::decodeChecksums);
+    fields.ignorable(
+        EARLIER_CHECKSUMS,
+        all.encodesEarlierChecksums(),
+        false,
+        (_, out) -> all.encodeEarlierChecksums(out),
+        all::decodeEarlierChecksums);
   }
 
   public void setResumeOffset(long offset) {

@@ -72,7 +72,14 @@ final class ProducerStates {
   private static final int SPAN = 9;
   private static final int CHECKSUM = 10;
   private static final int ROW_INTS = 11;
-  private static final int BATCH_INTS = 3;
+
+  /**
+   * An earlier batch has its records and offset, which the rows' encoding has, and its checksum.
+   */
+  private static final int BATCH_INTS = 4;
+
+  private static final int ENCODED_BATCH_INTS = 3;
+  private static final int BATCH_CHECKSUM = 3;
 
   // A self-named producer's span is the distance from its first message to its last batch. A
   // producer from a snapshot that has no spans counts as self-named, until it writes again. Another
@@ -141,7 +148,7 @@ final class ProducerStates {
   /** The numbers of the rows, in the order of their keys. */
   private int[] byKey = NONE;
 
-  /** For each row, the records and the offset of each batch before the last, the newest first. */
+  /** For each row, its batches before the last, the newest first. */
   private int @Nullable [] @Nullable [] earlier;
 
   /**
@@ -151,7 +158,7 @@ final class ProducerStates {
   private char[] lastFound = NO_HINTS;
 
   private int rowsWithEarlier;
-  private int earlierInts;
+  private int earlierBatches;
 
   /** Whose the new producers are: see {@link ProducerCommand.ProducersOf}. */
   private int user = UNDECLARED;
@@ -287,18 +294,19 @@ final class ProducerStates {
     }
     int row = byKey[place];
     var latest = new ArrayList<ProducerTrail.Batch>();
-    latest.add(new ProducerTrail.Batch(cell(row, RECORDS), lastOffset(row)));
+    latest.add(new ProducerTrail.Batch(cell(row, RECORDS), lastOffset(row), cell(row, CHECKSUM)));
     int[] batches = earlierOf(row);
     for (int i = 0; i < batches.length; i += BATCH_INTS) {
-      latest.add(new ProducerTrail.Batch(batches[i], longAt(batches, i + 1)));
+      latest.add(
+          new ProducerTrail.Batch(batches[i], longAt(batches, i + 1), batches[i + BATCH_CHECKSUM]));
     }
     long firstOffset = knowsSpan(row) ? lastOffset(row) - cell(row, SPAN) : -1;
-    return new ProducerTrail(cell(row, NEXT), firstOffset, latest, cell(row, CHECKSUM));
+    return new ProducerTrail(producerAt(row).epoch, cell(row, NEXT), firstOffset, latest);
   }
 
   /**
-   * The checksum by which a row knows its last batch, or 0. A transaction's has none, since equal
-   * content may belong to one that was aborted.
+   * The checksum by which a row knows a batch, or 0. A transaction's has none, since equal content
+   * may belong to one that was aborted.
    */
   static int checksumOf(ByteBuffer payload) {
     return Payload.producerKey(payload) == Partitions.NO_PRODUCER
@@ -349,7 +357,7 @@ final class ProducerStates {
     rows[row * ROW_INTS + SECONDS] = nowSeconds;
     if (user == UNDECLARED && count > MAX_UNDECLARED) {
       keepNewest(REMEMBERED);
-    } else if (earlierInts > 0 && rowBytes() + 4 * count > MAX_ENCODED_BYTES) {
+    } else if (earlierBatches > 0 && rowBytes() + 4 * count > MAX_ENCODED_BYTES) {
       dropEarlierBatches(-1);
     }
   }
@@ -382,7 +390,8 @@ final class ProducerStates {
       setEarlier(row, batches);
     }
     System.arraycopy(batches, 0, batches, BATCH_INTS, batches.length - BATCH_INTS);
-    System.arraycopy(rows, row * ROW_INTS + RECORDS, batches, 0, BATCH_INTS);
+    System.arraycopy(rows, row * ROW_INTS + RECORDS, batches, 0, ENCODED_BATCH_INTS);
+    batches[BATCH_CHECKSUM] = cell(row, CHECKSUM);
   }
 
   /** Keeps only the last offset of those who last wrote over {@code idleSeconds} ago. */
@@ -412,6 +421,7 @@ final class ProducerStates {
         int records = cell(row, RECORDS);
         int next = (now.next - records) & SEQUENCE_MASK;
         set(row, now.epoch, next, Math.max(0, now.known - records), batches[0], longAt(batches, 1));
+        setCell(row, CHECKSUM, batches[BATCH_CHECKSUM]);
         setEarlier(row, Arrays.copyOfRange(batches, BATCH_INTS, batches.length));
       } else if (first == null) {
         return false;
@@ -651,7 +661,7 @@ final class ProducerStates {
       }
       earlier[row] = batches;
       rowsWithEarlier += Integer.signum(batches.length) - Integer.signum(before);
-      earlierInts += batches.length - before;
+      earlierBatches += (batches.length - before) / BATCH_INTS;
     }
   }
 
@@ -699,7 +709,7 @@ final class ProducerStates {
   }
 
   private int rowBytes() {
-    return 24 + count * (4 * SPAN + 1) + 4 * earlierInts;
+    return 24 + count * (4 * SPAN + 1) + 4 * ENCODED_BATCH_INTS * earlierBatches;
   }
 
   int encodedBytes() {
@@ -715,8 +725,8 @@ final class ProducerStates {
       }
       int[] batches = earlierOf(byKey[place]);
       out.put((byte) (batches.length / BATCH_INTS));
-      for (int value : batches) {
-        out.putInt(value);
+      for (int at = 0; at < batches.length; at += BATCH_INTS) {
+        out.putInt(batches[at]).putInt(batches[at + 1]).putInt(batches[at + 2]);
       }
     }
   }
@@ -776,6 +786,36 @@ final class ProducerStates {
     in.end();
   }
 
+  /** Whether there are earlier batches, and a snapshot has room for their checksums. */
+  boolean encodesEarlierChecksums() {
+    return earlierBatches > 0 && rowBytes() + 12 * count + 4 * earlierBatches <= MAX_ENCODED_BYTES;
+  }
+
+  /** The section of a snapshot that has those checksums, in the order of the rows' encoding. */
+  void encodeEarlierChecksums(Encoder out) {
+    var cells = ByteBuffer.allocate(4 * earlierBatches);
+    for (int place = 0; place < count; place++) {
+      int[] batches = earlierOf(byKey[place]);
+      for (int at = BATCH_CHECKSUM; at < batches.length; at += BATCH_INTS) {
+        cells.putInt(batches[at]);
+      }
+    }
+    out.bytes(cells.flip()).end();
+  }
+
+  /** Reads what {@link #encodeEarlierChecksums} wrote, after {@link #decode}. */
+  void decodeEarlierChecksums(Decoder in) {
+    ByteBuffer cells = in.bytes();
+    require(cells.remaining() == 4 * earlierBatches, "each earlier batch has one checksum");
+    for (int place = 0; place < count; place++) {
+      int[] batches = earlierOf(byKey[place]);
+      for (int at = BATCH_CHECKSUM; at < batches.length; at += BATCH_INTS) {
+        batches[at] = cells.getInt();
+      }
+    }
+    in.end();
+  }
+
   private void setCell(int row, int column, int value) {
     rows[row * ROW_INTS + column] = value;
   }
@@ -818,7 +858,7 @@ final class ProducerStates {
       int batchCount = in.get();
       require(batchCount >= 0 && batchCount < BATCHES_REMEMBERED, "too many batches");
       int[] batches = batchCount == 0 ? NONE : new int[batchCount * BATCH_INTS];
-      Arrays.setAll(batches, _ -> in.getInt());
+      Arrays.setAll(batches, at -> at % BATCH_INTS == BATCH_CHECKSUM ? 0 : in.getInt());
       setEarlier(count, batches);
     }
   }

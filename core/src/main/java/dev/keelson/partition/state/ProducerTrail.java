@@ -9,22 +9,35 @@ import java.util.List;
  * @param next the producer's next sequence number
  * @param firstOffset that of its number 0, or -1 if that is not known
  * @param latest its last few batches, the newest first
- * @param lastChecksum its last batch's {@link Payload#checksumOfContent}, or 0.
  */
-public record ProducerTrail(int next, long firstOffset, List<Batch> latest, int lastChecksum) {
-  public record Batch(int records, long offset) {}
+public record ProducerTrail(short epoch, int next, long firstOffset, List<Batch> latest) {
+  /** {@code checksum} is its {@link Payload#checksumOfContent}, or 0 if that is not known. */
+  public record Batch(int records, long offset, int checksum) {
+    /** Whether the batch is known to have these keys, values and headers. */
+    public boolean hasContentOf(ByteBuffer payload) {
+      return checksum != 0
+          && records == Payload.records(payload)
+          && checksum == Payload.checksumOfContent(payload);
+    }
+  }
 
   /** The trail of a producer of which only the last batch is known. */
   public static ProducerTrail endingWith(ByteBuffer payload) {
-    var last = new Batch(Payload.records(payload), Payload.baseOffset(payload));
-    return new ProducerTrail(Payload.sequence(payload) + last.records, -1, List.of(last), 0);
+    var last = new Batch(Payload.records(payload), Payload.baseOffset(payload), 0);
+    int next = Payload.sequence(payload) + last.records;
+    return new ProducerTrail(Payload.producerEpoch(payload), next, -1, List.of(last));
   }
 
-  /** Whether the batch is known to be the producer's last, with no look at the log. */
-  public boolean endsWith(ByteBuffer payload) {
-    return lastChecksum != 0
-        && Payload.sequence(payload) == next - Payload.records(payload)
-        && Payload.checksumOfContent(payload) == lastChecksum;
+  /** Whether the batch is known to be one of the latest, with no look at the log. */
+  public boolean has(ByteBuffer payload) {
+    int sequence = next;
+    for (Batch batch : latest) {
+      sequence -= batch.records;
+      if (sequence == Payload.sequence(payload)) {
+        return batch.hasContentOf(payload);
+      }
+    }
+    return false;
   }
 
   /** The message's offset, or -1 if it is not in one of the latest batches. */

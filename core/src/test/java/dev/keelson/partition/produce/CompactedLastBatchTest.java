@@ -11,9 +11,14 @@ import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.Outcome;
 import dev.keelson.sim.Simulation;
-import dev.keelson.sim.clients.Publish;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 /** Compaction removes a batch that somebody still relies on. */
@@ -42,27 +47,59 @@ class CompactedLastBatchTest {
   }
 
   @Test
-  @KnownBug(id = "K6", failsWith = "the table after the retry")
   void aRenumberedRetryDoesNotUndoALaterValue() {
     long sentMillis = cluster.wallMillis();
-    send(0, 0, sentMillis, keyed("door") + "open");
-    send(0, 1, sentMillis + 1, keyed("light") + "on");
+    send(0, 0, sentMillis, "door", "open");
+    send(0, 1, sentMillis + 1, "light", "on");
     operator.save("table", keyed("door") + "shut");
     cluster.runFor(seconds(15));
     assertThat(cluster.readAll("table")).hasSize(2);
 
-    send(1, 0, sentMillis, keyed("door") + "open");
+    send(1, 0, sentMillis, "door", "open");
 
     assertThat(cluster.readAll("table"))
         .as("the table after the retry")
         .doesNotContain(keyed("door") + "open");
   }
 
-  private void send(int epoch, int sequence, long timeMillis, String text) {
-    var numbers = new Publish.Sequence(7, epoch, sequence);
-    var publish = new Publish(cluster, cluster.partitionOf("table"), numbers, 1);
-    publish.timeMillis = timeMillis;
-    publish.send(cluster.leaderOf("table"), List.of(text.getBytes(UTF_8)));
-    cluster.await("an answer", publish::isAnswered);
+  @Test
+  void aNewEpochMayRepeatAValueThatWasCompacted() {
+    send(0, 0, cluster.wallMillis(), "door", "open");
+    operator.save("table", keyed("door") + "shut");
+    cluster.runFor(seconds(15));
+
+    send(1, 0, cluster.wallMillis(), "door", "open");
+
+    assertThat(cluster.readAll("table")).endsWith(keyed("door") + "open");
+  }
+
+  @Test
+  void aProgramWithEarlierTimesIsNotRefusedForEver() {
+    send(0, 0, 1, "door", "open");
+    operator.save("table", keyed("door") + "shut");
+    cluster.runFor(seconds(15));
+
+    send(1, 0, 2, "door", "open");
+    send(2, 0, 3, "door", "open");
+
+    assertThat(cluster.readAll("table")).endsWith(keyed("door") + "open");
+  }
+
+  /** A simulated publish has a header of its own, so no two of those are equal. */
+  private void send(int epoch, int sequence, long timeMillis, String key, String value) {
+    var message =
+        new SimpleRecord(timeMillis, key.getBytes(UTF_8), (keyed(key) + value).getBytes(UTF_8));
+    ByteBuffer batch =
+        MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) epoch, sequence, message)
+            .buffer();
+    long partitionId = cluster.partitionOf("table");
+    var outcomes = new ArrayList<Outcome>();
+    cluster
+        .leaderOf("table")
+        .<Outcome>request(
+            (core, reply) -> core.partitions().publish(partitionId, 1_000, batch, reply),
+            new Outcome.Unknown(),
+            outcomes::add);
+    cluster.await("an answer", () -> !outcomes.isEmpty());
   }
 }

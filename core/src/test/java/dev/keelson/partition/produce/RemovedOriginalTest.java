@@ -18,13 +18,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A Kafka client that may reuse its numbers retries its last batch, which the log no longer has.
- */
+/** A Kafka client that may reuse its numbers retries a batch that the log no longer has. */
 class RemovedOriginalTest {
   private static final long PRODUCER = 1_000;
 
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private Compression compression = Compression.NONE;
 
   /** kafkajs gives each attempt a new timestamp. */
   @ParameterizedTest
@@ -39,13 +38,16 @@ class RemovedOriginalTest {
       cluster.awaitReady().runFor(seconds(5));
     }
 
+    assertThat(send(0, 3, "left")).as("an earlier batch").isEqualTo(new Outcome.Duplicate(0));
+    assertThat(send(0, 3, "arrived")).isEqualTo(new Outcome.Used(2));
     assertThat(send(1, 3, "arrived")).isEqualTo(new Outcome.Duplicate(1));
     assertThat(send(1, 3, "other")).isEqualTo(new Outcome.Used(2));
   }
 
   @Test
   @KnownBug(id = "UG1", failsWith = "the answer to the retry")
-  void retryOfAnEarlierBatchIsADuplicateToo() {
+  void retryOfACompressedBatchIsADuplicateToo() {
+    compression = Compression.gzip().build();
     send(0, 1, "left");
     send(1, 2, "arrived");
     cluster.trimBefore(cluster.partitionOf("scans"), 2);
@@ -59,8 +61,7 @@ class RemovedOriginalTest {
   private Outcome send(int sequence, long timeMillis, String text) {
     var message = new SimpleRecord(timeMillis, text.getBytes(UTF_8));
     ByteBuffer batch =
-        MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, sequence, message)
-            .buffer();
+        MemoryRecords.withIdempotentRecords(compression, 7, (short) 0, sequence, message).buffer();
     long partitionId = cluster.partitionOf("scans");
     BatchSender sender = BatchSender.NOBODY.reusingNumbers();
     var outcomes = new ArrayList<Outcome>();

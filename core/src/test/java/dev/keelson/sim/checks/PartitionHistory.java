@@ -265,11 +265,16 @@ public final class PartitionHistory {
       written.copied = SimBatches.messages(Payload.batch(entry.payload()));
     } else if (written.kind == Entry.Kind.DATA) {
       written.publish = history.publishIn(entry.payload());
-      if (written.publish == null && Payload.isSelfNamed(entry.payload())) {
+      if (written.publish == null && (Payload.isSelfNamed(entry.payload()) || compactsOn(node))) {
         written.copied = SimBatches.messages(Payload.batch(entry.payload()));
       }
     }
     return written;
+  }
+
+  private boolean compactsOn(SimNode node) {
+    Topic topic = node.metadata().topicOf(partitionId);
+    return topic != null && topic.settings().compacts();
   }
 
   /** No simulated client writes there, but its compaction is checked all the same. */
