@@ -125,18 +125,20 @@ class KeyedPublishTest {
     assertThat(stream.connect(2).publish(0, "parcel-7=other")).isEqualTo(new Outcome.Used(1));
   }
 
-  @Test
-  void aRetryOfAnEarlierBatchWhoseOriginalHasExpiredIsRefusedAndNotStoredAgain() {
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void aRetryOfAnExpiredBatchIsADuplicateAmongTheLastEightAndIsRefusedBeyond(int laterBatches) {
     String[] batch = {"parcel-7=left", "parcel-7=arrived"};
+    int next = 2 + laterBatches;
     stream.connect(1).publish(0, batch);
-    stream.connect(1).publish(2, "parcel-7=signed");
+    IntStream.range(2, next).forEach(i -> stream.connect(1).publish(i, "parcel-7=" + i));
     stream.cluster.trimBefore(stream.topic().partitionId(5), 2);
     stream.cluster.runFor(seconds(60));
 
     assertThat(stream.connect(2).publish(0, batch))
         .as("the answer to a true retry")
-        .isEqualTo(new Outcome.Used(3));
-    assertThat(stream.connect(2).publish(3, "parcel-7=next")).isEqualTo(new Saved(3));
+        .isEqualTo(laterBatches < 8 ? new Duplicate(0) : new Outcome.Used(next));
+    assertThat(stream.connect(2).publish(next, "parcel-7=next")).isEqualTo(new Saved(next));
   }
 
   @Test
