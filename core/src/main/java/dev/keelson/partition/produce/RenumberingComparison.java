@@ -4,15 +4,12 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
-import dev.keelson.record.RecordBatches;
 import dev.keelson.record.decode.RecordReader;
 import dev.keelson.store.StoredLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
-import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Looks for the first message of a Kafka client's new epoch among the batches of its last. After
@@ -93,16 +90,8 @@ final class RenumberingComparison extends Comparison {
     ByteBuffer first = rest.getFirst();
     return Payload.producerEpoch(sent) - trail.epoch() <= trail.latest().size()
         && batch.hasContentOf(sent)
-        && !(Payload.baseOffset(first) == batch.offset() && isWhole(first))
-        && rest.stream().anyMatch(stored -> batchOf(stored).maxTimestamp() >= sentMillis);
-  }
-
-  private static boolean isWhole(ByteBuffer stored) {
-    return Objects.equals(batchOf(stored).countOrNull(), Payload.records(stored));
-  }
-
-  private static RecordBatch batchOf(ByteBuffer stored) {
-    return RecordBatches.view(Payload.batch(stored));
+        && !(Payload.baseOffset(first) == batch.offset() && Payload.isWhole(first))
+        && rest.stream().anyMatch(stored -> Payload.maxTimeMillis(stored) >= sentMillis);
   }
 
   /** The original is in no batch before the first that is as late as the message. */
