@@ -18,3 +18,5 @@
 
 **Kafka's clients, in 0.6.0.** In such a stream, a batch that is not found gets [the answer "unknown"](n49-librdkafka-renumbers.md) if compaction has passed messages as late as its own timestamp, in any epoch. A later message is stored as before.
 Under LogAppendTime only the old epoch is refused, so a second unanswered batch can still be stored again. This ran only in the simulator: `retryIsNotStoredAgainThoughItsOriginalWasCompactedAwayAtLevelFive`.
+**Since then** the next four epochs are refused too, since a client has five batches in flight, and each refusal renumbers the rest. An innocent producer that returns to such a stream gets five errors, where it got one.
+To refuse every epoch would stop it for good, so a batch whose epoch has risen further is still stored. The tests are `ForgottenProducerTest.underAppendTime*`.

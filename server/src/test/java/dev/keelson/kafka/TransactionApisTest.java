@@ -747,6 +747,23 @@ class TransactionApisTest {
     assertThat(committedValues()).contains("next");
   }
 
+  /** The retry comes on the transaction's own connection, with new numbers and timestamps. */
+  @Test
+  @KnownBug(id = "K7", failsWith = "a retry of the aborted send")
+  void kafkajsDoesNotCommitASendThatItRetriesAfterTheAbort() {
+    client = new Client(cluster.node(client.findCoordinator()));
+    addPartition(1);
+    produce(7, "aborted");
+    end(1, false);
+    client.findCoordinator();
+    addPartition(1);
+
+    produce(7, "aborted");
+    end(1, true);
+
+    assertThat(committedValues()).as("a retry of the aborted send").doesNotContain("aborted");
+  }
+
   @Test
   void aLateBatchOfKafkajsStaysOutOfTheNextTransaction() {
     var late = new Client(client.node);

@@ -44,7 +44,8 @@ final class ProducerRecall implements LogScans.Scan {
 
     /**
      * Whether a Kafka client's batch that is not in the log may have been compacted away. Under
-     * LogAppendTime its time says nothing, so only the epoch that was found is in doubt.
+     * LogAppendTime its time says nothing, so the epoch that was found is in doubt, and the next
+     * few: each refusal makes the client send its other unanswered batches in a new one.
      */
     boolean mayHideOriginalOf(Replica replica, ByteBuffer payload) {
       return lastBatch != null
@@ -53,7 +54,7 @@ final class ProducerRecall implements LogScans.Scan {
           && mayLackItsMark(lastBatch, replica)
           && replica.state().producers().isOfNewProducer(payload)
           && (Payload.wantsAppendTime(payload)
-              ? Payload.producerEpoch(payload) == Payload.producerEpoch(lastBatch)
+              ? Payload.producerEpoch(payload) - Payload.producerEpoch(lastBatch) < MAX_UNANSWERED
               : isOfCompactedTime);
     }
 
@@ -90,6 +91,9 @@ final class ProducerRecall implements LogScans.Scan {
           && replica.predatesLevelSix();
     }
   }
+
+  /** An idempotent client has no more batches than this in flight. */
+  private static final int MAX_UNANSWERED = 5;
 
   /** The time of a batch that is looked for in the whole log. */
   private static final long ANY_TIME = Long.MIN_VALUE;

@@ -257,11 +257,6 @@ public final class Payload {
     return payload.getLong(payload.position() + MAX_TIMESTAMP);
   }
 
-  /** Whether the batch has a message at each of its offsets. */
-  public static boolean isWhole(ByteBuffer payload) {
-    return payload.getInt(payload.position() + COUNT) == records(payload);
-  }
-
   public static short producerEpoch(ByteBuffer payload) {
     return payload.getShort(payload.position() + PRODUCER_EPOCH);
   }
