@@ -71,6 +71,7 @@ public final class Dialect {
           new Dialect(
               JAVA,
               COMMITS_AHEAD,
+              Quirk.FAILS_AT_REBOOTSTRAP,
               CLOSES_AT_TIMEOUT,
               KNOWS_UNKNOWN_OFFSET,
               FOLLOWS_HINT_AT_ONCE,

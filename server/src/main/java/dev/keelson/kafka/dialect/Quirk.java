@@ -78,6 +78,12 @@ public enum Quirk {
    */
   CLOSES_AT_TIMEOUT,
 
+  /**
+   * At a handshake's REBOOTSTRAP_REQUIRED it drops every connection, and then throws if it has
+   * another answer in hand. It also goes back to its seeds once no node lets it in.
+   */
+  FAILS_AT_REBOOTSTRAP,
+
   /** It sends ApiVersions only on its first connection. */
   SKIPS_HANDSHAKE,
 

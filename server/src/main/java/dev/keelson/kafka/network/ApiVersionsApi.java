@@ -1,5 +1,6 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.kafka.dialect.Quirk;
 import java.util.Collection;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -49,6 +50,10 @@ public final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
       response.setErrorCode(Errors.INVALID_REQUEST.code());
     } else if (clusterId != null && !isThisNode.test(clusterId, request.nodeId())) {
       // The client's metadata is so old that the address now belongs to another node (KIP-1242).
+      if (call.client().has(Quirk.FAILS_AT_REBOOTSTRAP)) {
+        call.disconnect("the client meant to reach another node or cluster");
+        return;
+      }
       response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code());
     } else {
       served.get().forEach(api -> response.apiKeys().add(advertise(api)));
