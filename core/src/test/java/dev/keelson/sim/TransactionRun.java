@@ -33,6 +33,14 @@ final class TransactionRun {
         trace,
         hasArchive,
         hasBadNodes,
-        simulation -> new TransactionWorkload(simulation, plant)::finish);
+        simulation -> {
+          var workload = new TransactionWorkload(simulation, plant);
+          return () -> {
+            workload.finish();
+            if (seed % 5 == 0) {
+              workload.runLongTransactions();
+            }
+          };
+        });
   }
 }

@@ -38,6 +38,8 @@ final class ChaosNemesis {
     FROZEN_DISK,
     LOSSY,
     DELAY,
+    /** Each node gets a small delay of its own. */
+    UNEQUAL_LINKS,
     STUTTER,
     STARVE,
     ISOLATE,
@@ -206,6 +208,11 @@ final class ChaosNemesis {
       case FROZEN_DISK -> slow(node, "{\"stall\":true}");
       case LOSSY -> impair(node, NETWORK, "{\"lossPercent\":" + random.nextInt(1, 20) + "}");
       case DELAY -> impair(node, NETWORK, "{\"delayMillis\":" + random.nextInt(5, 200) + "}");
+      case UNEQUAL_LINKS ->
+          cluster.members().stream()
+              .filter(any -> any.isRunning() && !paused.contains(any))
+              .forEach(
+                  any -> impair(any, NETWORK, "{\"delayMillis\":" + random.nextInt(1, 25) + "}"));
       case STUTTER -> impair(node, CPU, "{\"stutterMillis\":" + random.nextInt(20, 600) + "}");
       case STARVE -> impair(node, CPU, "{\"starveFactor\":" + random.nextInt(2, 12) + "}");
       case ISOLATE -> separate(List.of(node), others);

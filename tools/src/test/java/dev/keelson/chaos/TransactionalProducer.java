@@ -39,10 +39,10 @@ final class TransactionalProducer {
         Map.of(
             "transactional.id", id,
             "client.id", id + "-" + history.newMessage(),
-            "transaction.timeout.ms", 8_000,
             "delivery.timeout.ms", 15_000,
             "max.block.ms", 25_000,
             "linger.ms", 0));
+    settings.putIfAbsent("transaction.timeout.ms", 8_000);
     var bytes = new ByteArraySerializer();
     kafka = new KafkaProducer<>(settings, bytes, bytes);
   }

@@ -10,6 +10,7 @@ enum Workloads {
   MESSAGES(MessagesWorkload::new),
   MQTT(MqttWorkload::new),
   TRANSACTIONS(TransactionsWorkload::new),
+  LONG_TRANSACTIONS(LongTransactionsWorkload::new),
   QUEUES(QueueWorkload::new),
   KEYS(KeyWorkload::new),
   ;

@@ -90,7 +90,8 @@ final class RenumberingComparison extends Comparison {
     ByteBuffer first = rest.getFirst();
     return Payload.producerEpoch(sent) - trail.epoch() <= trail.latest().size()
         && batch.hasContentOf(sent)
-        && !(Payload.baseOffset(first) == batch.offset() && Payload.messages(first) == batch.records())
+        && !(Payload.baseOffset(first) == batch.offset()
+            && Payload.messages(first) == batch.records())
         && rest.stream().anyMatch(stored -> Payload.maxTimeMillis(stored) >= sentMillis);
   }
 

@@ -139,6 +139,11 @@ public final class TransactionWorkload {
             });
   }
 
+  /** After {@link #finish}. */
+  public void runLongTransactions() {
+    new LongTransactions(simulation, nodes).run();
+  }
+
   private long stableOffsetOf(String id) {
     for (int tries = 0; tries < 300; tries++) {
       var answers = new ArrayList<Optional<Long>>();
