@@ -11,6 +11,7 @@ A listener that refuses a topic itself gives that answer only once the controlle
 `compression.zstd.level`, are lowered for Kafka clients instead of refused. The guide's settings leave out `remote.storage.enable`.
 
 A topic that is refused all the same fails its MirrorMaker task, and so stops the other topics of that task. A Kafka producer has no answer that means "skip this one" (`MirrorMakerIT.topicWhoseSettingsAreRefusedStopsNoOther`).
+A node could know MirrorMaker by its client ID, as for [N15](n15-one-message-stops-the-backup.md), and leave out what it refuses. That was not built: the guide already leaves out the known settings, and to drop an unknown one, which may say how long messages are kept, is a guess.
 A creation that times out has not been refused, and as in Kafka its topic can then be created on first use. The guide turns that off for the move.
 
 **Test.** `RefusedTopicsTest`, `AutoTopicCreationTest`, `RefusedStreamTest`.

@@ -62,6 +62,9 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
 
   private static final int MAX_RECORDS_STAMPED_HERE = 128;
 
+  /** More than any codec adds to the longest batch that does not compress. */
+  private static final int MAX_CODEC_OVERHEAD_BYTES = 16 << 10;
+
   private final Publication publication;
   private final String topicName;
   private final @Nullable UUID topicId;
@@ -105,6 +108,14 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
 
   /** Whose sequence numbers the batch carries: see {@link Partitions#publish}. */
   protected abstract long producerKey();
+
+  /**
+   * Whether its records are copies of those that another cluster has taken. Their sender can
+   * neither change nor skip one, and stops for good at a refusal.
+   */
+  protected boolean isMirrored() {
+    return false;
+  }
 
   /** The protocol's own reason, if it has one, to turn away a batch that has passed every check. */
   protected @Nullable Refusal objection() {
@@ -248,7 +259,7 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
   }
 
   private @Nullable Refusal admit(RecordScan.Sound records) {
-    return settings().recordRules().admit(header(), records, door().wallMillis);
+    return settings().recordRules().admit(header(), records, isMirrored(), door().wallMillis);
   }
 
   final void copyBytes() {
@@ -308,7 +319,13 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
     if (settings().isReadOnly()) {
       return settings().internal() ? INTERNAL_TOPIC : READ_ONLY;
     }
-    return RecordBatches.checkFraming(bytes, settings().maxMessageBytes());
+    int spareBytes = scan == null && mayFitUncompressed() ? MAX_CODEC_OVERHEAD_BYTES : 0;
+    return RecordBatches.checkFraming(bytes, settings().maxMessageBytes() + spareBytes);
+  }
+
+  /** A mirror compresses every batch, which can take one that does not compress over the limit. */
+  private boolean mayFitUncompressed() {
+    return isMirrored() && bytes.remaining() > settings().maxMessageBytes();
   }
 
   private boolean isAllowed() {
@@ -358,7 +375,7 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
       return new RecordScan.Unsound(refusal);
     }
     SenderRules sender = senderRules();
-    if (settings().recordRules().conversionOf(header) != null) {
+    if (conversion() != null) {
       return null;
     } else if (sender == null) {
       return door().scanners.get().scanNow(bytes, header);
@@ -507,7 +524,8 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
   }
 
   private RecordRules.@Nullable Codec conversion() {
-    return settings().recordRules().conversionOf(header());
+    RecordRules.Codec codec = settings().recordRules().conversionOf(header());
+    return codec == null && mayFitUncompressed() ? RecordRules.Codec.NONE : codec;
   }
 
   private @Nullable Topic currentTopic() {

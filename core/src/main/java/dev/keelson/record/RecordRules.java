@@ -39,6 +39,8 @@ public record RecordRules(
 
   /** {@code level} is ignored by a codec that has no levels. */
   public record Codec(CompressionType type, int level) {
+    public static final Codec NONE = new Codec(CompressionType.NONE, 0);
+
     static Codec usual(CompressionType type) {
       boolean hasLevels = type != CompressionType.NONE && type != CompressionType.SNAPPY;
       return new Codec(type, hasLevels ? type.defaultLevel() : 0);
@@ -60,10 +62,17 @@ public record RecordRules(
     return codec == null || codec.type() == batch.compressionType() ? null : codec;
   }
 
-  /** Checks a batch's records, and if they may be stored, sets the time in its header. */
+  /**
+   * Checks a batch's records, and if they may be stored, sets the time in its header.
+   *
+   * @param isMirrored the records may be from before their topic was compacted, and so lack keys
+   */
   public @Nullable Refusal admit(
-      DefaultRecordBatch batch, RecordScan.Sound records, LongSupplier wallMillis) {
-    if (requiresKeys && records.keylessIndex() >= 0) {
+      DefaultRecordBatch batch,
+      RecordScan.Sound records,
+      boolean isMirrored,
+      LongSupplier wallMillis) {
+    if (requiresKeys && records.keylessIndex() >= 0 && !isMirrored) {
       return new Refusal(
           Errors.INVALID_RECORD,
           "A compacted topic cannot accept a message without a key.",

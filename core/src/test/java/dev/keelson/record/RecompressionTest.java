@@ -52,6 +52,7 @@ class RecompressionTest {
     ByteBuffer batch = batchOfZeros(valueBytes);
     var rules =
         new RecordRules(compacts, false, Long.MAX_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE, null);
-    return rules.admit(RecordBatches.view(batch), (RecordScan.Sound) RecordScan.of(batch), () -> 1);
+    return rules.admit(
+        RecordBatches.view(batch), (RecordScan.Sound) RecordScan.of(batch), false, () -> 1);
   }
 }

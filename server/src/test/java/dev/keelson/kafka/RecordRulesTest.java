@@ -12,6 +12,7 @@ import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -27,6 +28,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Publishes to topics whose settings say how their batches are checked and stored. */
 class RecordRulesTest {
+  private static final String MIRROR_MAKER = "connector-producer-MirrorSourceConnector-0";
+
   private final TestKafkaListener node = new TestKafkaListener();
   private final TestKafkaListener.Wire client = node.connect();
 
@@ -95,6 +98,39 @@ class RecordRulesTest {
 
     assertThat(publish(batch(Compression.zstd().build(), "x".repeat(2 << 20))))
         .isEqualTo(Errors.MESSAGE_TOO_LARGE);
+  }
+
+  @Test
+  void onlyMirrorMakerMayPutAMessageWithNoKeyInACompactedTopic() {
+    createScans("cleanup.policy", "compact");
+    assertThat(publish(batch("old"))).isEqualTo(Errors.INVALID_RECORD);
+
+    client.clientId = MIRROR_MAKER;
+
+    assertThat(publish(batch("old"))).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GZIP", "SNAPPY", "LZ4", "ZSTD"})
+  void mirroredBatchThatCompressionTookOverTheLimitIsStoredUncompressed(CompressionType codec) {
+    int limit = noise(CompressionType.NONE, 100_000).remaining();
+    createScans("max.message.bytes", String.valueOf(limit));
+    assertThat(publish(noise(codec, 100_000))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+
+    client.clientId = MIRROR_MAKER;
+
+    assertThat(publish(noise(codec, 100_000))).isEqualTo(Errors.NONE);
+    assertThat(stored().remaining()).isEqualTo(limit);
+    assertThat(publish(noise(codec, 100_001))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+    assertThat(publish(noise(CompressionType.NONE, 100_001))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+  }
+
+  private static ByteBuffer noise(CompressionType codec, int bytes) {
+    byte[] value = new byte[bytes];
+    new Random(1).nextBytes(value);
+    var record = new SimpleRecord(1_000, value);
+    return RecordBatches.copy(
+        MemoryRecords.withRecords(Compression.of(codec).build(), record).buffer());
   }
 
   @Test

@@ -82,9 +82,7 @@ class MirrorMakerIT {
     }
   }
 
-  /** Kafka's clients expect a compacted topic to refuse such a message. */
   @Test
-  @KnownBug(id = "N15", failsWith = "the task has failed")
   void messageWithNoKeyFromBeforeCompactionIsCopied(@TempDir Path folder) throws Exception {
     try (Program _ = startKafka(folder)) {
       kafka.create("photos", 1, 1, Map.of());

@@ -332,7 +332,7 @@ public final class TopicSettings {
   private RecordRules deriveRecordRules() {
     RecordRules.Codec codec =
         switch (text(COMPRESSION_TYPE)) {
-          case "uncompressed" -> new RecordRules.Codec(CompressionType.NONE, 0);
+          case "uncompressed" -> RecordRules.Codec.NONE;
           case "snappy" -> new RecordRules.Codec(CompressionType.SNAPPY, 0);
           case "gzip" ->
               new RecordRules.Codec(CompressionType.GZIP, (int) number(COMPRESSION_GZIP_LEVEL));

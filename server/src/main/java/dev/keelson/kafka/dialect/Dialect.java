@@ -170,6 +170,11 @@ public final class Dialect {
     return handshakeVersion <= HANDSHAKE_OF_KAFKAJS && endTxnVersion == handshakeVersion - 1;
   }
 
+  /** Whether it is the ID that MirrorMaker gives the producer of a task that copies topics. */
+  public static boolean isOfMirrorMaker(String clientId) {
+    return clientId.startsWith("connector-producer-MirrorSourceConnector-");
+  }
+
   private static Dialect named(String softwareName) {
     return TABLE.stream()
         .filter(row -> row.softwareNames.matcher(softwareName).matches())

@@ -7,6 +7,7 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.OfferedBatch;
 import dev.keelson.door.Publication;
+import dev.keelson.kafka.dialect.Dialect;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
@@ -152,6 +153,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
     private final Call call;
     private final short acks;
     private final ProducerSession producer;
+    private final boolean isOfMirrorMaker;
     private List<Part> parts = new ArrayList<>(1);
     private boolean failed;
     private boolean isLikelyPart;
@@ -162,6 +164,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
       super(call.session(), call.rights(), acks != 0);
       this.call = call;
       this.acks = acks;
+      this.isOfMirrorMaker = Dialect.isOfMirrorMaker(call.clientId());
       this.producer = call.client().producerState(ProducerSession.class, newSession);
     }
 
@@ -538,6 +541,11 @@ public final class ProduceApi implements Api<ProduceRequest> {
       protected long producerKey() {
         long key = producer.keyOf(header().producerId(), sha256);
         return within == null || within.transaction == null ? key : within.transaction.serial();
+      }
+
+      @Override
+      protected boolean isMirrored() {
+        return isOfMirrorMaker;
       }
 
       @Nullable DefaultRecordBatch sentHeader() {

@@ -129,7 +129,7 @@ public class StoredBatchFuzzTest extends PortFuzzing {
               : Recompression.of(sent, new RecordRules.Codec(codec, 1), 1 << 20).batch();
       if (TopicSettings.DEFAULT
               .recordRules()
-              .admit(RecordBatches.view(batch), sound, () -> Long.MAX_VALUE / 2)
+              .admit(RecordBatches.view(batch), sound, false, () -> Long.MAX_VALUE / 2)
           != null) {
         return;
       }
