@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks one partition's part of a stream's record against what the partition holds in the end. */
 final class Checker {
-  static final String GROUPS = "__consumer_offsets";
 
   /** A recovery or a restore makes offsets jump by at least twice this. */
   static final long JUMP = 500_000_000;
@@ -212,7 +211,7 @@ final class Checker {
   }
 
   private void checkCommits() {
-    var known = new Knowledge(loss -> loss.touches(GROUPS) || loss.touches(stream.topic));
+    var known = new Knowledge(loss -> loss.touchesGroup(GroupConsumer.GROUP, history.nodes) || loss.touches(stream.topic, partition.partition()));
     var firstSentNanos = new TreeMap<>(Map.of(0L, Long.MIN_VALUE));
     for (Commit commit : own(stream.commits, Commit::partition)) {
       firstSentNanos.merge(commit.offset(), commit.sentNanos(), Math::min);

@@ -151,6 +151,7 @@ record Disasters(ChaosCluster cluster, ClientHistory history, Consumer<Loss> wor
 
   private Loss end(Loss.Kind kind, long fromNanos, Map<TopicPartition, Long> safeBelow) {
     var loss = new Loss(kind, fromNanos, history.nanos(), Map.copyOf(safeBelow));
+    history.nodes = cluster.members().size();
     history.lossEnds(loss);
     workloads.accept(loss);
     return loss;

@@ -1,5 +1,8 @@
 package dev.keelson.chaos;
 
+import static dev.keelson.group.state.GroupRoom.FEWEST_PARTITIONS;
+import dev.keelson.cluster.metadata.Topic;
+import java.util.stream.IntStream;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 
@@ -29,6 +32,16 @@ public record Loss(
   /** Whether something that was first sent and last answered at these times may be undone. */
   public boolean covers(long sentNanos, long answeredNanos) {
     return answeredNanos >= fromNanos && sentNanos <= untilNanos;
+  }
+
+  public boolean touches(String stream, int partition) {
+    return kind == Kind.RESTORE || safeBelow.containsKey(new TopicPartition(stream, partition));
+  }
+
+  /** The groups' topic has a partition for each node that was there at its creation, or more. */
+  boolean touchesGroup(String group, int nodes) {
+    return IntStream.rangeClosed(FEWEST_PARTITIONS, Math.max(FEWEST_PARTITIONS, nodes))
+        .anyMatch(count -> touches(Topic.GROUPS, Math.floorMod(group.hashCode(), count)));
   }
 
   /** Whether any partition of a stream, such as {@code __mqtt}, may have lost its end. */

@@ -1,5 +1,8 @@
 package dev.keelson.chaos;
 
+import dev.keelson.cluster.metadata.Topic;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import dev.keelson.chaos.StreamRecord.Answer;
 import dev.keelson.chaos.StreamRecord.Publish;
 import dev.keelson.chaos.TransactionRecord.FencedSend;
@@ -69,7 +72,7 @@ final class TransactionChecker {
       }
     }
     if (present > 0 && present < transaction.parts().size()) {
-      if (wasInRecovery(transaction)) {
+      if (mayBeTorn(transaction)) {
         verdict.excuse("a transaction was torn by a recovery");
       } else {
         verdict.breach(Promise.TRANSACTION_IS_WHOLE, transaction + " has only " + present);
@@ -102,10 +105,6 @@ final class TransactionChecker {
   }
 
   private void checkMirror() {
-    Set<Long> shaken = new HashSet<>();
-    Stream.concat(record.written.stream(), record.copied.stream())
-        .filter(this::wasInRecovery)
-        .forEach(transaction -> messagesOf(transaction).forEach(shaken::add));
     record.copied.forEach(one -> verdict.count("copies " + one.outcome(), 1));
     for (int partition = 0; partition < record.mirror.logs.size(); partition++) {
       long below = record.copiedBelow.getOrDefault(partition, 0L);
@@ -116,6 +115,7 @@ final class TransactionChecker {
       if (copies.equals(due)) {
         continue;
       }
+      Set<Long> shaken = shakenIn(partition);
       due = without(due, shaken);
       copies = without(copies, shaken);
       if (copies.equals(due)) {
@@ -126,19 +126,35 @@ final class TransactionChecker {
     }
   }
 
-  /** A restore tears no transaction, so only a recovery counts. */
-  private boolean wasInRecovery(Transaction transaction) {
+  /** Each part that is missing must have lost its own partition's end, or else its decision. */
+  private boolean mayBeTorn(Transaction transaction) {
+    return transaction.parts().stream()
+        .filter(part -> !committed.contains(part.message()))
+        .allMatch(
+            part ->
+                wasInRecovery(
+                    transaction, loss -> loss.touches(record.ledger.topic, part.partition())));
+  }
+
+  /** A restore tears no transaction, so only a recovery counts: of a coordinator, or of these. */
+  private boolean wasInRecovery(Transaction transaction, Predicate<Loss> touchesParticipant) {
     return history.losses.stream()
         .filter(loss -> loss.kind() == Loss.Kind.RECOVERY)
         .filter(loss -> loss.covers(transaction.beganNanos(), transaction.endedNanos()))
-        .anyMatch(
-            loss ->
-                Stream.of(
-                        record.ledger.topic,
-                        record.mirror.topic,
-                        Checker.GROUPS,
-                        "__transaction_state")
-                    .anyMatch(loss::touches));
+        .anyMatch(touchesParticipant.or(loss -> loss.touches(Topic.TRANSACTIONS)));
+  }
+
+  /** The messages that a recovery may have taken from this partition, its copy or its offset. */
+  private Set<Long> shakenIn(int partition) {
+    Predicate<Loss> touchesCopying =
+        loss ->
+            loss.touches(record.ledger.topic, partition)
+                || loss.touches(record.mirror.topic, partition)
+                || loss.touchesGroup(LedgerCopier.GROUP, history.nodes);
+    return Stream.concat(record.written.stream(), record.copied.stream())
+        .filter(transaction -> wasInRecovery(transaction, touchesCopying))
+        .flatMap(TransactionChecker::messagesOf)
+        .collect(Collectors.toSet());
   }
 
   private static String difference(List<Long> due, List<Long> copies) {

@@ -72,6 +72,16 @@ class TransactionCheckerTest {
   }
 
   @Test
+  void aRecoveryOfOtherPartitionsTearsNoTransaction() {
+    plant("a torn transaction");
+    var others = Map.of(record.ledger.partitions.get(1), 0L, record.mirror.partitions.get(0), 0L);
+
+    history.lossEnds(new Loss(Loss.Kind.RECOVERY, 0, 30, others));
+
+    assertThat(check().breaches()).containsOnlyKeys("TRANSACTION_IS_WHOLE");
+  }
+
+  @Test
   void aRefusalSpeaksOnlyOfItsOwnAttempt() {
     record.fencedSends.add(new FencedSend(1, true));
 

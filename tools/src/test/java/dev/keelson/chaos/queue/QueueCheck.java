@@ -320,7 +320,7 @@ final class QueueCheck {
   }
 
   private boolean mayBeUndone(Ack ack) {
-    return record.mayHaveLost(JOBS, ack.sentNanos(), ack.answeredNanos());
+    return record.mayHaveLost(JOBS, ack.delivery().place(), ack.sentNanos(), ack.answeredNanos());
   }
 
   /** Whether the job was published or worked on in the time that a stream may have lost. */
@@ -332,10 +332,10 @@ final class QueueCheck {
             && record.mayHaveLost(stream, job.sentNanos(), job.answeredNanos()))
         || story.deliveries().stream()
             .anyMatch(
-                one -> record.mayHaveLost(stream, one.askedNanos(), one.gotNanos() + LOCK_NANOS))
+                one -> record.mayHaveLost(stream, one.place(), one.askedNanos(), one.gotNanos() + LOCK_NANOS))
         || story.acks().stream()
             .filter(Ack::mayBeDone)
-            .anyMatch(one -> record.mayHaveLost(stream, one.sentNanos(), one.answeredNanos()));
+            .anyMatch(one -> record.mayHaveLost(stream, one.delivery().place(), one.sentNanos(), one.answeredNanos()));
   }
 
   private void breachUnless(boolean mayBeLost, QueuePromise promise, String evidence) {

@@ -139,6 +139,13 @@ final class QueueRecord {
         .anyMatch(loss -> loss.touches(stream) && loss.covers(sentNanos, answeredNanos));
   }
 
+  /** The same for a job's state, which is in the job's own partition. */
+  boolean mayHaveLost(String stream, Place place, long sentNanos, long answeredNanos) {
+    return losses.stream()
+        .filter(loss -> loss.touches(stream, place.partition()))
+        .anyMatch(loss -> loss.covers(sentNanos, answeredNanos));
+  }
+
   /** Each job's story in each group. */
   List<JobStory> stories() {
     record Key(String group, String job) {}
