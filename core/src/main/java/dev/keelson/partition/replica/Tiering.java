@@ -122,7 +122,7 @@ public final class Tiering {
   /** Called a few times a second, even while the replica sleeps, and once when it is deleted. */
   public void review() {
     noteEndOfTerm();
-
+    forgetSeedIfUnneeded();
     Assignment assignment = replica.assignment();
     if (assignment == null || replica.isDeleted() || replica.isFenced()) {
       keepReupload(false, false);
@@ -280,15 +280,24 @@ public final class Tiering {
     reupload.review(points == null ? Reupload.FOLLOWING : replica.raft().term(), index);
   }
 
-  private void seedIfDue() {
-    if (hasSoughtSeed && !isSeeding && !replica.awaitsSeed()) {
-      hasSoughtSeed = false; // A leader has filled it, if the seed had gone.
+  /** If the seed had gone, a leader has filled the replica, or a recovery or a move has ended it. */
+  private void forgetSeedIfUnneeded() {
+    if (hasSoughtSeed && !isSeeding && (replica.isDeleted() || !replica.awaitsSeed())) {
+      hasSoughtSeed = false;
       RestorePoint.forgetDamageOfSeed(archive.client(), replica.partitionId());
     }
+  }
+
+  private void onSeedingEnded() {
+    isSeeding = false;
+    forgetSeedIfUnneeded();
+  }
+
+  private void seedIfDue() {
     if (!isSeeding && Seeding.isDue(replica)) {
       isSeeding = true;
       hasSoughtSeed = true;
-      new Seeding(loop, archive, replica, () -> isSeeding = false).start();
+      new Seeding(loop, archive, replica, this::onSeedingEnded).start();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.keelson.partition.archive;
 
+import dev.keelson.cluster.Operator;
+import java.util.Set;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.restored;
@@ -154,6 +156,31 @@ class LostBucketTest {
 
     assertThat(requireNonNull(added.core().archive()).client().badReads()).isPositive();
     assertThat(isHealthy(next)).isTrue();
+  }
+
+  /** The wiped nodes look for the seed's copies, until the recovery replaces their replicas. */
+  @Test
+  void aRecoveryAfterARestoreLeavesNoObjectNamedAsMissing() {
+    var old = new TieredStream(5);
+    old.set(TopicSetting.CLEANUP_POLICY, "compact");
+    RestoreTest.put(old, "depot", "open");
+    old.cluster.runFor(seconds(5));
+    old.bucket.graceNanos = seconds(3_600);
+    Simulation next = Simulation.setup(5).startInPlaceOf(old.cluster);
+    Set<String> oldFolder = Set.copyOf(next.bucket().objects.keySet());
+    next.restore();
+    next.runFor(seconds(20));
+    next.bucket().objects.keySet().removeAll(oldFolder);
+    SimNode survivor = next.followersOf(NAME).getFirst();
+    List<SimNode> lost = next.replicasOf(NAME).stream().filter(node -> node != survivor).toList();
+    lost.forEach(SimNode::wipe);
+    lost.forEach(SimNode::start);
+    next.await("a search for the seed", () -> healthOf(lost.getFirst()).damage() != null);
+
+    new Operator(next).recover(survivor);
+    next.runFor(seconds(10));
+
+    assertThat(next.nodes()).extracting(node -> healthOf(node).damage()).containsOnlyNulls();
   }
 
   @Test
