@@ -20,3 +20,7 @@ The question carries the loss's age, so nobody keeps state for it and no clocks 
 
 **Tests.** In `SoundBackupTest`: `aLossThatOneNodeHasFoundIsNotOverOnceThatNodeHasUploadedAgain` failed before the fix. `aFalseAlarmIsSoonOverThoughANodeIsDown` has its cost.
 `aFalseAlarmIsSoonOverThoughARemovedNodeStillRuns` shows a bug of this fix: a removed node never looks, and so kept the finder overdue. A first form of that test passed without the fix, since it waited until the node was nobody's neighbour.
+
+**K3, narrowed in 0.7.0.** The controller's leader now reads its own signature once a second, and checks at once if that has gone. So a bucket that is emptied or unmounted is found within about a second (`aLossInTheBucketIsNoticedWithinSeconds`).
+It costs one read a second for the whole cluster, which is about a dollar a month at S3's list price. A bucket that loses only some objects, or goes back to an earlier state, keeps the signature (`aLossOfSomeObjectsIsNoticedWithinSeconds`, expected to fail).
+That has no fix, only a price: until a node reads the very object, its history is the same whether or not the object is there.

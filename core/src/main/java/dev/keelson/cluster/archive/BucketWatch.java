@@ -1,5 +1,6 @@
 package dev.keelson.cluster.archive;
 
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.archive.Bucket;
@@ -78,6 +79,7 @@ public final class BucketWatch {
   private final BucketClient client;
   private final long process;
   private boolean isBusy;
+  private boolean isGlancing;
   private boolean hasPermissions;
   private boolean isAtHome;
   private @Nullable Site lastSite;
@@ -145,6 +147,35 @@ public final class BucketWatch {
     ticks++;
     client.setHanging(isCalling && ticks - calledAtTick > TICKS_PER_CHECK / 2);
     step();
+    glanceIfLeading();
+  }
+
+  /**
+   * A whole check takes too many requests for every tick. So one node reads just its own signature
+   * that often, and checks at once if that has gone. {@link LossChecks} then tells the others.
+   */
+  private void glanceIfLeading() {
+    Node self = cluster.metadata().node(cluster.self());
+    LeaderAndEpoch leader = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    if (isBusy || isGlancing || !client.isTrusted() || self == null || leader == null || leader.node() != self.id()) {
+      return;
+    }
+    isGlancing = true;
+    client.call(
+        bucket -> {
+          try {
+            return new Signatures(bucket, client.clusterFolder()).ofProcess(self, process);
+          } catch (IOException _) {
+            return Match.UNKNOWN; // The next check says what fails.
+          }
+        },
+        signer -> {
+          isGlancing = false;
+          if (signer == Match.UNSIGNED) {
+            checkAtTick = ticks;
+            step();
+          }
+        });
   }
 
   private void step() {

@@ -1,5 +1,6 @@
 package dev.keelson.partition.archive;
 
+import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.compacted;
@@ -14,7 +15,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.Sealed;
@@ -438,7 +438,21 @@ class SoundBackupTest {
   }
 
   @Test
-  @KnownBug(id = "K3", failsWith = "healthy with an empty bucket")
+  @KnownBug(id = "K3", failsWith = "healthy with no points")
+  void aLossOfSomeObjectsIsNoticedWithinSeconds() {
+    var stream = atProductionPace();
+    stream.publish(1);
+    stream.cluster.runFor(seconds(70));
+    stream.cluster.history.of(stream.partitionId).mayLoseCommits = true;
+
+    stream.bucket.objects.keySet().removeIf(key -> key.contains("/partitions/"));
+
+    assertThat(stream.cluster.runUntil(() -> !isHealthy(stream.cluster), seconds(2)))
+        .as("no longer healthy with no points")
+        .isTrue();
+  }
+
+  @Test
   void aLossInTheBucketIsNoticedWithinSeconds() {
     var stream = atProductionPace();
     stream.publish(1);
