@@ -74,7 +74,9 @@ final class SeededRun {
       boolean hasBadNodes) {
     var dice = new Dice(new SplittableRandom(~seed));
     RunSettings settings = RunSettings.draw(dice, hasBadNodes);
-    Simulation simulation = settings.setup(seed).archive(hasArchive).trace(trace).startUnformed();
+    boolean addsArchive = hasArchive && seed % 4 == 0;
+    Setup setup = settings.setup(seed).archive(hasArchive).trace(trace);
+    Simulation simulation = (addsArchive ? setup.withArchiveUnused() : setup).startUnformed();
     simulation.usesFrontDoor = true;
     simulation.trace.add("", () -> "seed " + seed + ": " + settings);
     var nemesis = new Nemesis(simulation, settings);
@@ -92,8 +94,12 @@ final class SeededRun {
       simulation.awaitReady();
     }
     administrator.start();
+    administrator.startChangingRules();
     simulation.runFor(dice.scaled(millis(1), millis(500)));
     nemesis.start();
+    if (addsArchive) {
+      simulation.nodes().forEach(node -> node.useBucket(simulation.bucket()));
+    }
     if (hasLongFaults) {
       simulation.runFor(settings.chaosNanos());
       simulation.await("the last fault to be complete", () -> !nemesis.isBusy());
@@ -108,6 +114,9 @@ final class SeededRun {
     var ending = new FinalChecks(simulation, nemesis, administrator, workload);
     ending.demandProgress(liveness);
     bucket.ifPresent(BucketFaults::stop);
+    if (addsArchive) {
+      giveAllTheArchive(simulation);
+    }
     if (nemesis.rollbacks.majorityMayBeLost()) {
       ending.healWithoutDemands();
     } else {
@@ -123,6 +132,16 @@ final class SeededRun {
         nemesis.inflicted(),
         liveness.tally(),
         nemesis.faults.hasExcusedAnOverloadedDisk());
+  }
+
+  /** So far a node has got it only if a fault has restarted it. */
+  private static void giveAllTheArchive(Simulation simulation) {
+    for (SimNode node : simulation.nodes()) {
+      node.useBucket(simulation.bucket());
+      if (node.isRunning() && node.core().archive() == null) {
+        node.restart();
+      }
+    }
   }
 
   /**

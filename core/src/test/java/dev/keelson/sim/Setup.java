@@ -48,6 +48,7 @@ public final class Setup {
   double cpuSlowness;
   @Nullable Consumer<String> trace;
   boolean hasArchive;
+  boolean usesArchive = true;
   Consumer<SimBucket> prepareBucket = _ -> {};
   @Nullable Simulation destroyed;
 
@@ -76,6 +77,12 @@ public final class Setup {
   /** Gives the nodes {@link Simulation#bucket}. See {@link SimNode#useBucket} for exceptions. */
   public Setup archive(boolean has) {
     hasArchive = has;
+    return this;
+  }
+
+  /** Nodes start without the bucket, until they are told to {@link SimNode#useBucket use it}. */
+  Setup withArchiveUnused() {
+    usesArchive = false;
     return this;
   }
 

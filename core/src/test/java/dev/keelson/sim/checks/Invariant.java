@@ -79,6 +79,11 @@ public enum Invariant {
    * limits of some settings while those were still the controller's.
    */
   EXPIRY_GOES_BY_CURRENT_SETTINGS,
+  /**
+   * A stream comes to keep less only by a value that was given to it. A default reaches it only at
+   * its creation, and a reset never makes it keep less.
+   */
+  ONLY_AN_OPERATOR_KEEPS_LESS,
   /** Every leader starts the partition at the offset that its log has committed. */
   LEADERS_AGREE_ON_THE_START,
   /** Compaction removes only tombstones, and records that a later one of their key has replaced. */

@@ -1,5 +1,6 @@
 package dev.keelson.sim.clients;
 
+import dev.keelson.sim.checks.GivenSettings;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.sim.checks.Invariant.METADATA_AGREES;
 
@@ -49,6 +50,7 @@ public final class SimAdmin {
   private final RunSettings settings;
   private final Dice dice;
   private final LongConsumer onNewPartition;
+  private final GivenSettings given = new GivenSettings();
   private final Map<Long, Integer> digestByVersion = new HashMap<>();
 
   /** Every topic that any node has seen, and the version by which it existed. */
@@ -80,6 +82,44 @@ public final class SimAdmin {
     }
     doChoreLater();
     changeRetentionLater();
+  }
+
+  /** Also changes the defaults, resets settings, and turns uploads off and on. */
+  public void startChangingRules() {
+    simulation.after(
+        dice.gap(RETENTION_GAP_NANOS),
+        () -> {
+          if (!stopped) {
+            SimNode via = anyNode();
+            if (via.isRunning() && !via.metadata().topics().isEmpty()) {
+              submit(via, someRuleChange(dice.pick(List.copyOf(via.metadata().topics()))), _ -> {});
+            }
+            startChangingRules();
+          }
+        });
+  }
+
+  private Command someRuleChange(Topic topic) {
+    if (dice.chance(0.3)) {
+      List<SettingEdit> values =
+          settings.compacts() && dice.chance(0.3)
+              ? someCompaction()
+              : SettingEdit.ofLimits(dice.scaled(500, 10_000), someRetention(), null);
+      return new Command.AlterStreamDefaults(
+          dice.chance(0.7)
+              ? values
+              : values.stream().map(edit -> SettingEdit.reset(edit.setting())).toList());
+    } else if (simulation.hasArchive() && dice.chance(0.4)) {
+      var edit = SettingEdit.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, dice.chance(0.7));
+      return new Command.AlterSettings(topic.id(), List.of(edit));
+    }
+    // As MirrorMaker does with all that it has not set itself.
+    return new Command.AlterSettings(
+        topic.id(),
+        topic.settings().overridden().stream()
+            .filter(_ -> dice.chance(0.7))
+            .map(SettingEdit::reset)
+            .toList());
   }
 
   public void stop() {
@@ -274,6 +314,7 @@ public final class SimAdmin {
 
   private void submit(SimNode via, Command command, Consumer<CommandResult> done) {
     via.trace(() -> "is asked for " + command);
+    given.onSent(command);
     via.<CommandResult>request(
         (core, reply) -> core.cluster().submit(Actor.KEELSON, command, reply),
         new CommandResult.Unknown(),
@@ -312,6 +353,7 @@ public final class SimAdmin {
     if (digestByVersion.computeIfAbsent(metadata.version(), _ -> digest) != digest) {
       throw METADATA_AGREES.broken(node + " differs at version " + metadata.version());
     }
+    given.check(metadata);
     for (Topic topic : metadata.allTopics()) {
       if (neverCreated.contains(topic.name())) {
         throw METADATA_AGREES.broken(topic.name() + " was refused, but exists");
