@@ -78,7 +78,8 @@ public final class SimNode {
     this.disk = new SimDisk(simulation.world);
     this.host = simulation.network().host(Setup.peerAddress(machine));
     this.cpu = new SimCpu(simulation.scheduler, host, simulation.setup.cpuSlowness);
-    this.bucket = simulation.setup.hasArchive && simulation.setup.usesArchive ? simulation.bucket() : null;
+    this.bucket =
+        simulation.setup.hasArchive && simulation.setup.usesArchive ? simulation.bucket() : null;
   }
 
   /** Its {@code --archive} from its next start on. */

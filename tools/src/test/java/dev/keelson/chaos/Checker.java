@@ -211,7 +211,11 @@ final class Checker {
   }
 
   private void checkCommits() {
-    var known = new Knowledge(loss -> loss.touchesGroup(GroupConsumer.GROUP, history.nodes) || loss.touches(stream.topic, partition.partition()));
+    var known =
+        new Knowledge(
+            loss ->
+                loss.touchesGroup(GroupConsumer.GROUP, history.nodes)
+                    || loss.touches(stream.topic, partition.partition()));
     var firstSentNanos = new TreeMap<>(Map.of(0L, Long.MIN_VALUE));
     for (Commit commit : own(stream.commits, Commit::partition)) {
       firstSentNanos.merge(commit.offset(), commit.sentNanos(), Math::min);

@@ -26,7 +26,6 @@ public final class ClientHistory {
   /** The cluster's size, once it has had a loss. */
   volatile int nodes;
 
-
   /** For each recovery whose given-up disks came back, the messages that the operator was given. */
   final Map<Loss, Set<Long>> returned = new ConcurrentHashMap<>();
 

@@ -1,9 +1,10 @@
 package dev.keelson.chaos;
 
 import static dev.keelson.group.state.GroupRoom.FEWEST_PARTITIONS;
+
 import dev.keelson.cluster.metadata.Topic;
-import java.util.stream.IntStream;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
 /**

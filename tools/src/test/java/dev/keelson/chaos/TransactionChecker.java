@@ -1,20 +1,20 @@
 package dev.keelson.chaos;
 
-import dev.keelson.cluster.metadata.Topic;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
 import dev.keelson.chaos.StreamRecord.Answer;
 import dev.keelson.chaos.StreamRecord.Publish;
 import dev.keelson.chaos.TransactionRecord.FencedSend;
 import dev.keelson.chaos.TransactionRecord.Outcome;
 import dev.keelson.chaos.TransactionRecord.Part;
 import dev.keelson.chaos.TransactionRecord.Transaction;
+import dev.keelson.cluster.metadata.Topic;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**

@@ -1,6 +1,5 @@
 package dev.keelson.cluster.archive;
 
-import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.archive.Bucket;
@@ -11,6 +10,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.archive.Signatures.Match;
 import dev.keelson.cluster.archive.Signatures.Site;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.ValueFamily;
@@ -157,7 +157,12 @@ public final class BucketWatch {
   private void glanceIfLeading() {
     Node self = cluster.metadata().node(cluster.self());
     LeaderAndEpoch leader = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
-    if (isBusy || isGlancing || !client.isTrusted() || self == null || leader == null || leader.node() != self.id()) {
+    if (isBusy
+        || isGlancing
+        || !client.isTrusted()
+        || self == null
+        || leader == null
+        || leader.node() != self.id()) {
       return;
     }
     isGlancing = true;

@@ -280,7 +280,9 @@ public final class Tiering {
     reupload.review(points == null ? Reupload.FOLLOWING : replica.raft().term(), index);
   }
 
-  /** If the seed had gone, a leader has filled the replica, or a recovery or a move has ended it. */
+  /**
+   * If the seed had gone, a leader has filled the replica, or a recovery or a move has ended it.
+   */
   private void forgetSeedIfUnneeded() {
     if (hasSoughtSeed && !isSeeding && (replica.isDeleted() || !replica.awaitsSeed())) {
       hasSoughtSeed = false;

@@ -1,7 +1,5 @@
 package dev.keelson.partition.archive;
 
-import dev.keelson.cluster.Operator;
-import java.util.Set;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.restored;
@@ -16,6 +14,7 @@ import dev.keelson.archive.SimBucket;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.RecoveryPoint;
@@ -26,6 +25,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package dev.keelson.partition.archive;
 
-import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.RestoreTest.compacted;
@@ -15,6 +14,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.Sealed;

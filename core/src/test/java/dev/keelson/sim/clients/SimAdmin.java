@@ -1,6 +1,5 @@
 package dev.keelson.sim.clients;
 
-import dev.keelson.sim.checks.GivenSettings;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.sim.checks.Invariant.METADATA_AGREES;
 
@@ -22,6 +21,7 @@ import dev.keelson.sim.Dice;
 import dev.keelson.sim.RunSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.checks.GivenSettings;
 import dev.keelson.sim.checks.PartitionHistory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

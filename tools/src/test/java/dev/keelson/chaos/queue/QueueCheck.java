@@ -332,10 +332,15 @@ final class QueueCheck {
             && record.mayHaveLost(stream, job.sentNanos(), job.answeredNanos()))
         || story.deliveries().stream()
             .anyMatch(
-                one -> record.mayHaveLost(stream, one.place(), one.askedNanos(), one.gotNanos() + LOCK_NANOS))
+                one ->
+                    record.mayHaveLost(
+                        stream, one.place(), one.askedNanos(), one.gotNanos() + LOCK_NANOS))
         || story.acks().stream()
             .filter(Ack::mayBeDone)
-            .anyMatch(one -> record.mayHaveLost(stream, one.delivery().place(), one.sentNanos(), one.answeredNanos()));
+            .anyMatch(
+                one ->
+                    record.mayHaveLost(
+                        stream, one.delivery().place(), one.sentNanos(), one.answeredNanos()));
   }
 
   private void breachUnless(boolean mayBeLost, QueuePromise promise, String evidence) {
