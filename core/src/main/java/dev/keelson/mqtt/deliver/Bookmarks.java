@@ -13,36 +13,44 @@ import java.util.SequencedMap;
  */
 final class Bookmarks {
   private static final int MAX_KEPT = 256;
-  private static final int HEAP_BYTES = 96;
-  private static final int SAVED_BYTES = 26;
+  private static final int HEAP_BYTES = 104;
+  private static final int SAVED_BYTES = 35;
 
-  private final SequencedMap<Long, Long> offsetByPartition = new LinkedHashMap<>();
+  /**
+   * A place in a partition.
+   *
+   * @param version subscriptions that were made at a later version of the metadata had no place
+   *     there
+   */
+  record Bookmark(long offset, long version) {}
 
-  void put(long partitionId, long offset) {
-    offsetByPartition.put(partitionId, offset);
-    if (offsetByPartition.size() > MAX_KEPT) {
-      offsetByPartition.pollFirstEntry();
+  private final SequencedMap<Long, Bookmark> byPartition = new LinkedHashMap<>();
+
+  void put(long partitionId, Bookmark bookmark) {
+    byPartition.put(partitionId, bookmark);
+    if (byPartition.size() > MAX_KEPT) {
+      byPartition.pollFirstEntry();
     }
   }
 
   boolean has(long partitionId) {
-    return offsetByPartition.containsKey(partitionId);
+    return byPartition.containsKey(partitionId);
   }
 
-  long take(long partitionId) {
-    return Objects.requireNonNull(offsetByPartition.remove(partitionId));
+  Bookmark take(long partitionId) {
+    return Objects.requireNonNull(byPartition.remove(partitionId));
   }
 
   void clear() {
-    offsetByPartition.clear();
+    byPartition.clear();
   }
 
   boolean isEmpty() {
-    return offsetByPartition.isEmpty();
+    return byPartition.isEmpty();
   }
 
   Weight weight() {
-    long count = offsetByPartition.size();
+    long count = byPartition.size();
     return new Weight(0, HEAP_BYTES * count, SAVED_BYTES * count);
   }
 
@@ -50,12 +58,12 @@ final class Bookmarks {
   void write(Encoder out) {
     out.number(0).number(0).number(0);
     out.list(
-        offsetByPartition.entrySet(),
+        byPartition.entrySet(),
         each ->
             out.number(each.getKey().longValue())
                 .number(0)
                 .number(0)
-                .number(each.getValue().longValue())
+                .number(each.getValue().offset())
                 .number(0));
   }
 
@@ -67,9 +75,20 @@ final class Bookmarks {
       long partitionId = in.number();
       in.number();
       in.number();
-      offsetByPartition.put(partitionId, in.number());
+      byPartition.put(partitionId, new Bookmark(in.number(), Long.MAX_VALUE));
       skipNumbersByFilter(in);
     }
+    return this;
+  }
+
+  void writeVersions(Encoder out) {
+    out.list(byPartition.values(), each -> out.number(each.version()));
+  }
+
+  /** Follows {@link #read}, unless an earlier release has saved the session. */
+  Bookmarks readVersions(Decoder in) {
+    var versions = in.list(in::number).iterator();
+    byPartition.replaceAll((_, each) -> new Bookmark(each.offset(), versions.next()));
     return this;
   }
 

@@ -412,6 +412,24 @@ final class Reading {
     newerThan(partitionId, stream).forEach(text -> cursor.starts.put(text, UNPLACED));
   }
 
+  /** When the latest subscription was made that has a place in the cursor's partition. */
+  long lastVersionPlacedIn(Cursor cursor) {
+    Map<String, Since> unplaced = cursor.unplaced();
+    return since.entrySet().stream()
+        .filter(each -> !unplaced.containsKey(each.getKey()))
+        .mapToLong(each -> each.getValue().version())
+        .max()
+        .orElse(0);
+  }
+
+  /** Later subscriptions begin as in any partition that comes to them. */
+  void resumeAt(long partitionId, String stream, Bookmarks.Bookmark bookmark) {
+    Cursor cursor = cursorAt(partitionId, stream, bookmark.offset());
+    newerThan(partitionId, stream)
+        .filter(text -> requireNonNull(since.get(text)).version() > bookmark.version())
+        .forEach(text -> cursor.starts.put(text, UNPLACED));
+  }
+
   /** Adds a subscription, or replaces the one with its filter. Returns whether it is new. */
   boolean put(Interest interest, Since now) {
     if (interests.put(interest.text(), interest) != null) {

@@ -596,9 +596,9 @@ public final class Subscriber {
     Unacknowledged unacknowledged = outflow.unacknowledged;
     cursor.owesRepeats = unacknowledged.hasAnyAtQos2(cursor);
     if (sources.settled().isGone(cursor.partitionId)) {
+      long offset = unacknowledged.usesQos2 ? cursor.sentBelow : unacknowledged.doneBelow(cursor);
       bookmarks.put(
-          cursor.partitionId,
-          unacknowledged.usesQos2 ? cursor.sentBelow : unacknowledged.doneBelow(cursor));
+          cursor.partitionId, new Bookmarks.Bookmark(offset, own.lastVersionPlacedIn(cursor)));
     }
   }
 
@@ -607,7 +607,7 @@ public final class Subscriber {
         (id, stream) -> {
           // The keeper of a shared subscription has its places, so it takes no bookmark.
           if (reading.equals(own) && bookmarks.has(id)) {
-            reading.cursorAt(id, stream, bookmarks.take(id));
+            reading.resumeAt(id, stream, bookmarks.take(id));
           } else {
             reading.beginSince(id, stream);
           }
@@ -746,6 +746,7 @@ public final class Subscriber {
         .ignorable(8, shares.isEmpty(), true, _ -> shares.values().forEach(each -> each.write(out)))
         .ignorable(9, true, false, _ -> out.list(interests(), each -> sinceOf(each).write(out)))
         .ignorable(10, outflow.ruleChange.passedVersion, 0L, out::number)
+        .ignorable(11, bookmarks.isEmpty(), true, _ -> bookmarks.writeVersions(out))
         .end();
   }
 
@@ -834,6 +835,7 @@ public final class Subscriber {
       readingOf(saved.get(i)).since.put(saved.get(i).text(), moments.get(i));
     }
     outflow.ruleChange.passedVersion = in.tagged(10, in::number, 0L);
+    var _ = in.tagged(11, () -> bookmarks.readVersions(in));
     return in.end(this);
   }
 

@@ -452,6 +452,29 @@ class MqttLostStreamsTest {
   }
 
   @Test
+  void aRestoreFromTheBucketBringsALaterSubscriptionNoOlderMessages() {
+    SimMqtt mqtt = withBackup();
+    Simulation cluster = mqtt.cluster;
+    truck(mqtt, 1).subscribe(1, "orders/7").leave();
+    mqtt.publish("orders/7", "unread");
+    mqtt.publish("orders/8", "before its subscription");
+    Topic orders = requireNonNull(cluster.metadata().topic("orders"));
+    deleteOrders(cluster);
+    cluster.runFor(seconds(30));
+    cluster.node(3).disk().setCapacityBytes(0);
+    cluster.await("the drop", () -> cluster.metadata().placement(orders.partitionId(0)) == null);
+    cluster.node(3).disk().setCapacityBytes(1L << 40);
+    cluster.runFor(seconds(15));
+    truck(mqtt, 2).subscribe(1, "orders/8").leave();
+
+    restoreOrders(cluster, "orders");
+    mqtt.publish("orders/8", "new");
+
+    assertThat(truck(mqtt, 3).takeAll())
+        .containsExactly("PUBLISH orders/7 unread", "PUBLISH orders/8 new");
+  }
+
+  @Test
   void aDeletedStreamsRetainedMessagesAreNotSentUntilItIsRestored() {
     SimMqtt mqtt = withBackup();
     mqtt.retainAtQos2("orders/7", "kept");

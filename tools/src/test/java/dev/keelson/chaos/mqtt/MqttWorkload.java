@@ -70,6 +70,7 @@ public final class MqttWorkload implements Workload {
             new Subscriber("reader-qos1", MQTT_5, Kind.LASTING, SCANS, 1, site),
             new Subscriber("reader-qos2", MQTT_5, Kind.LASTING, SCANS, 2, site),
             new Subscriber("reader-qos2-v3", MQTT_3_1_1, Kind.LASTING, SCANS, 2, site),
+            new Subscriber("reader-slow", MQTT_5, Kind.LASTING, SCANS, 2, site).slow(),
             new Subscriber("reader-brief", MQTT_5, Kind.BRIEF, SCANS, 2, site),
             new Subscriber("watcher", MQTT_5, Kind.LASTING, PRESENCE, 2, site),
             new Subscriber("worker-1", MQTT_5, Kind.SHARED, SCANS, 1, site),

@@ -27,6 +27,7 @@ final class Subscriber extends Receiver {
   private String subscription = "";
   private long askedNanos = NEVER;
   private boolean isGranted;
+  private boolean isSlow;
 
   Subscriber(String name, MqttVersion version, Kind kind, String stream, int qos, Site site) {
     super(name, version, site);
@@ -34,6 +35,12 @@ final class Subscriber extends Receiver {
     this.stream = stream;
     this.qos = qos;
     history.progressed(activity(), 0);
+  }
+
+  /** It stops reading now and then, with its window full, so that it falls behind the others. */
+  Subscriber slow() {
+    isSlow = true;
+    return this;
   }
 
   @Override
@@ -76,6 +83,9 @@ final class Subscriber extends Receiver {
     if (!isRetained) {
       record.deliveries.add(new Delivery(subscription, message, deliveredQos, history.nanos()));
       history.progressed(activity(), history.nanos());
+    }
+    if (isSlow && random.nextInt(200) == 0) {
+      rest(150);
     }
   }
 
