@@ -153,3 +153,10 @@ Found by: a search of seeds, 9200880 of `--crowds`.
 **Test.** `ProducerRoomTest.producersThatANodeStillHasOfAPartitionDoNotKeepThatPartitionOut`.
 
 **Cost.** None.
+
+## Why a rebuild still takes more than the free room
+
+A spare is held to the free room, since the partition has its three replicas without it. A rebuild is the third copy. Held to the room, it leaves saved messages on two disks until producers are forgotten, which takes a day or more, and a lone survivor takes no messages at all.
+That would trade a refusal of new producers for a possible loss. The node would refuse them anyway once it was full. So nothing was changed, and the two tests stay expected failures.
+
+What could still be gained is to prefer a node that has the room. The controller would have to know each node's free room and each partition's producers, and it knows neither.

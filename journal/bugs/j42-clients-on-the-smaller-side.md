@@ -14,3 +14,17 @@ A node that sees at most half of all nodes, and no majority of a coordinator's p
 **Left.** Other clients are not offered a leader, since none has been shown to keep asking while it tries a silent node.
 
 **Test.** `UnconfirmedAnswersTest.librdkafkaOnTheSmallerSideOfASplitIsSentToTheOther`, `SplitIT.javaConsumersThatKnowOnlyTheSmallerSideFindTheirCoordinatorsOnTheOther`. `otherClientsOnTheSmallerSideOfASplitAreSentToTheOther` is expected to fail.
+
+## Tried for the other clients, and undone
+
+Any connection that kept asking was offered an absent replica, as librdkafka's is. These are single runs of kafka-python 2.0.2 on five real nodes. Its clients knew only one node, and the partition was on three others.
+
+| | as it is | with the offer |
+|---|---|---|
+| a split: producers | had not crossed after 25 s | crossed after 3.8 s |
+| a split: consumers | crossed after 3 s, through the listed nodes | the same |
+| the three are paused, and two return: producers | went on 1.6 s later | 25 s later |
+| the same: consumers | 2 s later | not within 45 s |
+
+kafka-python stops asking while it tries a silent node, so the offer trades one wait for another. The node that is asked sees the same in both runs: three peers that say nothing.
+To offer it only on connections that have published would spare the consumers, and leave producers a wait of up to their request timeout. That was not tried.

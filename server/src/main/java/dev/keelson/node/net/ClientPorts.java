@@ -55,7 +55,7 @@ public final class ClientPorts {
   private final ConnectionBudget authenticated;
   private final ConnectionBudget unauthenticated;
   private final List<UnauthenticatedConnections> pendingByPort = new ArrayList<>();
-  private final List<Channel> listeners = new ArrayList<>();
+  private final ListeningSockets listeners;
   private final List<AcceptThrottle> throttles = new ArrayList<>();
   private final RareWarning crowded;
   private final Set<Channel> clients = new HashSet<>();
@@ -64,6 +64,7 @@ public final class ClientPorts {
   public ClientPorts(EventLoop loop, Wire wire, Memory memory, MemoryAccount heap) {
     this.loop = loop;
     this.wire = wire;
+    this.listeners = ListeningSockets.watching(loop);
     this.crowded =
         new RareWarning(
             loop,
@@ -160,7 +161,7 @@ public final class ClientPorts {
   }
 
   public void stopListening() {
-    listeners.forEach(Channel::close);
+    listeners.close();
   }
 
   /**

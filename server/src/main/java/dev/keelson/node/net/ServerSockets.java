@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 /** Opens listening sockets. Only for start-up, since it may look up a name. */
 public final class ServerSockets {
   /** The kernel lowers this to its own limit. */
-  private static final int BACKLOG = 65_535;
+  static final int BACKLOG = 65_535;
 
   private ServerSockets() {}
 

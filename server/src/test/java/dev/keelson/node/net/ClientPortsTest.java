@@ -1,5 +1,9 @@
 package dev.keelson.node.net;
 
+import java.net.InetSocketAddress;
+import java.net.BindException;
+import dev.keelson.loop.Nanos;
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
+@Tag("long")
 class ClientPortsTest {
   private final RealLoops loops = RealLoops.fixed(1);
   private final ClientPorts ports =
@@ -55,18 +60,34 @@ class ClientPortsTest {
     assertThat(heldBytes).isEqualTo(100 * (32 << 10));
   }
 
-  /** A client that is refused turns to another node. One that gets in waits for its timeout. */
+  /** Kafka's Java client connects again after 30 s, and may well choose the same node. */
   @Test
-  @KnownBug(id = "J45", failsWith = "while the control loop stands still")
-  void aNodeWhoseControlLoopIsStuckRefusesConnections() throws Exception {
+  void aNodeWhoseControlLoopIsStuckRefusesConnectionsAndKeepsItsPort() throws Exception {
     int port = listen();
-    Thread.sleep(1_500); // This thread runs the loop, and a node withdraws after a second.
+    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      loops.runUntil(() -> !accepted.isEmpty());
 
-    Throwable refusal =
-        catchThrowable(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
+      long deadlineNanos = System.nanoTime() + Nanos.seconds(30);
+      while (connects(port) && System.nanoTime() < deadlineNanos) {
+        Thread.sleep(200); // This thread runs the loop.
+      }
+      assertThat(connects(port)).as("a connection after 30 s").isFalse();
+      try (var rival = new ServerSocket()) {
+        rival.setReuseAddress(true);
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+        assertThat(catchThrowable(() -> rival.bind(address))).isInstanceOf(BindException.class);
+      }
+
+      loops.runUntil(() -> connects(port));
+      loops.runUntil(() -> accepted.size() > 1);
+      assertThat(accepted.getFirst().isOpen()).as("the earlier connection is open").isTrue();
+    }
     ports.stopListening();
+    loops.runUntil(() -> !connects(port));
+  }
 
-    assertThat(refusal).as("a refusal while the control loop stands still").isNotNull();
+  private static boolean connects(int port) {
+    return catchThrowable(() -> new Socket(InetAddress.getLoopbackAddress(), port).close()) == null;
   }
 
   private int listen() throws IOException {
