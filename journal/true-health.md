@@ -21,7 +21,7 @@ A new leader counts afresh, so for 2 s after an election the verdict misses a re
 
 ## The check
 
-It asks the leader of each of the node's partitions, and then every node, with the two questions that the status already had. So nodes of 0.5.0 answer it too. Only the node that is asked must be new.
+It asks the leader of each of the node's partitions, and then every node, with the two questions that the status already had.
 
 | what could be stale | what is done |
 |---|---|
@@ -29,9 +29,8 @@ It asks the leader of each of the node's partitions, and then every node, with t
 | a leader that has been replaced | Each is confirmed by a ReadIndex round. |
 | a leader's report | It is at most 200 ms old, or 20 µs for each replica if that is more. If a shard does not answer in time, no follower counts as caught up. |
 | a node that has just died, or begun to stop | The nodes are asked last, and one that is silent is unsound. |
-| the links among a leader's followers, which only its successor needs | Each node names its links. Before, a leader whose followers could not reach each other was called safe. A node of 0.5.0 names none, and is believed. |
+| the links among a leader's followers, which only its successor needs | Each node names its links. Before, a leader whose followers could not reach each other was called safe. |
 | another check at the same time | Each [claims its stop](bugs/k14-two-checks-say-safe.md), and then asks the nodes again. |
-| a leader of 0.5.0, which gives only the backlog | A follower counts if its backlog is at most 100 entries, and gossip does not call it behind. The answer says so. |
 
 A stream with fewer than three replicas is never safe. To ignore it would be a wrong answer, and to refuse for good would block every upgrade, so the operator accepts it with a flag.
 

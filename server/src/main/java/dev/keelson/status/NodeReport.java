@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * @param waitMillis see {@link PublishStats#usualLongestWaitMillis}
  * @param doubtedStart see {@link dev.keelson.cluster.Recoveries#doubtedStart}
  * @param mqttRules the digest of the node's rules, or null if it does not listen for MQTT
- * @param linkedNodes null from a node of 0.5.0
  * @param isStopClaimed see {@link StopClaim}; null from a node of 0.6.0
  */
 record NodeReport(
@@ -38,12 +37,12 @@ record NodeReport(
     long waitMillis,
     String doubtedStart,
     @Nullable Long mqttRules,
-    @Nullable List<Integer> linkedNodes,
+    List<Integer> linkedNodes,
     @Nullable Boolean isStopClaimed) {
   private static final int NOTICES_TAG = 7;
 
   NodeReport(NodeStatus status, DurationHistogram latencies, String divergence) {
-    this(status, latencies, divergence, List.of(), 0, "", null, null, null);
+    this(status, latencies, divergence, List.of(), 0, "", null, List.of(), null);
   }
 
   NodeReport withStopClaimed(boolean isClaimed) {
@@ -168,7 +167,7 @@ record NodeReport(
             61, () -> in.list(() -> Map.entry(in.integer(), ReplicaTally.read(in))), List.of());
     var replicasByNode = new TreeMap<Integer, ReplicaTally>();
     tallies.forEach(each -> replicasByNode.put(each.getKey(), each.getValue()));
-    List<Integer> linkedNodes = in.tagged(62, () -> in.list(in::integer));
+    List<Integer> linkedNodes = in.tagged(62, () -> in.list(in::integer), List.of());
     Boolean isStopClaimed = in.tagged(63, in::flag);
     in.end();
     return new NodeReport(

@@ -312,7 +312,7 @@ public final class StatusCollector {
     private StopCheck judge(List<NodeReport> reports) {
       var judge = new StopJudge(node, allowsFewReplicas, reports);
       for (Placement each : held) {
-        judge.add(each, led.get(each.partitionId()), cluster.replicasBehind(each.partitionId()));
+        judge.add(each, led.get(each.partitionId()));
       }
       return judge.verdict();
     }

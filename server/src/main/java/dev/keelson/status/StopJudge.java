@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * said. A voter is sound if it could carry a commit now. What nobody has said counts against it.
  */
 final class StopJudge {
-  /** A leader of 0.5.0 gives only the backlog, and a follower that keeps up has some too. */
-  private static final long USUAL_BACKLOG_ENTRIES = 100;
-
   /** Why a replica could not carry a commit. */
   private enum Flaw {
     DOWN("is down or out of reach", "are down or out of reach"),
@@ -54,7 +51,6 @@ final class StopJudge {
   private final Map<Integer, List<Integer>> linkedNodes = new HashMap<>();
   private final Set<Integer> claimed = new TreeSet<>();
   private final Map<Flaw, Set<Integer>> flawedNodes = new EnumMap<>(Flaw.class);
-  private final Set<Integer> earlierLeaders = new TreeSet<>();
   private final Set<Integer> withoutHistory = new TreeSet<>();
   private int partitions;
   private int withFewReplicas;
@@ -72,21 +68,14 @@ final class StopJudge {
       if (Boolean.TRUE.equals(report.isStopClaimed()) && report.status().node() != stopped) {
         claimed.add(report.status().node());
       }
-      if (report.linkedNodes() != null) {
-        linkedNodes.put(report.status().node(), report.linkedNodes());
-      }
+      linkedNodes.put(report.status().node(), report.linkedNodes());
     }
   }
 
-  /**
-   * Takes one of the node's partitions.
-   *
-   * @param led null if no leader answered
-   * @param gossipedBehind the replicas that its leader has announced as behind
-   */
-  void add(Placement placement, @Nullable ReplicaStatus led, List<Integer> gossipedBehind) {
+  /** Takes one of the node's partitions. {@code led} is null if no leader answered. */
+  void add(Placement placement, @Nullable ReplicaStatus led) {
     partitions++;
-    if (led != null && isSoundWithout(placement, led, gossipedBehind)) {
+    if (led != null && isSoundWithout(placement, led)) {
       if (holdsScarceHistory(placement, led)) {
         withScarceHistory++;
         withoutHistory.addAll(led.withoutHistory());
@@ -100,12 +89,9 @@ final class StopJudge {
       unanswered++;
     } else {
       withoutMajority++;
-      flawsOf(placement, led, gossipedBehind)
+      flawsOf(placement, led)
           .forEach(
               (node, flaw) -> flawedNodes.computeIfAbsent(flaw, _ -> new TreeSet<>()).add(node));
-    }
-    if (led != null && led.followers().stream().anyMatch(f -> f.pace() == Pace.UNREPORTED)) {
-      earlierLeaders.add(led.leader());
     }
   }
 
@@ -123,11 +109,10 @@ final class StopJudge {
   }
 
   /** While a move shares one vote between two replicas both count, which only asks for more. */
-  private boolean isSoundWithout(
-      Placement placement, ReplicaStatus led, List<Integer> gossipedBehind) {
+  private boolean isSoundWithout(Placement placement, ReplicaStatus led) {
     var voters = new ArrayList<>(List.of(led.leader()));
     led.followers().stream().filter(Follower::voter).forEach(f -> voters.add(f.node()));
-    Set<Integer> flawed = flawsOf(placement, led, gossipedBehind).keySet();
+    Set<Integer> flawed = flawsOf(placement, led).keySet();
     long sound =
         voters.stream()
             .distinct()
@@ -136,15 +121,14 @@ final class StopJudge {
     return 2 * sound > voters.size() && !led.stuck();
   }
 
-  private Map<Integer, Flaw> flawsOf(
-      Placement placement, ReplicaStatus led, List<Integer> gossipedBehind) {
+  private Map<Integer, Flaw> flawsOf(Placement placement, ReplicaStatus led) {
     var flaws = new HashMap<Integer, Flaw>();
     placement
         .replicas()
         .forEach(node -> flaws.put(node, disks.containsKey(node) ? Flaw.BEHIND : Flaw.DOWN));
     flaws.compute(led.leader(), (node, _) -> flawOfNode(node));
     for (Follower follower : led.followers()) {
-      flaws.compute(follower.node(), (_, _) -> flawOf(follower, gossipedBehind));
+      flaws.compute(follower.node(), (_, _) -> flawOf(follower));
     }
     flaws.remove(stopped);
     if (led.leader() == stopped) {
@@ -175,17 +159,11 @@ final class StopJudge {
     return from != to && linked != null && !linked.contains(to);
   }
 
-  private @Nullable Flaw flawOf(Follower follower, List<Integer> gossipedBehind) {
+  private @Nullable Flaw flawOf(Follower follower) {
     Flaw ofNode = follower.up() ? flawOfNode(follower.node()) : Flaw.DOWN;
-    boolean isCaughtUp =
-        switch (follower.pace()) {
-          case CAUGHT_UP -> true;
-          case TRAILING, BEHIND -> false;
-          case UNREPORTED ->
-              follower.backlogEntries() <= USUAL_BACKLOG_ENTRIES
-                  && !gossipedBehind.contains(follower.node());
-        };
-    return ofNode != null || (isCaughtUp && follower.voter()) ? ofNode : Flaw.BEHIND;
+    return ofNode != null || (follower.pace() == Pace.CAUGHT_UP && follower.voter())
+        ? ofNode
+        : Flaw.BEHIND;
   }
 
   private @Nullable Flaw flawOfNode(int node) {
@@ -250,11 +228,6 @@ final class StopJudge {
       findings.add(
           "a spare votes in %s, so older messages there have one copy fewer"
               .formatted(count(withSpare, "partition")));
-    }
-    if (!earlierLeaders.isEmpty()) {
-      findings.add(
-          "the earlier release on %s may take two seconds to notice a replica that is behind"
-              .formatted(Words.nodes(List.copyOf(earlierLeaders))));
     }
     return new StopCheck(stopped, atRisk == 0, String.join("; ", findings), partitions, atRisk);
   }

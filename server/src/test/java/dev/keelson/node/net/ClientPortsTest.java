@@ -1,14 +1,10 @@
 package dev.keelson.node.net;
 
-import java.net.InetSocketAddress;
-import java.net.BindException;
-import dev.keelson.loop.Nanos;
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.keelson.KnownBug;
 import dev.keelson.loop.MemoryAccount;
+import dev.keelson.loop.Nanos;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.peer.Address;
 import io.netty.buffer.ByteBuf;
@@ -16,12 +12,15 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 @Tag("long")
