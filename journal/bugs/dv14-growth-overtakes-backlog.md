@@ -23,3 +23,4 @@
 **What is left.** A node that lacks the growth, and has such a note. It sees the same as one whose stream has not grown, and to wait would make those deliveries depend on the controller.
 
 **Tests.** In `MqttDeliveryTest`, `aMessageFromKafkaWaitsForItsBacklogOnANodeThatHasYetToHearOfTheGrowth` and `messagesOfAnotherPartitionerComeThoughTheControllerIsAway`.
+`aMessageFromKafkaWaitsForItsBacklogThoughItsNodeIsLongWithoutTheController` is expected to fail.

@@ -902,7 +902,8 @@ public final class Conversation {
         door.quota().chargePublished(last.will().sealed().remaining());
       }
       ByteBuffer contents = saver == null ? null : contents();
-      farewell = () -> held.leave(last, contents, inflow.isInDoubt());
+      Runnable onLeft = subscriber == null ? () -> {} : subscriber.chargeLastSave();
+      farewell = () -> held.leave(last, contents, inflow.isInDoubt(), onLeft);
     }
     phase = Phase.CLOSED;
     door.client().close();

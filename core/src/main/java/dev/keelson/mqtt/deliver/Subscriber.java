@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -851,15 +852,24 @@ public final class Subscriber {
     }
   }
 
+  /**
+   * Comes before {@link #close}. Any loop may run the task that is returned, once the save is over.
+   */
+  public Runnable chargeLastSave() {
+    if (client.expirySeconds() == 0 || charged.savedBytes() <= SMALL_SAVED_BYTES) {
+      return () -> {};
+    }
+    MemoryAccount.Share memory = sources.memory();
+    var bytes = new AtomicLong(charged.bytesWhileSaving());
+    memory.charge(bytes.get());
+    Runnable release = () -> memory.charge(-bytes.getAndSet(0));
+    sources.loops().current().schedule(MqttState.PATIENCE_NANOS, release);
+    return release;
+  }
+
   public void close() {
     isClosed = true;
     searches.forEach(OffsetSearch::reset);
-    if (client.expirySeconds() > 0 && charged.savedBytes() > SMALL_SAVED_BYTES) {
-      long bytes = charged.bytesWhileSaving();
-      MemoryAccount.Share memory = sources.memory();
-      memory.charge(bytes);
-      sources.loops().current().schedule(MqttState.PATIENCE_NANOS, () -> memory.charge(-bytes));
-    }
     shares.values().forEach(member -> member.leave(client.expirySeconds()));
     own.close();
     outflow.close();

@@ -38,7 +38,7 @@ public record SessionDesk(Loops loops, MqttState state, Function<ByteBuffer, Sub
         ending -> {
           if (!hasEnded.get()) {
             hasEnded.set(true);
-            hold.leave(clean, null, false);
+            hold.leave(clean, null, false, () -> {});
             done.accept(ending);
           }
         };

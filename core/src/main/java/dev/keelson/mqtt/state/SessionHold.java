@@ -116,12 +116,16 @@ public final class SessionHold {
   }
 
   /** Null {@code contents} leave those that are saved. */
-  public void leave(SessionTerms terms, @Nullable ByteBuffer contents, boolean isInDoubt) {
+  public void leave(
+      SessionTerms terms, @Nullable ByteBuffer contents, boolean isInDoubt, Runnable onOver) {
     hasLeft = true;
     call(
         new StateRequest.Leave(name, connection, terms, contents, isInDoubt),
         MqttState.PATIENCE_NANOS,
-        _ -> calls.onLeft(connection));
+        _ -> {
+          calls.onLeft(connection);
+          onOver.run();
+        });
   }
 
   private void call(StateRequest request, long patienceNanos, Consumer<StateReply> done) {

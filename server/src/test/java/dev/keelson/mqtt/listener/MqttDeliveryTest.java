@@ -358,6 +358,16 @@ class MqttDeliveryTest {
 
   @Test
   void aMessageFromKafkaWaitsForItsBacklogOnANodeThatHasYetToHearOfTheGrowth() {
+    assertOrderOnANodeThatLacksTheGrowthFor(millis(300));
+  }
+
+  @Test
+  @KnownBug(id = "DV14", failsWith = "the topic's messages")
+  void aMessageFromKafkaWaitsForItsBacklogThoughItsNodeIsLongWithoutTheController() {
+    assertOrderOnANodeThatLacksTheGrowthFor(seconds(5));
+  }
+
+  private void assertOrderOnANodeThatLacksTheGrowthFor(long lagNanos) {
     SimNode lagging = placeDoorsOnOneNode();
     String key = keyThatMovesTo(1);
     SimMqttClient truck = mqtt.resume(lagging.id(), "truck", 1).subscribe(1, "doors/#");
@@ -372,9 +382,15 @@ class MqttDeliveryTest {
     mqtt.produce(lagging, known.partitionId(1), recordOf(key, "60"));
     owed.add("PUBLISH doors/" + key + " 60");
     assertThat(known.partitions()).isEqualTo(2);
-    cluster.after(millis(300), lagging.host()::rejoin);
+    cluster.after(lagNanos, lagging.host()::rejoin);
 
-    assertThat(truck.takeAll().stream().map(String::strip)).isEqualTo(owed);
+    var taken = new ArrayList<>(truck.takeAll());
+    cluster.runFor(lagNanos);
+    taken.addAll(truck.takeAll());
+    assertThat(taken.stream().map(String::strip).toList())
+        .containsExactlyInAnyOrderElementsOf(owed)
+        .as("the topic's messages")
+        .isEqualTo(owed);
   }
 
   @Test

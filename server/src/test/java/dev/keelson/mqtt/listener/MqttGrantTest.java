@@ -332,7 +332,7 @@ class MqttGrantTest {
                 state.report(share, name.hash(), true, 3_600, progress, node.loop(), _ -> {});
               }
               SessionHold hold = state.hold(name, node.loop());
-              hold.claim(terms, () -> false, _ -> hold.leave(terms, contents, false));
+              hold.claim(terms, () -> false, _ -> hold.leave(terms, contents, false, () -> {}));
             });
     cluster.runFor(Nanos.seconds(1));
   }

@@ -146,6 +146,15 @@ class MqttSubscriberMemoryTest {
   }
 
   @Test
+  void aLargeSessionGivesItsMemoryBackAsSoonAsItIsSaved() {
+    create("depots", 150);
+
+    mqtt.resume(2, "office", 1).subscribe(1, "depots/#").leave();
+
+    assertThat(sources().memory().usedBytes()).isZero();
+  }
+
+  @Test
   void aCrowdThatAsksForOneLargeRetainedMessageGetsItInTurn() {
     mqtt.retainAtQos2("orders/first", "fills the window");
     mqtt.retainAtQos2("orders/routes", "x".repeat(900_000));
