@@ -35,3 +35,7 @@ With that mended, two runs of nine faults lost none of 1,057, and the idempotent
 Nor does it cover a gateway that is named again, and fails again, while the client connects to another. A producer that awaits such a `sendBatch` is safe.
 
 **Tests.** `MovingProducersTest`. `StockClientsIT.kafkajsLosesNoTopicThoughItsGatewayStallsAsItConnectsAndThenDies` is expected to fail.
+
+**Looked at again, by reading only.** The old gateway can die having seen nothing but a connection. The new one then gets the same request from a split send and from a sound send of one topic, and only a retriable error is right for both.
+A digest of keys and values could recognize the retry, whatever its timestamps. But the new gateway cannot bound the time in which a part may come: the client learns of the change at any node, up to five minutes later.
+So every send would be refused once for that long after each failure, and an idempotent part that the old gateway had stored would be stored twice. This was not built.

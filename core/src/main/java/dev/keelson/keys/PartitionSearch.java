@@ -620,13 +620,27 @@ final class PartitionSearch {
     boolean tells = ending == Ending.COMPLETE || !question.wantsLatest();
     List<KeyMessage> messages = tells ? List.copyOf(found) : List.of();
     drop();
-    done.accept(
-        new PartitionAnswer(ending, progress(), messages, wasRewound, missedExpired, isWhole()));
+    SearchProgress progress = progress();
+    Consumer<Boolean> answer =
+        isWhole ->
+            done.accept(
+                new PartitionAnswer(
+                    ending, progress, messages, wasRewound, missedExpired, isWhole));
+    if (question.wantsLatest() && ending == Ending.COMPLETE && messages.isEmpty()) {
+      askIfWhole(answer);
+    } else {
+      answer.accept(false);
+    }
   }
 
   /** Asked after the last read, so that it covers whatever was removed during the search. */
-  private boolean isWhole() {
+  private void askIfWhole(Consumer<Boolean> answer) {
     LeaderHandle here = means.partitions.leadership(partitionId);
-    return here != null && here.epoch() == lastEpoch && here.reader().hasEveryKey();
+    if (here != null && here.epoch() == lastEpoch) {
+      answer.accept(here.reader().hasEveryKey());
+    } else {
+      means.partitions.findExtent(
+          partitionId, extent -> answer.accept(extent != null && extent.hasEveryKey()));
+    }
   }
 }

@@ -365,7 +365,7 @@ public final class FetchRouter {
                     committed instanceof OutOfRange range && range.history().equals(history)
                         ? OptionalLong.of(range.endOffset())
                         : OptionalLong.empty();
-                done.accept(new Extent(start, stable, end, history));
+                done.accept(new Extent(start, stable, end, history, false));
               });
         });
   }
@@ -389,7 +389,8 @@ public final class FetchRouter {
             done.accept(
                 reader.isOver()
                     ? null
-                    : new Extent(reader.startOffset(), stable, end, reader.history())),
+                    : new Extent(
+                        reader.startOffset(), stable, end, reader.history(), reader.hasEveryKey())),
         () -> done.accept(null));
   }
 

@@ -42,25 +42,34 @@ final class ReadResultCodec {
     };
   }
 
-  /** The layout of a reply with no batches, after the stable offset or -1. */
+  /** The layout of a reply with no batches, after the stable offset or -1, and a flag. */
   static ByteBuffer encodeExtent(@Nullable Extent extent) {
     if (extent == null) {
       return ByteBuffer.allocate(0);
     }
     ByteBuffer rest =
         encode(new OutOfRange(extent.startOffset(), extent.endOffset(), extent.history()));
-    return ByteBuffer.allocate(Long.BYTES + rest.remaining())
+    return ByteBuffer.allocate(Long.BYTES + 1 + rest.remaining())
         .putLong(extent.stableOffset().orElse(-1))
+        .put((byte) (extent.hasEveryKey() ? 1 : 0))
         .put(rest)
         .flip();
   }
 
   static Optional<Extent> decodeExtent(ByteBuffer in) {
-    long stable = in.hasRemaining() ? in.getLong() : -1;
+    if (!in.hasRemaining()) {
+      return Optional.empty();
+    }
+    long stable = in.getLong();
+    boolean hasEveryKey = in.get() != 0;
     return decode(in) instanceof OutOfRange(long start, long end, var history)
         ? Optional.of(
             new Extent(
-                start, stable < 0 ? OptionalLong.empty() : OptionalLong.of(stable), end, history))
+                start,
+                stable < 0 ? OptionalLong.empty() : OptionalLong.of(stable),
+                end,
+                history,
+                hasEveryKey))
         : Optional.empty();
   }
 

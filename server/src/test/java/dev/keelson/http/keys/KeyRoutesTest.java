@@ -182,6 +182,35 @@ class KeyRoutesTest {
     assertThat(client.get(LATEST + "p8").text("/certain")).isEqualTo("true");
   }
 
+  /**
+   * A node that has just handed a partition over still searches it, and reads from the new leader.
+   */
+  @Test
+  void anAnswerIsCertainThoughAnotherPartitionChangesItsLeaderMeanwhile() {
+    grow(2);
+    save("p7", "only");
+    int other = 1 - Home.of("p7".getBytes(UTF_8), 2).partition();
+    SimNode leaving =
+        cluster.leaderOf(requireNonNull(cluster.metadata().topic("scans")).partitionId(other));
+    String search = SimHttpClient.request("GET " + LATEST + "p7", "");
+    var askers = new ArrayList<SimHttpClient>();
+
+    leaving.leave();
+    for (int round = 0; round < 200; round++) {
+      cluster.nodes().stream()
+          .filter(node -> !node.equals(leaving))
+          .forEach(node -> askers.add(http.connect(node).send(search)));
+      cluster.runFor(millis(1) / 4);
+    }
+
+    assertThat(
+            askers.stream()
+                .map(SimHttpClient::answer)
+                .filter(answer -> answer.status() == 200)
+                .map(answer -> answer.text("/certain")))
+        .containsOnly("true");
+  }
+
   @Test
   @KnownBug(id = "KE1", failsWith = "the latest message")
   void anOlderMessageIsNotTheLatestThoughAnotherPartitionHasLostTheNewer() {
