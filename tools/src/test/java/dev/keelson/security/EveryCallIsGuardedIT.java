@@ -1,22 +1,18 @@
 package dev.keelson.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import dev.keelson.http.HttpListener;
 import dev.keelson.peer.Address;
 import dev.keelson.security.client.ClientAccess;
 import dev.keelson.security.client.ScramClient;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -25,8 +21,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -94,7 +88,7 @@ class EveryCallIsGuardedIT {
 
   @TestFactory
   Stream<DynamicTest> noKafkaCallIsAnsweredBeforeSigningIn() throws IOException {
-    return advertised()
+    return CallTables.kafkaApis(kafka, neighbour)
         .filter(served -> !FOR_UNAUTHENTICATED.contains(keyOf(served)))
         .map(
             served -> dynamicTest(keyOf(served).name, () -> unauthenticatedClientIsCutOff(served)));
@@ -118,7 +112,7 @@ class EveryCallIsGuardedIT {
 
   @TestFactory
   Stream<DynamicTest> everyVersionOfEveryKafkaCallNeedsItsPermission() throws IOException {
-    return advertised()
+    return CallTables.kafkaApis(kafka, neighbour)
         .filter(served -> !FOR_ANY_USER.contains(keyOf(served)))
         .map(served -> dynamicTest(keyOf(served).name, () -> needsPermission(served)));
   }
@@ -157,7 +151,10 @@ class EveryCallIsGuardedIT {
 
   @TestFactory
   Stream<DynamicTest> everyHttpRouteNeedsAPasswordAndItsPermission() throws IOException {
-    List<String> routes = documentedRoutes();
+    List<String> routes =
+        CallTables.httpRoutes().stream()
+            .map(route -> route.replace("{name}", SECRET).replaceAll("\\{\\w+}", "1"))
+            .toList();
     assertThat(routes).containsAll(OPEN_ROUTES).hasSizeGreaterThan(15);
     return routes.stream().map(route -> dynamicTest(route, () -> isGuarded(route)));
   }
@@ -171,30 +168,6 @@ class EveryCallIsGuardedIT {
     assertThat(cluster.http(cluster.access("admin", "wrong"), route).statusCode()).isEqualTo(401);
     assertThat(cluster.http(cluster.access("nobody", "x"), route).statusCode()).isEqualTo(401);
     assertThat(cluster.http(neighbour, route).statusCode()).isEqualTo(403);
-  }
-
-  /** Another test holds this file to the HTTP listener's routes. */
-  private static List<String> documentedRoutes() throws IOException {
-    var routes = new ArrayList<String>();
-    try (var file = requireNonNull(HttpListener.class.getResourceAsStream("routes/openapi.yaml"))) {
-      String path = "";
-      for (String line : new String(file.readAllBytes(), UTF_8).lines().toList()) {
-        if (line.startsWith("  /")) {
-          path =
-              line.strip().replace(":", "").replace("{name}", SECRET).replaceAll("\\{\\w+}", "1");
-        } else if (line.matches("    (get|put|post|patch|delete):")) {
-          routes.add(line.strip().replace(":", " ").toUpperCase(Locale.ROOT) + path);
-        }
-      }
-    }
-    routes.add("GET /");
-    return routes;
-  }
-
-  private static Stream<ApiVersion> advertised() throws IOException {
-    try (var wire = new KafkaWire(kafka, neighbour)) {
-      return ((ApiVersionsResponseData) wire.call(new ApiVersionsRequestData())).apiKeys().stream();
-    }
   }
 
   private static ApiKeys keyOf(ApiVersion served) {

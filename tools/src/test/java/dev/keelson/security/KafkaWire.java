@@ -24,7 +24,7 @@ import org.apache.kafka.common.requests.RequestUtils;
 final class KafkaWire implements AutoCloseable {
   static final int HANG_MILLIS = 60_000;
 
-  private final SSLSocket socket;
+  final SSLSocket socket;
   private final ClientAccess access;
 
   KafkaWire(Address node, ClientAccess access) throws IOException {
@@ -66,6 +66,10 @@ final class KafkaWire implements AutoCloseable {
   }
 
   void send(ApiMessage request, int version) throws IOException {
+    socket.getOutputStream().write(frame(request, version));
+  }
+
+  static byte[] frame(ApiMessage request, int version) {
     ApiKeys api = ApiKeys.forId(request.apiKey());
     var header =
         new RequestHeaderData().setRequestApiKey(api.id).setRequestApiVersion((short) version);
@@ -73,7 +77,7 @@ final class KafkaWire implements AutoCloseable {
         RequestUtils.serialize(
             header, api.requestHeaderVersion((short) version), request, (short) version);
     var frame = ByteBuffer.allocate(Integer.BYTES + body.remaining());
-    socket.getOutputStream().write(frame.putInt(body.remaining()).put(body).array());
+    return frame.putInt(body.remaining()).put(body).array();
   }
 
   /** Throws if the node closes the connection instead of answering. */
