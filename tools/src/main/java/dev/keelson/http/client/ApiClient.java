@@ -21,6 +21,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,15 @@ public final class ApiClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(45);
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * In a crowd a node begins with its newest connections, so many short attempts get in where one
+   * long one does not.
+   */
+  private static final Duration KNOCK_TIMEOUT = Duration.ofSeconds(2);
+
+  /** How many such attempts are made, at all nodes together, once each node has had a long one. */
+  private static final int MAX_KNOCKS = 15;
 
   private static final JsonMapper JSON =
       JsonMapper.builder()
@@ -176,51 +186,59 @@ public final class ApiClient {
       request.header("Content-Type", "application/json");
       request.method(method, BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)));
     }
-    for (int first = current.get(), tried = 0; tried < nodes.size(); tried++) {
-      URI node = nodes.get((first + tried) % nodes.size());
-      HttpResponse<byte[]> response =
-          isSilent(node) ? null : exchange(request.uri(uriOf(node, path)).build(), node);
-      if (response != null) {
-        return bodyOf(response, node);
+    var silent = new ArrayDeque<URI>();
+    for (int first = current.get(), tried = 0; tried < nodes.size() + MAX_KNOCKS; tried++) {
+      boolean isKnock = tried >= nodes.size();
+      URI node = isKnock ? silent.poll() : nodes.get((first + tried) % nodes.size());
+      if (node == null) {
+        break;
+      }
+      try {
+        // A paused node still accepts connections. So where there is a choice, it must answer first.
+        if (isKnock || (nodes.size() > 1 && !node.equals(answering))) {
+          probe(node, isKnock ? KNOCK_TIMEOUT : PROBE_TIMEOUT);
+        }
+        return bodyOf(exchange(request.uri(uriOf(node, path)).build(), node), node);
+      } catch (HttpConnectTimeoutException _) {
+        silent.add(node);
+      } catch (ConnectException _) {
+        // Nothing listens there, so it is not tried again.
       }
     }
     throw new ConnectException(
-        "no node answers at %s. Start one with 'keelson dev', or name one with --server."
-            .formatted(nodes.stream().map(URI::getAuthority).collect(Collectors.joining(", "))));
+        "no node answers at %s. %s"
+            .formatted(
+                nodes.stream().map(URI::getAuthority).collect(Collectors.joining(", ")),
+                silent.isEmpty()
+                    ? "Start one with 'keelson dev', or name one with --server."
+                    : "It may be paused, out of reach, or busy with a crowd that signs in. Try again, or name others with --server."));
   }
 
   private static URI uriOf(URI node, String path) {
     return URI.create(node.toString().replaceFirst("/$", "") + path);
   }
 
-  /**
-   * A paused node still accepts connections. So where there is a choice, a node must answer first.
-   */
-  private boolean isSilent(URI node) throws IOException {
-    if (nodes.size() == 1 || node.equals(answering)) {
-      return false;
-    }
+  /** Fails as {@link #exchange} does. A node that is silent counts as not connected in time. */
+  private void probe(URI node, Duration timeout) throws IOException {
     try {
-      var probe = HttpRequest.newBuilder(uriOf(node, "/healthz")).timeout(PROBE_TIMEOUT).build();
-      boolean answers = exchange(probe, node) != null;
-      answering = answers ? node : null;
-      return !answers;
+      exchange(HttpRequest.newBuilder(uriOf(node, "/healthz")).timeout(timeout).build(), node);
+      answering = node;
     } catch (IOException e) {
-      if (e.getCause() instanceof HttpTimeoutException) {
-        return true;
-      }
-      throw e;
+      throw e.getCause() instanceof HttpTimeoutException
+          ? new HttpConnectTimeoutException(node + " is silent")
+          : e;
     }
   }
 
-  /** Null if there was no connection. */
-  private @Nullable HttpResponse<byte[]> exchange(HttpRequest request, URI node)
-      throws IOException {
+  /**
+   * Nothing was sent if it throws {@link ConnectException} or {@link HttpConnectTimeoutException}.
+   */
+  private HttpResponse<byte[]> exchange(HttpRequest request, URI node) throws IOException {
     try {
       return http.send(request, HttpResponse.BodyHandlers.ofByteArray());
     } catch (ConnectException | HttpConnectTimeoutException e) {
       moveOn(node);
-      return null;
+      throw e;
     } catch (IOException e) {
       moveOn(node);
       throw explain(e, request);
