@@ -311,15 +311,13 @@ public final class LoopSocket {
 
   /** Closes the connection. What has been flushed leaves if there is room. Any loop may call. */
   public void close() {
-    onControl(
-        () -> {
-          if (leavingNetty && direct == null && channel.isOpen()) {
-            control.execute(
-                this::close); // Nothing can be flushed until the socket has been taken over.
-          } else {
-            channel.close();
-          }
-        });
+    if (!control.equals(control.loops().current())) {
+      PacedCloses.add(control, this::close);
+    } else if (leavingNetty && direct == null && channel.isOpen()) {
+      control.execute(this::close); // Nothing can be flushed until the socket has been taken over.
+    } else {
+      channel.close();
+    }
   }
 
   /** As {@link #close}, but without waiting for the client to read TLS's close_notify. */

@@ -27,7 +27,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -327,6 +330,29 @@ class LoopSocketTest {
 
     assertThat(far.records).hasValue(1);
     return farTls != null && farTls.sslCloseFuture().isSuccess();
+  }
+
+  @Test
+  void crowdThatLeavesAtOnceIsNotClosedInOneCycle() throws Exception {
+    var crowd = new ArrayList<End>();
+    for (int i = 0; i < 100; i++) {
+      crowd.add(new End(real.control.newSocket(), tls::dialPeer));
+    }
+    real.runUntil(() -> crowd.stream().allMatch(end -> end.channel.isRegistered()));
+    real.control.cycle();
+    var asked = new CountDownLatch(1);
+    real.shard(0)
+        .execute(
+            () -> {
+              crowd.forEach(end -> end.socket.close());
+              asked.countDown();
+            });
+    assertThat(asked.await(60, TimeUnit.SECONDS)).isTrue();
+
+    real.runUntil(() -> crowd.stream().anyMatch(end -> !end.channel.isOpen()));
+    assertThat(crowd).anyMatch(end -> end.channel.isOpen());
+
+    real.runUntil(() -> crowd.stream().allMatch(end -> end.closed));
   }
 
   private void connect() throws IOException {
