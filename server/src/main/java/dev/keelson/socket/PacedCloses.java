@@ -4,8 +4,8 @@ import dev.keelson.loop.Loop;
 import java.util.ArrayDeque;
 
 /**
- * The closes that other loops ask of the control loop, a few in each cycle. Thousands of clients can
- * leave at once, and to close them in one cycle would hold up the node's heartbeats.
+ * The closes that other loops ask of the control loop, a few in each cycle. Thousands of clients
+ * can leave at once, and to close them in one cycle would hold up the node's heartbeats.
  */
 final class PacedCloses {
   /** Two or three milliseconds of work. */

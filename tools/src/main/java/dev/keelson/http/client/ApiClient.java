@@ -194,7 +194,8 @@ public final class ApiClient {
         break;
       }
       try {
-        // A paused node still accepts connections. So where there is a choice, it must answer first.
+        // A paused node still accepts connections. So where there is a choice, it must answer
+        // first.
         if (isKnock || (nodes.size() > 1 && !node.equals(answering))) {
           probe(node, isKnock ? KNOCK_TIMEOUT : PROBE_TIMEOUT);
         }
