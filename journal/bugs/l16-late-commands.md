@@ -71,6 +71,8 @@ So a refusal dates the same client's same change for 5 s, on any connection (`Re
 | grants and quotas | They delete no messages, and each refusal can fail a client that never retries. |
 
 **Cost.** A client with no handshake that does not retry, as sarama's `AlterConfig`, gets an error for a shorter retention within two minutes of another connection's change. A node that has started since, or has seen very many changes, counts earlier ones too.
-kafka-python with its own client ID finds that error only in its result. This was read in sarama's source and run in the simulator, and not with the real client.
+kafka-python with its own client ID finds that error only in its result. sarama was only read, and its requests played in the simulator. Real kafkajs and kafka-python 2.0.2 with their own client IDs made, changed and deleted topics with no error.
+
+At first the rule also refused a new librdkafka admin client (`PythonClientsIT`): the node had not counted its request as following the handshake's answer. Why not is not traced. A connection with a handshake now always counts as dated.
 
 **What is left.** For these clients: a request that is held until two minutes after the later change, and two late copies within 5 s. The second is byte for byte sarama's retry.

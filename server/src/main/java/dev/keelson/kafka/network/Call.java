@@ -293,10 +293,11 @@ public final class Call extends Pipeline.Entry {
 
   /**
    * Whether the request may be of any age. A proxy can take a request, and connect to this node
-   * long after its client has given up. So only an answer on this connection dates what follows.
+   * long after its client has given up. So only an answer on this connection dates what follows. A
+   * client that began with a handshake is taken to have had its answer.
    */
   public boolean isUndated() {
-    return !followsAnswer;
+    return !followsAnswer && !client().hasAskedForVersions();
   }
 
   private boolean mustBeRepeated() {
