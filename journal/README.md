@@ -43,7 +43,7 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Speed** | [each run behind the page on performance](release-0.6.0-runs.md) · [the work on speed, beside 0.6.0](speed-after-0.6.0.md) · [what the fixes after 0.6.0 cost](cost-of-the-fixes-after-0.6.0.md) · [those of 0.4.0](runs-of-0.4.0.md) · [what a byte costs in CPU](cpu-of-a-byte.md) · [the bottlenecks, in order](node-bottlenecks.md) · [the first hand-off](node-first-hand-off.md) · [one bad second](node-bad-second.md) · [a rolling restart](node-rolling-restart.md) · [one fsync or several](store-overlapping-syncs.md) · [one loop or several](node-one-loop-or-several.md) · [lanes that run freely](lanes-free-running.md) · [G1 or ZGC](node-collector.md) · [cycles on a real network](fleet-cycle-spacing.md) · [catch-up on a real network](fleet-catch-up.md) · [epoll or io_uring](sockets-epoll-or-io-uring.md) · [the load generator](bench-generator.md) · [lost, or only unread](bench-lost-or-unread.md) · [the publish path against its floor](publish-path.md) · [the fewest threads, and gathering](fewest-threads.md) · [confirmation by link](confirmation-by-link.md) · [HTTP](http-speed.md) · [a crowd of readers](many-readers.md) · [a flatter publish path](flat-path.md) · [what Raft costs a message](raft-at-the-peak.md) · [the other doors](other-doors.md) · [what light load costs](light-load.md) · [collections at the peak](collections-at-the-peak.md) |
 | **Slow disks** | [what each mechanism is worth](stream-what-each-mechanism-is-worth.md) · [syncing segments gently](store-gentle-syncs.md) · [the detector](peer-slow-disk-detector.md) · [sick nodes, and quicker failover](peer-sick-nodes.md) · [one rule for sick nodes](peer-one-rule.md) · [failover within 300 ms](failover.md) · [two round trips, not three](moving-producers.md) · [links that stall](peer-link-progress.md) · [no file on the loop](node-no-file-on-the-loop.md) · [starting sooner](node-quick-start.md) · [no heartbeats, no stored votes](raft-no-heartbeats.md) |
 | **Safety** | [breaking each rule](safety-rules.md) · [what the simulator found](simulator-bugs.md) · [the first long search on shards](search-on-shards.md) · [the audit](audit.md) · [lost memory](stream-lost-memory.md) · [an absent witness](peer-absent-witness.md) · [trusted or new](peer-restart-rule.md) · [recovering a lost majority](recover.md) · [the last copy, after a recovery](recover-last-copy.md) · [nothing goes early](store-nothing-goes-early.md) · [damage or a tear, and copied folders](store-damage-or-tear.md) · [two processes with one id](peer-duplicate-ids.md) · [fuzzing the peer port](peer-fuzzing.md) · [bad input or a bug](peer-bad-input-or-bug.md) · [progress during faults](simulator-liveness.md) · [faults of a sick machine](sick-machine-faults.md) · [no rack gains a majority](rack-rule.md) · [witnesses for a reboot](witnesses.md) · [clones](clones.md) · [one term twice](one-term-twice.md) |
-| **Limits** | [overload](stream-overload.md) · [quotas](quotas.md) · [floods](floods.md) · [room for administrators](cluster-room.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [fifty thousand partitions](stream-many-partitions.md) · [what clients can cost](kafka-bounds.md) · [what a request may cost](request-cost.md) · [one bounded decoder](batch-decoder.md) · [Kafka clients and memory](kafka-memory.md) · [what a connection can hold](node-connection-memory.md) · [all budgets at once](node-heap-account.md) · [one account for state](one-account-for-state.md) · [large metadata](large-metadata.md) · [millions of offsets](groups-at-scale.md) |
+| **Limits** | [overload](stream-overload.md) · [quotas](quotas.md) · [floods](floods.md) · [room for administrators](cluster-room.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [fifty thousand partitions](stream-many-partitions.md) · [what clients can cost](kafka-bounds.md) · [what a request may cost](request-cost.md) · [one bounded decoder](batch-decoder.md) · [Kafka clients and memory](kafka-memory.md) · [what a connection can hold](node-connection-memory.md) · [all budgets at once](node-heap-account.md) · [one account for state](one-account-for-state.md) · [overload with full rooms](overload-with-full-rooms.md) · [large metadata](large-metadata.md) · [millions of offsets](groups-at-scale.md) |
 | **Upgrades** | [formats that can change](formats-and-levels.md) · [shedding the old releases](shedding-old-releases.md) · [rolling only from 0.6.0](rolling-from-0.6.0.md) |
 | **Kafka's features** | [topic settings](kafka-topic-settings.md) · [their defaults](stream-defaults.md) · [replicas placed by hand, and the other admin calls](kafka-admin-calls.md) · [reads from followers](follower-reads.md) · [transactions](transactions.md) |
 | **Cores** | [shards and a control loop](shards.md) · [what a turn costs](turns.md) · [an hour on noisy machines](an-hour-on-noisy-machines.md) · [lanes in rounds](lanes.md) · [TLS in lanes](tls-in-lanes.md) · [the peak on three nodes](peak-bottlenecks.md) · [runs before lanes](earlier-runs.md) · [runs with shards](runs-with-shards.md) · [the peak outside Raft](outside-raft.md) · [the tail at the peak](tail-at-the-peak.md) |
