@@ -80,7 +80,22 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
 
   /** The attempt fails while the partition cannot tell. */
   void findStableOffset(long partitionId, LongConsumer done) {
-    read(partitionId, Long.MAX_VALUE, page -> done.accept(page.endOffset()));
+    findStableOffset(partitionId, READS, done);
+  }
+
+  private void findStableOffset(long partitionId, int readsLeft, LongConsumer done) {
+    partitions.findExtent(
+        partitionId,
+        extent -> {
+          if (extent != null && extent.stableOffset().isPresent()) {
+            loop.execute(() -> done.accept(extent.stableOffset().getAsLong()));
+          } else if (readsLeft > 1) {
+            loop.schedule(
+                READ_AGAIN_NANOS, () -> findStableOffset(partitionId, readsLeft - 1, done));
+          } else {
+            fail("A partition cannot be read.");
+          }
+        });
   }
 
   /**
