@@ -13,6 +13,8 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,6 +142,24 @@ class PublishRoutesTest {
   @Test
   void aProducersKeyIsTheSameInEveryVersion() {
     assertThat(Numbering.keyOf("depot", "scanner-7")).isEqualTo(0x2b4ae8da270eca3cL);
+  }
+
+  @Test
+  void aStreamThatGetsNumberedBatchesWithSeveralKeysGrowsOnlyToAMultiple() {
+    String grow = "PUT /v1/streams/scans/partitions";
+    assertThat(device.call(grow, "{\"partitions\":2}").status()).isEqualTo(204);
+    String batch =
+        IntStream.range(0, 10)
+            .mapToObj(key -> "{\"key\":\"" + key + "\",\"value\":\"a\"}")
+            .collect(Collectors.joining(",", "{\"messages\":[", "]}"));
+    assertThat(device.call(MANY, batch, "Producer-Id: gate", "Sequence: 0").status())
+        .isEqualTo(200);
+
+    var refused = device.call(grow, "{\"partitions\":3}");
+
+    assertThat(refused.status()).isEqualTo(409);
+    assertThat(refused.body()).contains("Give it 4, 6 or another multiple of 2.");
+    assertThat(device.call(grow, "{\"partitions\":4}").status()).isEqualTo(204);
   }
 
   @Test
