@@ -21,3 +21,7 @@ It was a stated limit. So a user who might only take jobs could delete a stream'
 A follower that is away for longer copies all the partition's messages, which are fewer bytes than the commands that it missed or had. Below level 8, a restart makes earlier commands count again.
 
 **Found on the way.** Queues' runs with recoveries showed that a copy of retained data left out a recovery's jump, as if it were compaction's placeholder. No reader missed a message. A copy now keeps it.
+
+**XA1, a bug of this fix.** Found by a tester, a model. Neither a spare nor its leader sheds while the spare lacks the history, and beside a slow disk it lacks it for good. A worker's renewals then had no bound at all.
+A spare of a partition that has had a queue now copies its history, as one of a compacted partition does. For both, the rule is now that its log is larger than what it lacks, and above 1 MiB. To wait until it outgrew the leader's would not do, since here that grows too.
+The cost is that copy, which is no larger than what the spare has been sent already. The test is `whatWorkersSayFillsNoDiskBesideASpare`.

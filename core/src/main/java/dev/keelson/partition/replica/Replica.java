@@ -546,12 +546,17 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         this::settleTransactions);
   }
 
+  /** Only a queue's workers can make commands without limit. */
+  public boolean hasHadQueues() {
+    return state.queues().changes() > 0;
+  }
+
   /**
-   * Only a queue's workers can make commands without limit. A spare must have its history first,
-   * since a voter that is left behind the base needs a snapshot, which waits for that.
+   * A spare must have its history first, since a voter that is left behind the base needs a
+   * snapshot, which waits for that.
    */
   void reviewShedding() {
-    if (state.queues().changes() > 0) {
+    if (hasHadQueues()) {
       boolean mustWait = lacksHistory() || voterWithoutHistory() != null;
       log.shedCommands(
           mustWait ? null : new StoredLog.Shedding(BatchFilter.INSTANCE, this::replicatedIndex));

@@ -29,8 +29,14 @@ record LogRange(int node, long logStartOffset, long startOffset, long endOffset,
     }
   }
 
-  boolean isSmallerThan(Replica spare) {
-    return diskBytes > 0 && diskBytes < spare.log().diskBytes();
+  /** About how much of this log the spare lacks. */
+  long bytesBeyond(Replica spare) {
+    return Math.max(0, diskBytes - spare.log().diskBytes());
+  }
+
+  /** Whether the spare's log is larger than what it would have to copy. */
+  boolean isOutgrownBy(Replica spare) {
+    return diskBytes > 0 && bytesBeyond(spare) < spare.log().diskBytes();
   }
 
   /** The answer is null if the peer is silent, or has no log that can be compared. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has a spare copy the history that it began without. It does so when it is to stay, when it has
- * outgrown a compacted log, and when its leader asks, because another voter may need a snapshot,
+ * outgrown the history of a log that could shrink, and when its leader asks, because another voter may need a snapshot,
  * the spare cannot vote without it, or a move cannot end. A copy waits while the spare's disk has
  * no room for it.
  */
@@ -183,11 +183,11 @@ final class SpareFiller {
   }
 
   /**
-   * A spare does not compact, so beside a disk that stays slow it could fill its node. Once it has
-   * outgrown the leader's whole log, it costs less to copy the history and compact.
+   * A spare neither compacts nor sheds commands, and its leader sheds none, so beside a disk that
+   * stays slow they could fill their nodes. Once it has more than it lacks, a copy costs less.
    */
   private void copyHistoryIfSmaller(Replica spare) {
-    if (!compacts(spare)
+    if (!(compacts(spare) || spare.hasHadQueues())
         || spare.log().sizeBytes() < LEAST_WEIGHED_BYTES
         || !links.isUp(spare.leaderNode())
         || !latelyWeighed.add(spare)) {
@@ -198,7 +198,7 @@ final class SpareFiller {
         spare.leaderNode(),
         spare,
         range -> {
-          if (range != null && !spare.isDeleted() && range.isSmallerThan(spare)) {
+          if (range != null && !spare.isDeleted() && range.isOutgrownBy(spare)) {
             copyHistory(spare);
           }
         });
@@ -219,12 +219,11 @@ final class SpareFiller {
           } else if (range.logStartOffset() >= spare.log().startOffset()) {
             onCopied(spare, true);
           } else {
-            long lackedBytes = Math.max(0, range.diskBytes() - spare.log().diskBytes());
             copier.refill(
                 spare,
                 leader,
                 range.logStartOffset(),
-                lackedBytes,
+                range.bytesBeyond(spare),
                 source -> onCopied(spare, source >= 0));
           }
         });

@@ -12,6 +12,8 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Loop;
+import dev.keelson.cluster.Cover;
+import dev.keelson.queue.Acknowledgment;
 import dev.keelson.queue.Acknowledgment.Kind;
 import dev.keelson.queue.QueueOutcome;
 import dev.keelson.queue.Queues;
@@ -215,6 +217,31 @@ class QueueWaitsTest {
     assertThat(rig.say(Kind.ACCEPT, held)).isEqualTo(QueueOutcome.DONE);
     assertThat(QueueRig.texts(List.of(rig.takeOne(), rig.takeOne())))
         .containsExactly("waiting", "last");
+  }
+
+  @Test
+  void whatWorkersSayFillsNoDiskBesideASpare() {
+    var rig = new QueueRig(Simulation.ofNodes(4).withStream(JOBS)).open(Queues.EARLIEST);
+    rig.set(QueueSetting.SHARE_RECORD_LOCK_DURATION_MS, 600_000);
+    rig.publish(QueueRig.numbered(200));
+    List<Job> held = rig.take(200);
+    List<Acknowledgment> scattered =
+        held.stream().filter(job -> job.offset() % 2 == 0).map(job -> job.as(Kind.RENEW)).toList();
+    SimNode slow = rig.cluster.followersOf(JOBS).getLast();
+    slow.disk().freeze();
+    var cover = new Cover(rig.cluster);
+    cover.awaitVotersOff(slow);
+    for (int i = 0; i < 1_000; i++) {
+      assertThat(rig.say(held.getFirst(), scattered)).isEqualTo(QueueOutcome.DONE);
+    }
+    rig.cluster.runFor(seconds(60));
+
+    assertThat(List.of(rig.leader(), cover.spareOf(JOBS)))
+        .extracting(node -> requireNonNull(node.log(rig.partition())).sizeBytes())
+        .allSatisfy(bytes -> assertThat(bytes).isLessThan(100_000));
+    rig.leader().crash();
+    rig.cluster.runFor(seconds(10));
+    assertThat(rig.cluster.readAll(JOBS)).containsExactly(QueueRig.numbered(200));
   }
 
   @ParameterizedTest
