@@ -32,3 +32,7 @@ It costs one small record for each removal that is forgotten. `topicsFirstRetain
 **No room.** A user that had used up its share got `NO_ROOM` for a returning message. The file was then tried for ever, and its node could not be removed. A returning message now counts against no user's share, and may use the reserve as an existing entry does. If even that is full it still waits, since to pass over it would lose it.
 
 **What is left.** A topic that shares its slot with one that was forgotten since is left alone. So is one whose message is from another partition, since their offsets say nothing (`retainedMessageReturnsThoughItsTopicHadMovedToAnotherPartition`, expected to fail).
+
+**XA2, a bug of the fix for topics with no message.** Found by a tester, a model. A topic got a message, its stream grew, and it was cleared or got another, all in the part that a recovery gave up.
+The first was taken back, since the topic had none, and then kept the later one out, since that was from another partition. So a cleared message was retained again.
+A message that is taken back now keeps the time at which it was first retained, in an ignorable field, and gives way to a later one from any partition. The test is `ofTwoLostMessagesInDifferentPartitionsTheLaterStays`.

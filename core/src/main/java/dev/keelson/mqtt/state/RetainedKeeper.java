@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.mqtt.feed.StreamReads;
+import dev.keelson.mqtt.state.ForgottenTopics.Moment;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,18 @@ final class RetainedKeeper {
 
   private static final int MAX_UNSHELVED_AT_ONCE = 1_024;
 
-  private record Kept(String user, long sinceMillis, StoredMessage stored) {
+  /** {@code firstRetained} is given only for a message that was taken back after a recovery. */
+  private record Kept(
+      String user, long sinceMillis, StoredMessage stored, @Nullable Moment firstRetained) {
+    Kept(String user, long sinceMillis, StoredMessage stored) {
+      this(user, sinceMillis, stored, null);
+    }
+
+    byte[] encode() {
+      Encoder out = stored.write(new Encoder().text(user).number(sinceMillis));
+      return out.ignorable(1, firstRetained, null, moment -> moment.write(out)).end().toArray();
+    }
+
     boolean isRemoval() {
       return !stored.message().payload().hasRemaining();
     }
@@ -288,12 +301,7 @@ final class RetainedKeeper {
     apply(topic, kept);
     log.add(
         new Encoder().number(RECORD_KIND).text(topic).toArray(),
-        kept == null
-            ? null
-            : kept.stored()
-                .write(new Encoder().text(kept.user()).number(kept.sinceMillis()))
-                .end()
-                .toArray());
+        kept == null ? null : kept.encode());
   }
 
   private void apply(String topic, @Nullable Kept kept) {
@@ -324,19 +332,25 @@ final class RetainedKeeper {
     }
     Kept kept = read(new Decoder(RecordBatches.copy(value)));
     return new StateRequest.TakeBack(
-        kept.user(), kept.stored(), new ForgottenTopics.Moment(epoch, kept.sinceMillis()));
+        kept.user(),
+        kept.stored(),
+        Objects.requireNonNullElse(kept.firstRetained(), new Moment(epoch, kept.sinceMillis())));
   }
 
   /**
-   * Only an earlier message of the same partition is replaced, or none where none has been removed
-   * since. So this may come at any time, and in any order.
+   * Only an earlier message is replaced: one of the same partition, or one that was itself taken
+   * back, or none where none has been removed since. So this may come at any time, and in any
+   * order.
    */
   StateReply takeBack(StateRequest.TakeBack lost) {
     String topic = lost.stored().message().topic();
     Kept old = byTopic.get(topic);
-    if (isAfterRetained(
-        lost.stored(), old == null && !forgotten.mayHaveSince(topic, lost.retainedAt()))) {
-      var kept = new Kept(lost.user(), clock.millis(), lost.stored());
+    boolean isLater =
+        old == null
+            ? !forgotten.mayHaveSince(topic, lost.retainedAt())
+            : old.firstRetained() != null && old.firstRetained().isBefore(lost.retainedAt());
+    if (isAfterRetained(lost.stored(), isLater)) {
+      var kept = new Kept(lost.user(), clock.millis(), lost.stored(), lost.retainedAt());
       if (!room.allowsBack(kept.weightBytes() - (old == null ? 0 : old.weightBytes()))) {
         return StateReply.Plain.NO_ROOM;
       }
@@ -346,6 +360,8 @@ final class RetainedKeeper {
   }
 
   private static Kept read(Decoder in) {
-    return in.end(new Kept(in.text(), in.number(), StoredMessage.read(in)));
+    return in.end(
+        new Kept(
+            in.text(), in.number(), StoredMessage.read(in), in.tagged(1, () -> Moment.read(in))));
   }
 }

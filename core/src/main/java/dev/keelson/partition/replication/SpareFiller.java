@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has a spare copy the history that it began without. It does so when it is to stay, when it has
- * outgrown the history of a log that could shrink, and when its leader asks, because another voter may need a snapshot,
- * the spare cannot vote without it, or a move cannot end. A copy waits while the spare's disk has
- * no room for it.
+ * outgrown the history of a log that could shrink, and when its leader asks, because another voter
+ * may need a snapshot, the spare cannot vote without it, or a move cannot end. A copy waits while
+ * the spare's disk has no room for it.
  */
 final class SpareFiller {
   private static final long PAUSE_NANOS = Nanos.seconds(1);

@@ -6,13 +6,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Cover;
 import dev.keelson.cluster.metadata.QueueSetting;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Loop;
-import dev.keelson.cluster.Cover;
 import dev.keelson.queue.Acknowledgment;
 import dev.keelson.queue.Acknowledgment.Kind;
 import dev.keelson.queue.QueueOutcome;

@@ -84,6 +84,34 @@ class MqttMergeTest {
         .containsExactly("PUBLISH orders/limit 50");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "60"})
+  void ofTwoLostMessagesInDifferentPartitionsTheLaterStays(String later) {
+    Simulation three = Simulation.ofNodes(3).withStream("orders");
+    var broker = new SimMqtt(three);
+    retain(broker, "orders/other", "80");
+    three.runFor(seconds(2));
+    three.node(3).crash();
+    three.runFor(seconds(3));
+    retain(broker, "orders/limit", "50");
+    UUID orders = requireNonNull(three.metadata().topic("orders")).id();
+    three.submit(new Command.AddPartitions(orders, 16));
+    three.runFor(seconds(5));
+    retain(broker, "orders/limit", later);
+    three.nodes().subList(0, 2).forEach(SimNode::crash);
+    three.node(3).start();
+    three.runFor(seconds(5));
+    new Operator(three).recover(three.node(3));
+
+    assertThat(retainedAfterTheReturn(broker))
+        .isEqualTo(later.isEmpty() ? List.of() : List.of("PUBLISH orders/limit 60"));
+  }
+
+  private static void retain(SimMqtt broker, String topic, String value) {
+    var message = Packets.message(topic, value, 1, 1).retained(true).build();
+    assertThat(broker.connect(1).send(message).next()).isEqualTo("PUBACK 1");
+  }
+
   @Test
   void topicsFirstRetainedMessageReturnsWithItsDisks() {
     assertThat(retainedAfterTheReturn("orders/other", false, List.of()))
