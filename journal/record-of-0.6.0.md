@@ -55,5 +55,5 @@ There are 9 for messages, 10 for transactions, 30 for MQTT, 26 for queues and 17
 ## Weak spots
 
 - No recovery left a transaction in doubt, so the operator who ends them has never acted.
-- Losses of offsets, sessions and queues' state are excused by their time. Messages in `messages` and `transactions` are excused only from the offset that the operator was told, or if a restore's last minute has their transaction.
+- Losses of offsets, sessions and queues' state are excused by their time. (Since 0.7.0, those of offsets and queues, and torn transactions, also need a recovery of that very partition. Sessions still need only one of `__mqtt`.) Messages in `messages` and `transactions` are excused only from the offset that the operator was told, or if a restore's last minute has their transaction.
 - The cluster is not secured, and nothing judges times. A Java worker dies by closing, and not by a signal.
