@@ -137,7 +137,7 @@ public final class GrowthBarrier {
     Metadata metadata = cluster.metadata();
     Findings known = findings;
     if (known.historiesVersion != metadata.historiesVersion()
-        || known.size() > 4L * metadata.placements().size()) {
+        || known.size() > 4L * metadata.partitionCount()) {
       known = new Findings(metadata.historiesVersion());
       findings = known;
     }
