@@ -22,3 +22,5 @@ A mark in the metadata was rejected: a node that fails before it has set one, or
 **With no recovery (0.7.0).** A node that has messages to return in a cluster that has had no recovery now sets the mark `set-aside/NODE`, within a second, and is then treated as in a recovered cluster. The mark stays until the node is removed.
 The objection above was to a mark in place of the rule for recoveries, which stays. A diverged node that dies before its mark is set is like one that dies a second earlier, before it has found the divergence: that is L2.
 The cost is one command for each such node. `DivergenceTest.aDownNodeWithMessagesToReturnIsNotRemovedThoughThereWasNoRecovery` replaces the expected failure of that name, whose notice was only planted in the status, with a replica that really diverges.
+
+**Still open,** by reading: `SetAsideSender.waiting` leaves out a hidden stream's files, so they hold up no removal. To list them there would hold a drain until the stream is restored or erased. That has not been tried.
