@@ -8,6 +8,7 @@ public enum Feature {
   LETTER_RECEIPTS(8, "a dead letter that a recovery or a restore has lost is written again"),
   RESTORED_JOBS(8, "an undone retention gives queues their expired jobs back"),
   COMMAND_BYTES(8, "takes, acknowledgments and elections do not count towards retention.bytes"),
+  JOINED_DYING_JOBS(8, "neighbouring jobs that wait for their letters hold up no others"),
   QUEUE_OWNERS(8, "one user's queues leave room for another's"),
   RETURNED_RETAINED(8, "a retained message that a recovery gave up comes back with its disk"),
   PARTIAL_CUTS(8, "a partition that is down and has had no transaction holds up no other's backup"),

@@ -1,5 +1,6 @@
 package dev.keelson.queue.host;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.QueueSettings;
 import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.PartitionReader.Isolation;
@@ -9,6 +10,7 @@ import dev.keelson.partition.window.WindowEdit.Run;
 import dev.keelson.partition.window.WindowEdit.State;
 import dev.keelson.queue.Taken;
 import dev.keelson.queue.host.QueueRequest.LockJobs;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,7 @@ final class JobPicker {
 
   private final PartitionReader reader;
   private final QueueRoom room;
+  private final Cluster cluster;
 
   // Two, so that a retry does not throw away what was read ahead.
   private final JobSource fresh;
@@ -49,7 +52,8 @@ final class JobPicker {
   private boolean wasReadPassedOver;
 
   /** {@code onRead} runs when a read has ended for which a take may be waiting. */
-  JobPicker(PartitionReader reader, QueueRoom room, Runnable onRead) {
+  JobPicker(PartitionReader reader, QueueRoom room, Cluster cluster, Runnable onRead) {
+    this.cluster = cluster;
     this.reader = reader;
     this.room = room;
     fresh = new JobSource(reader, room, onRead);
@@ -70,10 +74,13 @@ final class JobPicker {
 
   private long roomIn(QueueWindow window, QueueSettings settings) {
     int most = room.isFull() ? QueueRoom.SURE_JOBS : Integer.MAX_VALUE;
+    // A replica of the previous release does not join the runs of jobs that die one by one.
+    long dying =
+        cluster.metadata().isOn(Feature.JOINED_DYING_JOBS) ? window.dyingRuns() : window.dying();
     return Math.min(most, settings.maxLocks())
         - window.available()
         - window.held()
-        - Math.max(0, window.dyingRuns() - room.spareDyingRuns());
+        - Math.max(0, dying - room.spareDyingRuns());
   }
 
   /** Locks jobs. Null if the first of them is being read. */

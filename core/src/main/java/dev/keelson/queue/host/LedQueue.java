@@ -113,7 +113,7 @@ final class LedQueue {
     leadership = shared.leadership;
     workedAtNanos = loop.nanos();
     editor = new WindowEditor(group, leadership, window);
-    picker = new JobPicker(leadership.reader(), shared.room, this::decideSoon);
+    picker = new JobPicker(leadership.reader(), shared.room, shared.cluster, this::decideSoon);
     receipts = new LetterReceipts(shared.cluster, shared.room, editor);
     deadLetters =
         new DeadLetters(

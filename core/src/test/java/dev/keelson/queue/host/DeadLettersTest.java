@@ -20,7 +20,10 @@ import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.queue.Acknowledgment;
+import dev.keelson.queue.Queues;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
 import dev.keelson.sim.queues.QueueNodes;
 import dev.keelson.sim.queues.QueueNodes.Job;
 import dev.keelson.sim.queues.QueueNodes.Letter;
@@ -32,9 +35,13 @@ import org.junit.jupiter.api.Test;
 class DeadLettersTest {
   private static final String LETTERS = "dlq.jobs";
 
-  private final QueueRig rig = new QueueRig();
+  private QueueRig rig = new QueueRig();
 
   DeadLettersTest() {
+    nameTheLetters();
+  }
+
+  private void nameTheLetters() {
     rig.set(ERRORS_DEADLETTERQUEUE_TOPIC_NAME, LETTERS);
     rig.set(SHARE_DELIVERY_COUNT_LIMIT, 2);
   }
@@ -133,6 +140,18 @@ class DeadLettersTest {
     rejectEach(offset -> true);
 
     assertThat(rig.take(1)).hasSize(1);
+  }
+
+  @Test
+  void belowLevelEightAReplicaIsGivenNoMoreDyingJobsThanItCouldKeepApart() {
+    Release release = Release.ofThisBuild("simulated").limitedTo(7);
+    rig = new QueueRig(Simulation.setup(3).releases(_ -> release).start().withStream(JOBS));
+    rig.open(QueueRig.GROUP, rig.partition(), Queues.EARLIEST);
+    nameTheLetters();
+
+    rejectEach(offset -> true);
+
+    assertThat(rig.counts().dying()).isBetween(10_000L, 14_000L);
   }
 
   @Test
