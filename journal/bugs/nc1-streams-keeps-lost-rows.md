@@ -15,6 +15,14 @@ A long jump is several empty batches, and an answer could end between two. Strea
 
 **Cost.** Such a table is read again from its start. A program with a global table ends once, as in TT3.
 
+## XB1: the fix made a loop if the partition started within the jump
+
+**Found by** a tester, a model, on real processes, before any release. After a restore, DeleteRecords before an offset from the lost history put the start in the jump. ListOffsets gave that as the earliest, a fetch there was out of range, and Streams' consumer went round for ever.
+
+**Fix.** The earliest offset is then the jump's end. To serve the start itself would have kept a table whose own offset is just that.
+
+**Test.** `EmptyBatchesTest.streamsCanBeginAtTheEarliestOffsetThoughATrimHasEndedInAJump`.
+
 ## Still open: NC2
 
 Streams is not told if its offset is at or before the jump. Its last transaction may have been open at the backup's cut, so that the restore kept its messages and aborted them. After a recovery it may have read other messages from `SAFE BELOW` on (W13).

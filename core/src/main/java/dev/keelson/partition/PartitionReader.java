@@ -54,7 +54,7 @@ public interface PartitionReader {
    * unless an empty batch has led it there.
    */
   default boolean isInJump(long offset) {
-    return false;
+    return history().isInJump(offset);
   }
 
   /** The offset after the last saved message. See {@link #confirm} before reporting it as final. */

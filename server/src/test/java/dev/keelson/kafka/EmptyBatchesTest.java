@@ -2,6 +2,7 @@ package dev.keelson.kafka;
 
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.fetch;
+import static dev.keelson.kafka.KafkaRequests.listOffsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.partition.ReadHistory;
@@ -13,7 +14,9 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +153,23 @@ class EmptyBatchesTest {
     consumer.send(12, fetch("scans", 1).setMaxWaitMs(0));
     node.runMillis(20);
     assertThat(batches()).containsExactly("0 records up to 100");
+  }
+
+  @Test
+  void streamsCanBeginAtTheEarliestOffsetThoughATrimHasEndedInAJump() {
+    recoverAfterOneMessage();
+    saveEmpty(99);
+    scans.save(batch("b"));
+    scans.trimBefore(9, _ -> {});
+    consumer.clientId = "app-global-consumer";
+
+    consumer.send(7, listOffsets("scans", ListOffsetsRequest.EARLIEST_TIMESTAMP));
+    node.runMillis(10);
+    var listed = consumer.answer(ListOffsetsResponseData.class).topics().getFirst();
+    consumer.send(12, fetch("scans", listed.partitions().getFirst().offset()).setMaxWaitMs(0));
+    node.runMillis(10);
+
+    assertThat(batches()).containsExactly("1 records up to 101");
   }
 
   private void recoverAfterOneMessage() {

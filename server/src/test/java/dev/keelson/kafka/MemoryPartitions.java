@@ -236,8 +236,8 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
-    public boolean isInJump(long offset) {
-      return history.isInJump(offset);
+    public ReadHistory history() {
+      return history;
     }
 
     @Override

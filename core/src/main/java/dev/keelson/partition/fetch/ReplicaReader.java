@@ -136,11 +136,6 @@ final class ReplicaReader implements PartitionReader {
     return startOffset == firstOffset && purgeBelow == 0 && cuts.isEmpty();
   }
 
-  @Override
-  public boolean isInJump(long offset) {
-    return history.isInJump(offset);
-  }
-
   /** Only for a follower. */
   void onAppend() {
     boolean expected = expectsMore();

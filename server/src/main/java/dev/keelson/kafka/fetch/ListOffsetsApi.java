@@ -146,7 +146,7 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
             long time = asked.timestamp();
             if (time == ListOffsetsRequest.EARLIEST_TIMESTAMP
                 || time == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
-              found(answer, reader.startOffset(), reader.epoch());
+              found(answer, earliestOffsetOf(reader), reader.epoch());
             } else if (readsCommitted && !reader.isStableOffsetKnown()) {
               answer.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
             } else if (time == ListOffsetsRequest.LATEST_TIMESTAMP) {
@@ -167,6 +167,14 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
             answer.setErrorCode(error.code());
             confirmations.end();
           });
+    }
+
+    /** A trim can end within a jump, where Kafka Streams would be out of range. */
+    private static long earliestOffsetOf(PartitionReader reader) {
+      long start = reader.startOffset();
+      return reader.isInJump(start)
+          ? Math.min(reader.history().afterJumps(start), reader.endOffset())
+          : start;
     }
 
     private void proceed() {
