@@ -9,10 +9,23 @@ A restored cluster has a new ID, so its nodes answered the handshake with `REBOO
 
 With 30 consumers paused while three nodes were replaced at the same addresses, 2 threw just so.
 
-**Fix.** A node hangs up on Java's client instead. It goes back to its seeds once every node has done so, or learns the right address from another. In the same trial none threw.
+**The first fix.** Every node hung up on Java's client instead. It was to go back to its seeds once all had done so. In the same trial none threw.
 
 **Cost.** The last of the 30 read on after 11.7 s, where it had taken 2.0 s. That is one run each, on busy cores.
 
 **Not built.** A node could accept the handshake and give that error to Metadata, where the client handles it safely. It would have to refuse every other request on that connection.
 
-**Test.** `TopicsTest.javaIsHungUpOnInsteadSinceThatAnswerCanMakeItThrow`.
+## XB2: that fix kept Java's clients away for minutes
+
+**Found by** two testers, models, on real processes, before any release.
+
+**How it showed.** Three nodes were replaced at the same addresses. A producer with default settings sent nothing for 64 s, and a consumer with `reconnect.backoff.ms=10` timed out after 60 s. Under 0.6.0 all went on within 1 s. In a chaos run on five nodes, a consumer read nothing for 120 s after a restore.
+
+**Cause.** By its behaviour, Java goes back to its seeds only if every node is in its back-off at the moment when it wants metadata, or else after five minutes.
+
+**Fix.** The live nodes take turns of 5 s, by the time of day. The one whose turn it is gives the error, and the others hang up. A fixed node would not do, since the client may not know its address.
+Producers, consumers and admin clients then went on within 1.3 s on three nodes, and 2.4 s on five. None of the 30 consumers threw.
+
+**Cost.** A client must try nodes until it meets that one, so it takes longer in a large cluster. Java can still throw if it has another answer in hand: at the change of a turn, with clocks seconds apart, or if only some addresses have changed.
+
+**Test.** `StaleJavaClientTest`, which replaces a test that required every node to hang up.

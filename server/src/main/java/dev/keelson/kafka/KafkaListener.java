@@ -122,7 +122,8 @@ public final class KafkaListener implements ApiRegistry {
     this.metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     this.routing = new Routing(loop, partitions, cluster, metadataWaiters);
     this.dispatcher = new Dispatcher(loop, cluster, AuditedApi::isDenial);
-    var versions = new ApiVersionsApi(dispatcher::signatures, routing::isThisNode);
+    var versions =
+        new ApiVersionsApi(dispatcher::signatures, routing::isThisNode, routing::hasTurn);
     dispatcher.register(versions);
     this.connections =
         new Connections(loop, pollers, partitions, dispatcher, door, limitBytes, account, direct);

@@ -121,6 +121,10 @@ public final class SimKafka {
       SimNode node, EmbeddedChannel channel, short version, String clientId, ApiMessage request) {
     RequestHeader header = send(node, channel, version, clientId, request);
     node.simulation.await("an answer", () -> !channel.outboundMessages().isEmpty());
+    return answerTo(header, channel);
+  }
+
+  static AbstractResponse answerTo(RequestHeader header, EmbeddedChannel channel) {
     ByteBuf frame = channel.readOutbound();
     try {
       return AbstractResponse.parseResponse(frame.skipBytes(Integer.BYTES).nioBuffer(), header);

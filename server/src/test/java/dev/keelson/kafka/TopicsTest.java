@@ -201,19 +201,6 @@ class TopicsTest {
     assertThat(greet(clusterId, -1)).isEqualTo(Errors.INVALID_REQUEST);
   }
 
-  @Test
-  void javaIsHungUpOnInsteadSinceThatAnswerCanMakeItThrow() {
-    client.send(
-        5,
-        new ApiVersionsRequestData()
-            .setClientSoftwareName("apache-kafka-java")
-            .setClientSoftwareVersion("4.4.0")
-            .setClusterId("another")
-            .setNodeId(1));
-
-    assertThat(client.isOpen()).isFalse();
-  }
-
   private Errors greet(String clusterId, int nodeId) {
     var request = new ApiVersionsRequestData().setClusterId(clusterId).setNodeId(nodeId);
     return Errors.forCode(client.ask(5, request, ApiVersionsResponseData.class).errorCode());

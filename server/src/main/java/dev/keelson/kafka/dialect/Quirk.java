@@ -80,7 +80,7 @@ public enum Quirk {
 
   /**
    * At a handshake's REBOOTSTRAP_REQUIRED it drops every connection, and then throws if it has
-   * another answer in hand. It also goes back to its seeds once no node lets it in.
+   * another answer in hand. Without that error, it can take minutes to go back to its seeds.
    */
   FAILS_AT_REBOOTSTRAP,
 

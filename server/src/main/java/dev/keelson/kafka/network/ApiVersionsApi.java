@@ -3,6 +3,7 @@ package dev.keelson.kafka.network;
 import dev.keelson.kafka.dialect.Quirk;
 import java.util.Collection;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -17,14 +18,20 @@ public final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
   private Consumer<ApiVersionsResponseData> featureDescriber = _ -> {};
 
   private final BiPredicate<String, Integer> isThisNode;
+  private final BooleanSupplier hasTurn;
 
   /**
-   * {@code isThisNode} is given the IDs of the cluster and the node that a client meant to reach.
+   * @param isThisNode is given the IDs of the cluster and the node that a client meant to reach
+   * @param hasTurn whether this node is the one that sends clients back to their seeds now, of
+   *     those that must not hear it from two
    */
   public ApiVersionsApi(
-      Supplier<Collection<Signature<?>>> served, BiPredicate<String, Integer> isThisNode) {
+      Supplier<Collection<Signature<?>>> served,
+      BiPredicate<String, Integer> isThisNode,
+      BooleanSupplier hasTurn) {
     this.served = served;
     this.isThisNode = isThisNode;
+    this.hasTurn = hasTurn;
   }
 
   public void describeFeaturesWith(Consumer<ApiVersionsResponseData> describer) {
@@ -50,7 +57,7 @@ public final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
       response.setErrorCode(Errors.INVALID_REQUEST.code());
     } else if (clusterId != null && !isThisNode.test(clusterId, request.nodeId())) {
       // The client's metadata is so old that the address now belongs to another node (KIP-1242).
-      if (call.client().has(Quirk.FAILS_AT_REBOOTSTRAP)) {
+      if (call.client().has(Quirk.FAILS_AT_REBOOTSTRAP) && !hasTurn.getAsBoolean()) {
         call.disconnect("the client meant to reach another node or cluster");
         return;
       }

@@ -32,6 +32,8 @@ public final class Routing {
   /** How long a request waits for a change of leader to end. Elections are quicker than this. */
   public static final long MAX_LEADER_WAIT_NANOS = Nanos.millis(500);
 
+  private static final long TURN_MILLIS = 5_000;
+
   /** Where a request that only a partition's leader can answer should go. */
   public sealed interface Route {}
 
@@ -79,6 +81,13 @@ public final class Routing {
 
   public boolean isThisNode(String clusterId, int node) {
     return node == cluster.self() && clusterId.equals(clusterId());
+  }
+
+  /** Each live node has a turn. Two have it at once only if their clocks or their views differ. */
+  public boolean hasTurn() {
+    List<Node> live = liveNodes();
+    return live.isEmpty()
+        || live.get(Math.floorMod(loop.wallMillis() / TURN_MILLIS, live.size())).id() == self();
   }
 
   /**
