@@ -390,6 +390,25 @@ class ReturnedMessagesTest {
     assertThat(ends).containsExactly("done");
   }
 
+  /** With the log's end in its place, a return would pass over a transaction that is in doubt. */
+  @Test
+  void everyNodeFindsTheStableOffsetAtAnOpenTransaction() {
+    create(TopicSettings.DEFAULT);
+    saveAtOnce(List.of("before"));
+    saveInTransaction(0, SimBatches.transactional(16, (short) 0, 0, 0, "open"));
+    saveAtOnce(List.of("after"));
+    var found = new ArrayList<Long>();
+
+    for (SimNode node : cluster.nodes()) {
+      var attempt =
+          new Attempt(node.loop(), node.core().cluster(), node.core().partitions(), _ -> {});
+      node.loop().execute(() -> attempt.findStableOffset(cluster.partitionOf(stream), found::add));
+    }
+    cluster.runFor(seconds(1));
+
+    assertThat(found).hasSize(5).containsOnly(1L);
+  }
+
   private void endTransaction(int serial, boolean commits) {
     saveInTransaction(serial, TransactionalBatches.marker(new Transaction(16, serial), commits, 0));
   }
