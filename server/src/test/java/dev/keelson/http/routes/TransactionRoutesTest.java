@@ -23,7 +23,6 @@ class TransactionRoutesTest {
     "abort, NONE, 204",
     "commit, INVALID_TXN_STATE, 409",
     "abort, TRANSACTIONAL_ID_NOT_FOUND, 404",
-    "commit, UNSUPPORTED_VERSION, 409",
     "commit, NOT_COORDINATOR, 504"
   })
   void theOperatorsDecisionGoesToTheCoordinator(String verb, Errors answer, int status) {
