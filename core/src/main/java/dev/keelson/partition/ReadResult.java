@@ -9,7 +9,8 @@ public sealed interface ReadResult {
    * Whole, saved Kafka record batches with their offsets and leader epochs stamped. The first holds
    * the offset asked for; there are none at the partition's end.
    *
-   * @param endOffset how far such a read gets, which for most is the stable offset
+   * @param endOffset how far such a read gets, which for most is the stable offset. That can be
+   *     below the offset asked for.
    * @param isEndKnown false if the oldest open transaction may have been acknowledged as committed.
    *     {@code endOffset} is then the log's end, which says that there may be more, and which no
    *     client may be told.

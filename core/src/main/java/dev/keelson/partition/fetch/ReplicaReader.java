@@ -211,7 +211,7 @@ final class ReplicaReader implements PartitionReader {
     } else if (offset > endOffset()) {
       readIndex(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, isolation, done));
     } else if (offset >= end) {
-      done.accept(new ReadResult.Batches(List.of(), start, offset, false, history));
+      done.accept(new ReadResult.Batches(List.of(), start, end, false, history));
     } else if (needsLease()) {
       long askedNanos = loop.nanos();
       readIndex(

@@ -95,7 +95,8 @@ public final class ForwardedReader implements PartitionReader {
         result -> {
           switch (result) {
             case ReadResult.Batches read -> {
-              noteEnds(read.startOffset(), read.endOffset());
+              // An offset beyond the stable one is still within the log.
+              noteEnds(read.startOffset(), Math.max(offset, read.endOffset()));
               if (isolation != Isolation.STORED && !read.batches().isEmpty()) {
                 noteStable(RecordBatches.offsetAfter(read.batches().getLast()));
               }

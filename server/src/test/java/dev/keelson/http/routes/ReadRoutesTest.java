@@ -111,10 +111,23 @@ class ReadRoutesTest {
     ReceivedResponse page = reader.get(MESSAGES + "?wait=0&from=1970-01-01T00:00:03Z");
 
     assertThat(page.values()).isEmpty();
-    assertThat(page.text("/endOffset")).isEqualTo(page.text("/next"));
+    assertThat(page.text("/next")).isEqualTo("3");
     store(TransactionalBatches.marker(new Transaction(16, 0), true, 5000));
     assertThat(reader.get(MESSAGES + "?from=" + page.text("/position")).values())
         .containsExactly("3000", "4000");
+  }
+
+  @Test
+  void aPageThatBeginsBeyondAnOpenTransactionGivesTheSameEndAsAnyOther() {
+    saveAt(1000);
+    store(SimBatches.transactional(16, (short) 0, 0, 1000, "open"));
+    saveAt(2000);
+
+    for (SimHttpClient each : List.of(reader, http.connect(cluster.leaderOf("scans")))) {
+      assertThat(List.of("1970-01-01T00:00:09Z", "2", "start"))
+          .map(from -> each.get(MESSAGES + "?wait=0&from=" + from).text("/endOffset"))
+          .containsOnly("1");
+    }
   }
 
   /** Nothing here confirms that the transaction is undecided, so it may have committed. */
