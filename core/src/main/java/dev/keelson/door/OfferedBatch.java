@@ -150,6 +150,11 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
     sizeBytes = bytes.remaining();
   }
 
+  /** They are valid until the batch is sent or refused. */
+  protected final ByteBuffer bytes() {
+    return bytes;
+  }
+
   /**
    * Sets the bytes to a batch that the listener has built, once the stream is known. It is scanned
    * and converted in this call, so for a long one or a stream with a codec, call it off the loop.

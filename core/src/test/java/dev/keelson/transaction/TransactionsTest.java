@@ -343,18 +343,6 @@ class TransactionsTest {
     assertThat(end(old, true).error()).as("the repeated commit").isEqualTo(Errors.NONE);
   }
 
-  @Test
-  @KnownBug(id = "J24", failsWith = "the retry of a stored message")
-  void aStoredMessagesRetryIsNotRefusedAsFenced() {
-    Holder old = init("a", TIMEOUT_MILLIS);
-    write(old, 0, "payment");
-    init("a", TIMEOUT_MILLIS);
-
-    assertThat(tryWrite(old, true, 0, "payment"))
-        .as("the retry of a stored message")
-        .isNotIn(Errors.PRODUCER_FENCED, Errors.INVALID_PRODUCER_EPOCH);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCommitThatARecoveryKeptIsAcknowledgedIfItNamesItsTransaction(boolean raisesEpoch) {

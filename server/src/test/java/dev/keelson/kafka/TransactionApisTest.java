@@ -55,6 +55,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequest
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
@@ -1313,6 +1314,41 @@ class TransactionApisTest {
     assertThat(KafkaRequests.values(client.fetch(IsolationLevel.READ_COMMITTED).records()))
         .as("a late batch")
         .doesNotContain("aborted");
+  }
+
+  /** Its client has missed the first answer, and reports only the second. */
+  @ParameterizedTest
+  @CsvSource({"11, false", "12, false", "12, true"})
+  void aStoredMessagesRetryIsNotRefusedAsFenced(int version, boolean throughFollower) {
+    addPartition(3);
+    produce(version, "first");
+    client.ask(version, request("payment").setTransactionalId("a"));
+    init(60_000);
+    cluster.runFor(seconds(1));
+    Client via = throughFollower ? new Client(cluster.followersOf(ORDERS).getFirst()) : client;
+
+    var retry = (ProduceResponseData) via.ask(version, request("payment").setTransactionalId("a")).data();
+
+    assertThat(retry.responses().iterator().next().partitionResponses())
+        .extracting(each -> Errors.forCode(each.errorCode()) + " at " + each.baseOffset())
+        .containsExactly("NONE at 1");
+    assertThat(produce(version, "another")).containsOnly(Errors.INVALID_PRODUCER_EPOCH);
+    assertThat(end(3, true)).containsOnly(Errors.PRODUCER_FENCED);
+    assertThat(committedValues()).doesNotContain("first", "payment");
+  }
+
+  @Test
+  @KnownBug(id = "J24", failsWith = "the retry of a stored message")
+  void aStoredMessagesRetryIsNotRefusedAsFencedThoughMuchWithLaterTimesPrecedesIt() {
+    for (int i = 0; i < 20; i++) {
+      produce(12, "x".repeat(900_000));
+    }
+    client.ask(12, request("payment").setTransactionalId("a"));
+    init(60_000);
+
+    assertThat(produce(12, "payment"))
+        .as("the retry of a stored message")
+        .containsOnly(Errors.NONE);
   }
 
   @Test

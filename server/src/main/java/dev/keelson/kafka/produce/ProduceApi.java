@@ -272,6 +272,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
               && call.rights().allowSomeKey(AclOperation.WRITE, topic.name())) {
             partitionIds.add(topic.partitionId(part.index));
             writes.add((topic.partitionId(part.index) << 32) + header.baseSequence());
+            part.joinedPartitionId = topic.partitionId(part.index);
             first = first == null ? header : first;
           }
         }
@@ -307,6 +308,9 @@ public final class ProduceApi implements Api<ProduceRequest> {
         TransactionReply verdict = given.verdict();
         if (call.isAnswered()) {
           return;
+        } else if (verdict.error() == Errors.PRODUCER_FENCED) {
+          refuseUnlessStored();
+          return;
         } else if (verdict.error() != Errors.NONE) {
           refuse(verdict.error());
           return;
@@ -321,8 +325,31 @@ public final class ProduceApi implements Api<ProduceRequest> {
       }
 
       void refuse(Errors verdict) {
-        parts.forEach(part -> part.onRefusal(Refusal.of(ProducerSession.errorFor(verdict))));
+        parts.stream()
+            .filter(part -> part.error == null)
+            .forEach(part -> part.onRefusal(Refusal.of(ProducerSession.errorFor(verdict))));
         reply();
+      }
+
+      private void refuseUnlessStored() {
+        List<FencedRetries.Sought> sought =
+            parts.stream()
+                .filter(part -> part.joinedPartitionId >= 0)
+                .map(part -> new FencedRetries.Sought(part.joinedPartitionId, part.sentBytes(), part::onOriginal))
+                .toList();
+        new FencedRetries(
+                call.loop(),
+                partitions,
+                sought.iterator(),
+                this::ifAwaited,
+                () -> refuse(Errors.PRODUCER_FENCED))
+            .searchNext();
+      }
+
+      private void ifAwaited(Runnable step) {
+        if (!call.isAnswered()) {
+          call.attempt(step);
+        }
       }
 
       @Nullable Refusal objectionTo(DefaultRecordBatch batch, long partitionId) {
@@ -485,6 +512,9 @@ public final class ProduceApi implements Api<ProduceRequest> {
       private long position;
       private int resends;
 
+      /** The partition about which a transaction's coordinator was asked, or -1. */
+      private long joinedPartitionId = -1;
+
       // These are kept after the batch's bytes have been let go.
       private long producerId;
       private int nextSequence;
@@ -546,6 +576,10 @@ public final class ProduceApi implements Api<ProduceRequest> {
       @Override
       protected boolean isMirrored() {
         return isOfMirrorMaker;
+      }
+
+      ByteBuffer sentBytes() {
+        return bytes();
       }
 
       @Nullable DefaultRecordBatch sentHeader() {
@@ -660,6 +694,16 @@ public final class ProduceApi implements Api<ProduceRequest> {
         } else if (outcome instanceof Outcome.Refused(Outcome.Reason reason)
             && reason == Outcome.Reason.TOO_MANY_PRODUCERS) {
           refusal = new Refusal(error, "Not stored: " + ProducerLimits.NO_ROOM);
+        }
+      }
+
+      /** See {@link FencedRetries.Sought}. */
+      void onOriginal(Outcome outcome) {
+        if (outcome instanceof Outcome.Duplicate(long original, _)) {
+          offset = original;
+          setError(Errors.NONE);
+        } else {
+          setError(producer.maybeSaved());
         }
       }
 
