@@ -15,3 +15,15 @@ By user, that lets any stranger lock the administrator out. By address, one clie
 The passwords that Keelson makes up are beyond guessing at any pace.
 
 **Test.** `ShieldingTest.aRunOfWrongPasswordsIsAudited`. `aRunOfWrongPasswordsIsSlowed` is expected to fail.
+
+## Slowed at public addresses
+
+`GuessPace` judges 20 wrong passwords for one user from one address at once, and then one attempt a second, right or wrong, over every protocol. Any other attempt is told to try again. An IPv6 network of 64 bits is one address, and each node counts by itself.
+
+A stranger who shares the user's address sends just what the user sends, but for the password. So there, whatever slows the one can shut the other out. Nothing is therefore slowed at a loopback or private address, where a proxy is, nor where that user has signed in since the node started.
+
+**Cost.** A stranger who shares a public address with a user, as behind a carrier's NAT or a proxy on the internet, can keep that user from a first sign-in there. Each sign-in by password parses its address. The two tables hold 4,096 entries each; beyond that a new source is not slowed, or not exempt.
+
+**What is left.** Guessing from a private network, or from very many addresses. `aRunOfWrongPasswordsIsSlowed` is still expected to fail.
+
+**Tests.** `GuessPaceTest` and `SaslExchangeTest`.

@@ -36,7 +36,7 @@ public final class SignIn {
   /** A final refusal. The reason quotes nothing that the client sent, so it can be logged. */
   public record Refused(String reason) implements Finding {}
 
-  /** Too many checks are waiting, or this node may have missed a change. */
+  /** Too many checks are waiting or have failed, or this node may have missed a change. */
   public record NotNow() implements Finding {}
 
   /** With what surrounds it, a token fits in each protocol's limit. */
@@ -53,6 +53,7 @@ public final class SignIn {
   private final Confirmations confirmations;
   private final Passwords passwords;
   private final WrongPasswords wrongPasswords;
+  private final GuessPace pace;
   private final Tokens tokens;
   final PublishedKeys publishedKeys;
   private final Map<Channel, Watch> watches = new ConcurrentHashMap<>();
@@ -74,6 +75,7 @@ public final class SignIn {
     this.confirmations = confirmations;
     passwords = new Passwords(accounts, checkers, control);
     wrongPasswords = new WrongPasswords(accounts, control, cluster);
+    pace = new GuessPace(control);
     publishedKeys = new PublishedKeys(accounts);
     tokens = new Tokens(new TokenCheck(accounts, publishedKeys), checkers, control, cacheBytes);
     deviceTrust = new DeviceTrust(accounts, refusals::increment);
@@ -149,6 +151,8 @@ public final class SignIn {
   public void bySecret(String name, String secret, String address, Consumer<Finding> done) {
     if (TokenCheck.looksLikeToken(secret)) {
       byToken(secret, done);
+    } else if (!mayJudgePassword(name, address)) {
+      done.accept(new NotNow());
     } else {
       List<Credential> known = accounts.credentials(name);
       passwords.check(
@@ -158,10 +162,22 @@ public final class SignIn {
             if (finding instanceof Refused) {
               refusePassword(name, address, () -> accounts.credentials(name).equals(known), done);
             } else {
+              if (finding instanceof Admitted) {
+                noteRightPassword(name, address);
+              }
               done.accept(finding);
             }
           });
     }
+  }
+
+  /** False after a run of wrong ones: see {@link GuessPace}. The attempt must then get NotNow. */
+  public boolean mayJudgePassword(String name, String address) {
+    return pace.allows(name, address);
+  }
+
+  public void noteRightPassword(String name, String address) {
+    pace.onRight(name, address);
   }
 
   public void byToken(String token, Consumer<Finding> done) {
@@ -181,6 +197,7 @@ public final class SignIn {
   public void refusePassword(
       String name, String address, BooleanSupplier stands, Consumer<Finding> done) {
     wrongPasswords.count(name, address);
+    pace.onWrong(name, address);
     refuse(WRONG_PASSWORD, stands, done);
   }
 
@@ -232,6 +249,7 @@ public final class SignIn {
   }
 
   private void endLapsed() {
+    pace.forgetPaid();
     Slices.forEach(
         control,
         watches.entrySet(),

@@ -54,11 +54,16 @@ interface SaslExchange {
       SignIn signIn, String address, ScramExchange exchange, byte[] message, Reply reply) {
     byte[] answer = exchange.answer(message);
     Identity proven = exchange.identity();
-    if (answer == null) {
+    if (!signIn.mayJudgePassword(exchange.claimedUser(), address)) {
+      reply.end(new SignIn.NotNow());
+    } else if (answer == null) {
       signIn.refusePassword(
           exchange.claimedUser(), address, exchange::usedCurrentPasswords, reply::end);
+    } else if (proven == null) {
+      reply.with(answer, null);
     } else {
-      reply.with(answer, proven == null ? null : new SignIn.Admitted(proven));
+      signIn.noteRightPassword(exchange.claimedUser(), address);
+      reply.with(answer, new SignIn.Admitted(proven));
     }
   }
 
