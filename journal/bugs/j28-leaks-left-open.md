@@ -11,3 +11,5 @@
 | J31: one user fills the room for streams | Give each user a share. | Streams have no owner, so that needs a format, and rules for handing streams over. A cluster with one ordinary user could no longer use its room. It takes the right to create streams under a prefix. |
 
 **Tests.** These are expected to fail: `ShieldingTest.aNodeThatHasLongBeenCutOffServesNoDeletedUser` and `oneUserLeavesRoomForAnothersStream`, `ForgedSenderTest`, and `QueueTroubleTest.oneUserLeavesRoomForAnothersQueue`.
+
+J31 was weighed once more, and left. A user has no right to create a stream until one is granted, and shares of the room would be a new feature.

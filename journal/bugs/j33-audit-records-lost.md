@@ -14,3 +14,5 @@
 A reset of offsets over Kafka's protocol is an OffsetCommit with no member, as is each commit of a consumer that assigns itself partitions. Only the client ID hints at the difference, and the client chooses that. To record them all would flood the log.
 
 **Test.** `AuditLogTest.aRefusedAttemptIsRecordedThoughItsNodeRestartsWhileTheControllerIsDown`. `aRefusedAttemptIsRecordedThoughItsNodeDiesJustAfterItsAnswer` is expected to fail.
+
+**Kafka's resets, looked at again.** They are no hole under default settings: a reset needs the rights to read the group and the topic, with which a consumer can commit any offset anyway. To record only commits that jump would be a new feature, and was not built.

@@ -18,3 +18,7 @@ Each leader says that of its own partition, after its last read. The promise of 
 | have each partition note that it has stored a key which belongs elsewhere | It would make most answers certain again. But publishes would have to unpack and hash every key, and all of librdkafka's would count. |
 
 **Tests.** `KeyRoutesTest.anAnswerIsNotCertainOnceAnotherPartitionHasLostMessagesToRetention` and `anAnswerIsNotCertainOnceAnotherPartitionMayHaveDroppedATombstone`.
+
+**Tried in code.** `/latest` withheld each answer that was not certain. `anOlderMessageIsNotTheLatestThoughAnotherPartitionHasLostTheNewer` then passed. But `aKeyIsFoundWhereAnotherPartitionerHasPutIt` got 404 for a key that has a value, and the two tests above failed.
+
+**The two histories.** The other partition's removed message had this key in one, and another key in the other. All that is stored afterwards is the same, so only "not certain" is true of both. To tell them apart, a partition would have to keep the keys of what retention has removed, without end.

@@ -39,3 +39,12 @@ Nor does it cover a gateway that is named again, and fails again, while the clie
 **Looked at again, by reading only.** The old gateway can die having seen nothing but a connection. The new one then gets the same request from a split send and from a sound send of one topic, and only a retriable error is right for both.
 A digest of keys and values could recognize the retry, whatever its timestamps. But the new gateway cannot bound the time in which a part may come: the client learns of the change at any node, up to five minutes later.
 So every send would be refused once for that long after each failure, and an idempotent part that the old gateway had stored would be stored twice. This was not built.
+
+## An attempt to refute that
+
+The gateway was made to refuse each plain send once, and to know its retry by topic and size. With the real kafkajs, `kafkajsLosesNoTopicThoughItsGatewayStallsAsItConnectsAndThenDies` then passed. So it is not true that no answer helps in that history.
+
+It was not kept. Every send waits for the client's back-off and uses up a retry, with no fault, and 19 other tests of the gateway failed. Nor does it end the loss. A retry looks up its leaders one topic at a time too (`createProducerRequests`), so it can be split just as a first attempt can.
+
+So take any attempt that a gateway acknowledges, and it must acknowledge one. In one history that is a whole send of one topic. In the other it is half of a send, and the other half's gateway dies just after this answer, having received nothing. Up to the answer, every node has seen the same.
+After it, the client asks for metadata and skips the gateway that has answered. Only naming a node that has not answered would help, and the node that is asked knows neither the send nor who has answered it.

@@ -12,3 +12,6 @@ But from release 2.0, librdkafka goes on with a commit that has timed out, and s
 **Given up** for librdkafka 1.x, which is refused, as in Kafka. It sends the same request after a commit whose answer it has missed, so no answer is right for both cases.
 
 **Test.** `TransactionApisTest.anAbortBehindACommitIsGrantedOnlyIfItCannotMeanThatTransaction`. `TransactionsTest.theOlderProtocolMayAbortATransactionThatNeverReachedItsCoordinator` is expected to fail.
+
+**Tried in code, again.** The abort was granted if it came on the commit's own connection. That test then passed, and `anAbortOfATransactionThatHasCommittedIsRefused` failed: the two send the same requests on the same connection.
+In one history the client has read the commit's answer, and its next request to add a partition is lost. In the other its call has timed out first. Success is false in the second, a final error ends the producer in the first, and a retriable one hangs both.

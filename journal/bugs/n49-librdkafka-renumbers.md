@@ -81,3 +81,12 @@ A checksum has no timestamps, and a table's writer often repeats a value. So the
 
 **Left.** A batch that is compressed, cut differently, or before the last eight, and one whose timestamp is later than those that follow it. **Tests.** `CompactedLastBatchTest`.
 The test that had shown K6 gave its retry another header than the original, so no comparison could have passed it. It now sends the same bytes.
+
+## Two attempts at the rest
+
+| attempt | result |
+|---|---|
+| Answer "unknown" when both searches end unfinished, but only at the first rise of the epoch, so that refusals cannot go on as in KX1. | The test that is expected to fail passed. `newMessageIsStoredThoughNotAllBeforeItCanBeCompared` failed: a sound message with an earlier time is refused. A retry after two rises would still be stored twice. |
+| Search with no limit. | `RenumberedBatchTest` passes, since its logs have about 150 MB. It was not kept. By reading, a publish is answered within 25 s, and its retry searches anew. So a program with earlier times could never again publish to a partition whose epoch takes longer to read, from disk or bucket. |
+
+A fix that has neither fault needs an index of each epoch's messages, which is a new format. It was not built.

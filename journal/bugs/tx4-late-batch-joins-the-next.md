@@ -19,3 +19,6 @@ librdkafka counts failed deliveries (`txn_dr_fails`), and refuses such a commit 
 So the regression from 0.5.0 is on the wire only, for a client that does commit then. It was left, because the cure is the refusal that [hangs librdkafka 1.x](ts2-second-abort-hangs.md) in plain use.
 To refuse only batches whose timestamps precede the abort would still hang programs that give their own timestamps, and was not built.
 It stays a known issue, since 0.5.0 did better. [The guide](../../docs/transactions.md#late-requests) states the limit, and `aLateBatchOfAnOlderLibrdkafkaStaysOutOfATransactionThatWritesNothingThere` is still expected to fail.
+
+**Tried in code.** The commit was refused whenever a suspect came on another connection than the transaction's first. That test then passed. But `transactionsAfterAbortsCommitThoughEachWriteHasAConnectionOfItsOwn` failed for all three of its clients, since that is plain use: a batch goes to its leader, and the commit to the coordinator.
+The two histories are "send, abort, send, commit" in which the first send was never sent, and the same in which the first is late and the second never sent. The node gets the same requests on the same connections.

@@ -12,3 +12,8 @@
 
 **One more idea, not built.** kafkajs also renews its metadata if FindCoordinator names a node that it does not know, and that retries no send. A coordinator could have that done once, when a transaction has been written through another connection than its first.
 It would miss a change of gateway between the abort and the next transaction.
+
+**Tried in code.** A suspect was taken for the transaction's own if no other connection had written to its partition, as for other clients. The test then passed, and `aLateBatchOfKafkajsStaysOutOfTheNextTransaction` read an aborted message. `kafkajsBatchIsNotCommittedThoughTheNextOneFollowsOnItsConnection` failed too.
+
+**Why no rule of the coordinator's can be right.** In both histories the producer aborts and adds the partition on one connection, a batch with the next number arrives on another, and the producer commits. In one it sent that batch after the abort. In the other it sent it before, and did not await the next transaction's send.
+K8 is the same with a write on each of two connections: the one with no handshake since the abort is either the transaction's first, or late. To make changes of gateway rarer would narrow the bug, and cannot end it.

@@ -90,3 +90,5 @@ With its default timeout it does the same after five minutes of "try again", wit
 `SequenceErrorsTest` plays both worlds: `batchBehindOneThatWasWithdrawnIsToldOfTheGapInTheEnd` and `raceThatNeverEndsIsNotTakenForAWithdrawal`. No node can pass both.
 
 **Checked again** by another model, by reading. The argument holds, unless a producer that has withdrawn a batch may be stopped for good.
+
+**Tried in code.** With no limit on the resends, `raceThatNeverEndsIsNotTakenForAWithdrawal` passed. `batchBehindOneThatWasWithdrawnIsToldOfTheGapInTheEnd` and `clientThatKeepsGivingUpItsBatchesIsToldOfTheGap` failed, as the table says.

@@ -1327,7 +1327,8 @@ class TransactionApisTest {
     cluster.runFor(seconds(1));
     Client via = throughFollower ? new Client(cluster.followersOf(ORDERS).getFirst()) : client;
 
-    var retry = (ProduceResponseData) via.ask(version, request("payment").setTransactionalId("a")).data();
+    var retry =
+        (ProduceResponseData) via.ask(version, request("payment").setTransactionalId("a")).data();
 
     assertThat(retry.responses().iterator().next().partitionResponses())
         .extracting(each -> Errors.forCode(each.errorCode()) + " at " + each.baseOffset())

@@ -335,7 +335,10 @@ public final class ProduceApi implements Api<ProduceRequest> {
         List<FencedRetries.Sought> sought =
             parts.stream()
                 .filter(part -> part.joinedPartitionId >= 0)
-                .map(part -> new FencedRetries.Sought(part.joinedPartitionId, part.sentBytes(), part::onOriginal))
+                .map(
+                    part ->
+                        new FencedRetries.Sought(
+                            part.joinedPartitionId, part.sentBytes(), part::onOriginal))
                 .toList();
         new FencedRetries(
                 call.loop(),

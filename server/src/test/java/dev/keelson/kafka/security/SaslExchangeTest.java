@@ -22,7 +22,8 @@ class SaslExchangeTest {
   @Test
   void scramsGuessesArePacedThoughAllHadTheirChallengesBeforehand() {
     List<SaslExchange> exchanges =
-        Stream.generate(() -> requireNonNull(SaslExchange.by("SCRAM-SHA-256", signIn, "203.0.113.7")))
+        Stream.generate(
+                () -> requireNonNull(SaslExchange.by("SCRAM-SHA-256", signIn, "203.0.113.7")))
             .limit(25)
             .toList();
     exchanges.forEach(each -> assertThat(answer(each, "n,,n=admin,r=abc")).isEmpty());
