@@ -73,6 +73,8 @@ So a refusal dates the same client's same change for 5 s, on any connection (`Re
 **Cost.** A client with no handshake that does not retry, as sarama's `AlterConfig`, gets an error for a shorter retention within two minutes of another connection's change. A node that has started since, or has seen very many changes, counts earlier ones too.
 kafka-python with its own client ID finds that error only in its result. sarama was only read, and its requests played in the simulator. Real kafkajs and kafka-python 2.0.2 with their own client IDs made, changed and deleted topics with no error.
 
-At first the rule also refused a new librdkafka admin client (`PythonClientsIT`): the node had not counted its request as following the handshake's answer. Why not is not traced. A connection with a handshake now always counts as dated.
+At first the rule also refused a new librdkafka admin client (`PythonClientsIT`): the node had not counted its request as following the handshake's answer. A request that is lent to the control loop stays in the connection's buffer, and its answer can leave first. Bytes that came just then got that request's date. A trace of the real client showed this on several connections.
+For a while any connection with a handshake counted as dated. A reviewer, a model, saw that this let in a late deletion that was sent together with its ApiVersions. So that is undone, and the lent request no longer counts as waiting.
+`LateConnectionTest.aHandshakeDatesNoDeletionThatWasSentWithIt` and `anAnswerDatesADeletionThatComesWhileTheControlLoopHasARequest` show the two.
 
 **What is left.** For these clients: a request that is held until two minutes after the later change, and two late copies within 5 s. The second is byte for byte sarama's retry.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.socket.ClientProbe;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.Set;
@@ -13,14 +15,20 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData.AlterConfigsResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData.AlterableConfig;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A proxy can connect long after its client has given a request up. */
 class LateConnectionTest {
+  private static final RequestHeader DELETION =
+      new RequestHeader(ApiKeys.DELETE_TOPICS, (short) 1, "depot", 2);
+
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
   private final SimNode node = cluster.node(1);
   private final KafkaListener listener = SimKafka.listenerOn(node);
@@ -71,6 +79,57 @@ class LateConnectionTest {
     connectAfter(seconds(125));
 
     assertThat(deleteAs("sarama")).containsOnly(Errors.NONE);
+  }
+
+  @Test
+  void aHandshakeDatesNoDeletionThatWasSentWithIt() {
+    connectLater();
+
+    deliver(handshake().writeBytes(deletionOf("scans")));
+    cluster.runFor(seconds(1));
+
+    assertThat(lastAnswer()).containsOnly(Errors.NOT_CONTROLLER);
+    assertThat(cluster.metadata().topic("scans")).isNotNull();
+  }
+
+  /**
+   * A distant client's change waits for a probe, and stays in the connection's buffer meanwhile.
+   */
+  @Test
+  void anAnswerDatesADeletionThatComesWhileTheControlLoopHasARequest() {
+    cluster.runFor(seconds(5));
+    channel.attr(ClientProbe.ROUND_TRIP_NANOS).set(millis(100));
+    listener.serve(channel);
+    deliver(handshake().writeBytes(deletionOf("other")));
+    cluster.await("the handshake's answer", () -> !channel.outboundMessages().isEmpty());
+
+    deliver(deletionOf("scans"));
+    cluster.runFor(seconds(2));
+
+    assertThat(lastAnswer()).containsOnly(Errors.NONE);
+    assertThat(cluster.metadata().topic("scans")).isNull();
+  }
+
+  private void deliver(ByteBuf bytes) {
+    node.loop().execute(() -> channel.writeInbound(bytes));
+  }
+
+  private static ByteBuf handshake() {
+    return SimKafka.frameOf(
+        new RequestHeader(ApiKeys.API_VERSIONS, (short) 0, "depot", 1),
+        new ApiVersionsRequestData());
+  }
+
+  private static ByteBuf deletionOf(String topic) {
+    return SimKafka.frameOf(
+        DELETION, new DeleteTopicsRequestData().setTopicNames(List.of(topic)).setTimeoutMs(5_000));
+  }
+
+  private Set<Errors> lastAnswer() {
+    while (channel.outboundMessages().size() > 1) {
+      channel.<ByteBuf>readOutbound().release();
+    }
+    return SimKafka.answerTo(DELETION, channel).errorCounts().keySet();
   }
 
   private Set<Errors> retainAs(String clientId, long millis) {

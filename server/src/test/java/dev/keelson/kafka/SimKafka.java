@@ -105,11 +105,15 @@ public final class SimKafka {
   private static RequestHeader send(
       SimNode node, EmbeddedChannel channel, short version, String clientId, ApiMessage request) {
     var header = new RequestHeader(ApiKeys.forId(request.apiKey()), version, clientId, 1);
-    ByteBuffer body =
-        RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
-    ByteBuf sent = Unpooled.buffer().writeInt(body.remaining()).writeBytes(body);
+    ByteBuf sent = frameOf(header, request);
     node.loop().execute(() -> channel.writeInbound(sent));
     return header;
+  }
+
+  static ByteBuf frameOf(RequestHeader header, ApiMessage request) {
+    ByteBuffer body =
+        RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion());
+    return Unpooled.buffer().writeInt(body.remaining()).writeBytes(body);
   }
 
   static AbstractResponse ask(

@@ -293,11 +293,10 @@ public final class Call extends Pipeline.Entry {
 
   /**
    * Whether the request may be of any age. A proxy can take a request, and connect to this node
-   * long after its client has given up. So only an answer on this connection dates what follows. A
-   * client that began with a handshake is taken to have had its answer.
+   * long after its client has given up. So only an answer on this connection dates what follows.
    */
   public boolean isUndated() {
-    return !followsAnswer && !client().hasAskedForVersions();
+    return !followsAnswer;
   }
 
   private boolean mustBeRepeated() {

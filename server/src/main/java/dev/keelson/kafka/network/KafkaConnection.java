@@ -210,7 +210,8 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     long nowNanos = shared.control.nanos();
     mayBeLate |= nowNanos - heardAtNanos > LATE_AFTER_SILENCE_NANOS;
     heardAtNanos = nowNanos;
-    if (!requests.hasPrefix()) {
+    // A request that is lent stays in the buffer, perhaps even after its answer has left.
+    if (!(onControl == null ? requests.hasPrefix() : requests.hasSecondPrefix())) {
       earliestRequestNanos = answeredAtNanos;
       followsAnswer = hasAnswered;
     }

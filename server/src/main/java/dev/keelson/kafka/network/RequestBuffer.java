@@ -95,6 +95,11 @@ final class RequestBuffer {
     return bytes.readableBytes() >= Frames.PREFIX_BYTES;
   }
 
+  /** Whether another request has begun behind the next, which is whole. */
+  boolean hasSecondPrefix() {
+    return bytes.readableBytes() - Frames.LENGTH_BYTES - length() >= Frames.PREFIX_BYTES;
+  }
+
   /** The next request's length, not counting the length itself. */
   int length() {
     return bytes.getInt(bytes.readerIndex());
