@@ -1,5 +1,6 @@
 package dev.keelson.cluster;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.keelson.cluster.Stories.DONE;
 import static dev.keelson.cluster.Stories.awaitNoMoves;
 import static dev.keelson.cluster.Stories.load;
@@ -198,6 +199,26 @@ class SparesAndMovesTest {
 
     assertThat(cluster.votersOf(cluster.partitionOf("scans")))
         .allSatisfy(voters -> assertThat(voters).containsExactlyInAnyOrder(1, 2, 3));
+  }
+
+  /** No other node can have the spare. With syncs of 15 s, two disks alone would have the log. */
+  @ParameterizedTest
+  @CsvSource({"300, 0", "2000, 0", "15000, 1"})
+  void drainedSpareGivesItsVoteBackToASlowReplicaThatKeepsPace(int syncMillis, int left) {
+    var placed = List.of(List.of(1, 2, 3));
+    Simulation cluster =
+        Simulation.ofNodes(4)
+            .withTopics(List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, placed)));
+    load(cluster, 10);
+    cluster.node(3).disk().setSyncNanos(millis(syncMillis));
+    new Cover(cluster).awaitVotersOff(cluster.node(3));
+
+    assertThat(cluster.submit(new Command.DrainNode(4))).isEqualTo(DONE);
+    cluster.runFor(seconds(120));
+
+    assertThat(cluster.metadata().partitionsOn(4))
+        .as("replicas left on the drained node")
+        .isEqualTo(left);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.Assignment.Spare;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.node.LoopLinks;
@@ -51,14 +52,17 @@ final class Lineup {
   private final Assignment assignment;
   private final LoopLinks links;
   private final RackRule racks;
+  private final Directory directory;
 
-  Lineup(Replica leader, Assignment assignment, LoopLinks links, RackRule racks) {
+  Lineup(
+      Replica leader, Assignment assignment, LoopLinks links, RackRule racks, Directory directory) {
     this.replica = leader;
     this.raft = leader.raft();
     this.now = raft.membership();
     this.assignment = assignment;
     this.links = links;
     this.racks = racks;
+    this.directory = directory;
   }
 
   /** Only while the leader {@linkplain Raft#leadsCommittedVoters leads committed voters}. */
@@ -186,10 +190,20 @@ final class Lineup {
 
   /** Whether the move waits only for this member to go. A bad slot then gets a spare afterwards. */
   private boolean isLastToLeave(long member) {
-    return assignment.isLeaving(nodeOf(member))
+    return (assignment.isLeaving(nodeOf(member)) || isSpareThatMayBeDrained(member))
         && wantedSpares().findAny().isEmpty()
         && now.voters().stream()
             .allMatch(voter -> voter == member || (hasSlot(voter) && !now.isSpare(voter)));
+  }
+
+  /** Its messages must not be left on two disks, so no replica that stays may be far behind. */
+  private boolean isSpareThatMayBeDrained(long member) {
+    return assignment.hasSpareOn(nodeOf(member))
+        && !isWanted(member)
+        && now.members().stream()
+            .filter(this::hasSlot)
+            .allMatch(each -> isCaughtUp(each) || raft.isSelfOrFollower(each, Progress::keepsPace))
+        && !directory.activeNodes().contains(nodeOf(member));
   }
 
   /**

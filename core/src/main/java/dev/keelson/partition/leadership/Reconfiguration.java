@@ -185,7 +185,7 @@ public final class Reconfiguration {
       next = isCommitted ? nextStep(room, mayLeave) : null;
       isInPlace = now.learners().isEmpty() && allSlotsVote();
     } else {
-      var lineup = new Lineup(replica, assignment, links, racks);
+      var lineup = new Lineup(replica, assignment, links, racks, directory);
       next = lineup.nextStep(member -> mayJoin(member, room), mayLeave);
       isInPlace = lineup.isInPlace();
     }
