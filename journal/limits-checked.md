@@ -33,3 +33,43 @@ Every commit would then wait out a back-off of 100 ms, five times its whole p99,
 | J18 | Date the attempt by its connection, as late commands are. | That narrows it, but a first request has no date. And no promise is broken: a refusal speaks of its own attempt, and the message is stored once. | guarantees | `SavedRetryTest.attemptThatIsDelayedUntilTheLimitIsRaisedStaysOutAfterARefusal` |
 | TA1 | Hold such messages back until the clocks agree. | They do agree. To deliver is wrong if the hour has passed, and to hold for ever is the same as to expire. The message stays in its stream. | guarantees | `MqttDeliveryTest.aJumpOfMostClocksExpiresNothing` |
 | L18 | Have the migration refuse a partition with a wiped disk. | No wait brings that disk back, and to leave the messages out could lose saved ones. | upgrading | `MigrationTest.whatMostReplicasHadExpiredLeavesTheStreamThoughOneOfThemIsWiped` |
+
+## The waits
+
+[Each wait's two histories](bugs/j35-open-stalls.md#the-two-histories-of-each-wait), and [K18's](bugs/k18-doubt-has-no-timeout.md), were tried in the same way by a model that had written none of them. It only read: no rule below was built or modelled.
+The question was whether the nodes that are up really see the same in both, and whether some rule, kept beforehand, would make them differ.
+
+| id | verdict |
+|---|---|
+| J35 | Stands, with another history. |
+| J36 | The histories hold, but no promise needs the wait. |
+| J39, J46 | Stand. |
+| J37, and J38's expiry | Refuted: the wait can be moved to whoever changes the setting. |
+| J38's users | Stands for a node that reaches no peer. After a power cut beside a running peer, no argument covers it. |
+| J41 | Refuted for some producers. For consumers there was no argument. |
+| K18 | Stands, unless another part has committed in a partition that survives. |
+
+**J35.** The history as written fails. A "kept talking to B" while it heard C, so B's messages differ from those of the innocent history, in which A says for 10 s that C is down. A could promise B to ignore C, as it does when the controller has called C out.
+This one holds. C is down for both, and A has promised. Then B is cut off, C returns, and A and C save a message. C dies, A goes back, and B's link returns. B has seen only a dead C, and an A that fell silent and rebooted.
+To rule it out, A and C must not serve without B's word. Then C's return after B's death would wait, though no node has rebooted. So one of the two must wait, and the present choice keeps the one that every Raft serves.
+
+**J36.** The three nodes do see the same. But the other history clones A and takes B back, and [the guarantees](../docs/guarantees.md#rollbacks-that-go-unnoticed) allow a loss when two nodes of a partition are restored or cloned.
+If A simply goes back with B, the message is lost in spite of the wait. So the wait is a choice, which saves one of the cases that are not promised. To drop it would trade a wait for a loss, so it stays.
+
+**J39.** Tried: a recovery that the three could always notice. They were off throughout, so only the two absent nodes have any record. To forbid a recovery on nodes with no replica of the controller would refuse the disaster that it is for.
+
+**J46.** Tried: a mark that only the same machine can fetch, and one that is left only before a reboot. A volume may rightly move to another machine, where it looks like a clone. And an operator stops the service first, and reboots afterwards.
+
+**J37, and J38's expiry.** The histories differ once a change is answered as done, and shown, only when every partition of the stream has committed it. A partition's majority then knows each change that is done, and can refuse or expire alone.
+The arguments' page admits that, and calls it a cost. But revocations are already [pending](../docs/incidents.md#a-pending-deletion) in this way, and the answer to a change of retention already waits for a partition that was deleting.
+It suits J37: only the operator's answer would wait, and not every producer. For expiry it is safe by the promises, but a cut-off partition would go on deleting while a longer retention is pending, so the wait there is the better choice.
+
+**J38's users.** The histories are about a node that reaches no peer. But a node that has lost power also waits beside a peer that kept running, and that peer has every revocation that is done. The node could copy them, as it does after a restart of its process.
+One race needs a rule. The node acknowledges a revocation, goes back, copies from a peer that lacks it yet, and is cut off. So the peer's acknowledgment must name the starts that it has vouched for, and void those nodes' earlier ones.
+
+**J41.** The nodes that are up do not see the same: in the other history the leader has that producer's connection, and in the innocent one it refuses to take any. So a node could stand in whenever the leader has no connection with that `client.id`.
+That would not help producers that share one id, as librdkafka's do by default. Addresses cannot tell those apart, since a client may reach each node from another.
+
+**K18.** If the commit's other parts are lost too, the survivors do have the same bytes, and nothing can decide.
+If one has its marker in a partition that survives, they differ, and the guide tells the operator to commit "if readers have seen another part of it". The cluster could look for that marker itself. It does so only in disks that return.
+To abort when no partition has a marker would need more: a commit is acknowledged before its markers are written, and to wait for them would let one partition that is down hold up the answer.

@@ -16,7 +16,7 @@
 
 ## The two histories of each wait
 
-In each row the nodes that are up have the same disks, memories and messages in both histories. To go on is right in the first and wrong in the second, so they wait. These are arguments, and nobody has yet tried to refute them.
+In each row the nodes that are up have the same disks, memories and messages in both histories. To go on is right in the first and wrong in the second, so they wait. A second model has [tried to refute them](../limits-checked.md#the-waits), and several fell in part.
 
 | bug | the innocent history | the other | what going on would do |
 |---|---|---|---|

@@ -11,3 +11,5 @@ A timeout would abort in both, and so lose half of an acknowledged commit in the
 No code was tried, since the release before 0.6.0 was that attempt.
 
 **Test.** `TransactionsTest.aTransactionInDoubtHoldsReadersOnlyForItsTimeout`, expected to fail.
+
+**Checked** by [a second model](../limits-checked.md#the-waits). The argument does not cover a part that has committed in a partition that survives.
