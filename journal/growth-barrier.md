@@ -17,7 +17,7 @@ A leader also refuses a former count as soon as its own metadata has the growth,
 
 **After a recovery that lost the growth,** a closed partition refuses the only count that nodes know. A node then asks the controller, and if that has no more partitions, sends messages with no numbers as it did in 0.6.0.
 
-**Costs.** One command in each partition's log for each count. One question for each node and old partition, when a session first needs its end. A keyed HTTP message can get 503 in the moment in which its node lacks the growth.
+**Costs.** One command in each partition's log for each count. One question for each node and old partition, when a session first needs its end, which [needs no commit](bugs/xc1-subscription-waits-for-a-commit.md) once the partition is closed. A keyed HTTP message can get 503 in the moment in which its node lacks the growth.
 `KeyOrder` did not get shorter, as had been hoped: its cases are for Kafka's producers, which keep to the old count for minutes.
 
 ## Refusing a growth

@@ -67,15 +67,26 @@ public final class GrowthBarrier {
       isClosed.accept(true);
       return;
     }
-    ask(
-        stream,
-        partitionId,
-        ProducerQuestion.CLOSE,
-        answer -> {
-          if (answer instanceof ProducerAnswer.Value) {
+    Consumer<Boolean> note =
+        isDone -> {
+          if (isDone) {
             closedAt.merge(partitionId, stream.partitions(), Math::max);
           }
-          isClosed.accept(answer instanceof ProducerAnswer.Value);
+          isClosed.accept(isDone);
+        };
+    // To close waits as a publish does, and a partition that saves nothing can still be read.
+    partitions.findClosedAt(
+        partitionId,
+        count -> {
+          if (count == null || count >= stream.partitions()) {
+            note.accept(count != null);
+          } else {
+            ask(
+                stream,
+                partitionId,
+                ProducerQuestion.CLOSE,
+                answer -> note.accept(answer instanceof ProducerAnswer.Value));
+          }
         });
   }
 

@@ -48,6 +48,9 @@ public interface LeaderHandle {
   /** The counts of partitions over which keys have been spread, as the log has it, from 1 up. */
   void spreads(Consumer<List<Integer>> done);
 
+  /** The last of {@link #spreads} that has committed. */
+  void closedAt(Consumer<? super Integer> done);
+
   /** Those that have committed, and at the end the one that the next batch would pass. */
   void milestones(Consumer<? super Milestones> done);
 

@@ -132,6 +132,9 @@ public interface Partitions {
   /** Asks the leader, wherever it is. Null if it cannot answer now. */
   void findMilestones(long partitionId, Consumer<@Nullable Milestones> done);
 
+  /** Asks the leader for {@link LeaderHandle#closedAt}, which needs no commit. Null as above. */
+  void findClosedAt(long partitionId, Consumer<@Nullable Integer> done);
+
   /**
    * Has the leader, wherever it is, move the partition's start to an offset that is not beyond its
    * end. The answer is false if that may not be saved.

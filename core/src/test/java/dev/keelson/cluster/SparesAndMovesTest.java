@@ -1,6 +1,5 @@
 package dev.keelson.cluster;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.keelson.cluster.Stories.DONE;
 import static dev.keelson.cluster.Stories.awaitNoMoves;
 import static dev.keelson.cluster.Stories.load;
@@ -22,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rebuilds, drains, moves and deletions of a partition whose spare votes. */

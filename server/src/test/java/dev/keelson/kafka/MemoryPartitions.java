@@ -153,6 +153,11 @@ final class MemoryPartitions implements Partitions {
   }
 
   @Override
+  public void findClosedAt(long partitionId, Consumer<@Nullable Integer> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public MajorityClock clock() {
     return clock;
   }
@@ -379,6 +384,11 @@ final class MemoryPartitions implements Partitions {
     @Override
     public void spreads(Consumer<List<Integer>> done) {
       done.accept(List.of(1));
+    }
+
+    @Override
+    public void closedAt(Consumer<? super Integer> done) {
+      done.accept(1);
     }
 
     @Override

@@ -13,7 +13,6 @@ import dev.keelson.partition.ReadResult.Batches;
 import dev.keelson.partition.ReadResult.OutOfRange;
 import dev.keelson.partition.ReadResult.Unavailable;
 import dev.keelson.partition.ReplicaManager.Directory;
-import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
@@ -155,19 +154,25 @@ public final class FetchRouter {
                 findLocally(
                     search,
                     offset -> reply.accept(ByteBuffer.allocate(8).putLong(0, offset.orElse(-1)))));
+    respondWith(LeaderFact.MILESTONES);
+    respondWith(LeaderFact.CLOSED_AT);
+  }
+
+  private <T> void respondWith(LeaderFact<T> fact) {
     links
         .rpc()
         .respond(
-            Service.MILESTONES,
+            fact.service(),
             in -> in.getLong(),
             (_, partitionId, reply) ->
-                findMilestonesLocally(
+                findFactLocally(
+                    fact,
                     partitionId,
                     found ->
                         reply.accept(
                             found == null
                                 ? ByteBuffer.allocate(0)
-                                : found.write(new Encoder()).written())));
+                                : fact.write().apply(found, new Encoder()).written())));
   }
 
   private void answerRead(int reader, Request request, Consumer<ByteBuffer> reply) {
@@ -394,38 +399,40 @@ public final class FetchRouter {
         () -> done.accept(null));
   }
 
-  /** See {@link Partitions#findMilestones}. */
-  public void findMilestones(
-      long partitionId, boolean isCutOff, Consumer<@Nullable Milestones> done) {
-    this.<Optional<Milestones>>askInTurn(
+  /** Asks the leader, wherever it is. Null if it cannot answer now. */
+  public <T> void find(
+      LeaderFact<T> fact, long partitionId, boolean isCutOff, Consumer<@Nullable T> done) {
+    this.<Optional<T>>askInTurn(
         partitionId,
         List.of(nodeToAsk(partitionId, isCutOff)),
         (node, reply) ->
-            findMilestonesAt(node, partitionId, found -> reply.accept(Optional.ofNullable(found))),
+            findFactAt(node, fact, partitionId, found -> reply.accept(Optional.ofNullable(found))),
         Optional::isPresent,
         found -> done.accept(found.orElse(null)));
   }
 
-  private void findMilestonesAt(int leader, long partitionId, Consumer<@Nullable Milestones> done) {
+  private <T> void findFactAt(
+      int leader, LeaderFact<T> fact, long partitionId, Consumer<@Nullable T> done) {
     if (leader == links.self()) {
-      findMilestonesLocally(partitionId, done);
+      findFactLocally(fact, partitionId, done);
       return;
     }
     links
         .rpc()
-        .<Optional<Milestones>>call(
+        .<Optional<T>>call(
             leader,
-            Service.MILESTONES,
+            fact.service(),
             ByteBuffer.allocate(Long.BYTES).putLong(0, partitionId),
             REPLY_WITHIN_NANOS,
             in ->
                 in.hasRemaining()
-                    ? Optional.of(Milestones.read(new Decoder(in)))
+                    ? Optional.of(fact.read().apply(new Decoder(in)))
                     : Optional.empty(),
             found -> done.accept(found == null ? null : found.orElse(null)));
   }
 
-  private void findMilestonesLocally(long partitionId, Consumer<@Nullable Milestones> done) {
+  private <T> void findFactLocally(
+      LeaderFact<T> fact, long partitionId, Consumer<@Nullable T> done) {
     LeaderHandle leadership = leaderships.apply(partitionId);
     if (leadership == null) {
       done.accept(null);
@@ -433,7 +440,7 @@ public final class FetchRouter {
       confirm(
           leadership.reader(),
           tickets.getAsLong(),
-          () -> leadership.milestones(done),
+          () -> fact.lookUp().accept(leadership, done),
           () -> done.accept(null));
     }
   }

@@ -122,6 +122,11 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
   }
 
   @Override
+  public void closedAt(Consumer<? super Integer> done) {
+    onShard(reply -> reply.accept(replica.state().gates().spread()), done);
+  }
+
+  @Override
   public void milestones(Consumer<? super Milestones> done) {
     onShard(
         reply ->

@@ -26,6 +26,7 @@ import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.fetch.ColdReadThrottle;
 import dev.keelson.partition.fetch.FetchRouter;
+import dev.keelson.partition.fetch.LeaderFact;
 import dev.keelson.partition.fetch.LocalFollower;
 import dev.keelson.partition.fetch.ReadRounds;
 import dev.keelson.partition.leadership.LeaderBalancer;
@@ -445,7 +446,14 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   @Override
   public void findMilestones(long partitionId, Consumer<@Nullable Milestones> done) {
-    control.runOrFail(() -> fetchRouters.get().findMilestones(partitionId, isCutOff(), done));
+    control.runOrFail(
+        () -> fetchRouters.get().find(LeaderFact.MILESTONES, partitionId, isCutOff(), done));
+  }
+
+  @Override
+  public void findClosedAt(long partitionId, Consumer<@Nullable Integer> done) {
+    control.runOrFail(
+        () -> fetchRouters.get().find(LeaderFact.CLOSED_AT, partitionId, isCutOff(), done));
   }
 
   @Override

@@ -67,7 +67,9 @@ public enum Service {
   /** What a node's coordinators hold, and how much heap it has free. It takes wire version 8. */
   STATE_ACCOUNT,
   /** Asks a leader where its partition starts and ends. It takes wire version 8. */
-  EXTENT(0);
+  EXTENT(0),
+  /** Asks a leader at what count its partition is closed. It takes feature level 8. */
+  CLOSED_AT(0);
 
   private final int partitionIdAt;
 

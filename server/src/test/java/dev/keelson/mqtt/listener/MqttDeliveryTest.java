@@ -230,6 +230,31 @@ class MqttDeliveryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aSubscriptionNeedsNoCommitInPartitionsThatAreClosedAlready(int node) {
+    SimNode sound = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    List<Integer> soundFirst = List.of(sound.id(), sound.id() % 3 + 1, (sound.id() + 1) % 3 + 1);
+    var placed = List.of(soundFirst, soundFirst);
+    cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT, placed)));
+    var doors = requireNonNull(cluster.metadata().topic("doors"));
+    cluster.submit(new Command.AddPartitions(doors.id(), 4, placed, false));
+    cluster.runFor(seconds(3));
+    IntStream.range(0, 20).forEach(key -> mqtt.publish("doors/" + key, "lock"));
+    SimMqttClient dashboard = mqtt.connect(node).subscribe(0, "orders");
+    SimMqttClient depot = mqtt.connect(1);
+    soundFirst.subList(1, 3).forEach(id -> cluster.node(id).disk().freeze());
+    IntStream.range(0, 20).forEach(key -> depot.send(Packets.publish("doors/" + key, "x", 0, 0)));
+    cluster.runFor(seconds(5));
+
+    dashboard.subscribe(0, "doors/#");
+
+    cluster.nodes().forEach(each -> each.disk().thaw());
+    cluster.runFor(seconds(5));
+    mqtt.publish("doors/7", "unlock");
+    assertThat(dashboard.soon()).endsWith("PUBLISH doors/7 unlock");
+  }
+
   @Test
   void aTransactionHoldsBackNoEarlierMessageAfterPartitionsAreAdded() {
     cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));

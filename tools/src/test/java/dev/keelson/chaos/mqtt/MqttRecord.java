@@ -106,9 +106,7 @@ final class MqttRecord {
 
   record Stored(Message message, int partition, long offset) {}
 
-  /** From the first request for more partitions until it was confirmed. */
   final Collection<Attempt> attempts = new ConcurrentLinkedQueue<>();
-
   final Collection<Ack> acks = new ConcurrentLinkedQueue<>();
   final Collection<Refusal> refusals = new ConcurrentLinkedQueue<>();
   final Collection<Connection> connections = new ConcurrentLinkedQueue<>();
