@@ -13,7 +13,7 @@ With 30 consumers paused while three nodes were replaced at the same addresses, 
 
 **Cost.** The last of the 30 read on after 11.7 s, where it had taken 2.0 s. That is one run each, on busy cores.
 
-**Not built.** A node could accept the handshake and give that error to Metadata, where the client handles it safely. It would have to refuse every other request on that connection.
+**Built, and dropped.** A node accepted the handshake, gave that error to Metadata, where the client handles it safely, and hung up at any other request. None of 90 consumers threw, and the five-node chaos run passed. But a consumer kept sending fetches first, so the last of 30 took 25 to 28 s, and once over 40 s, on starved cores.
 
 ## XB2: that fix kept Java's clients away for minutes
 
