@@ -14,3 +14,19 @@ The set-aside copy of a segment that had a patch marks no block as beginning wit
 
 **Tests.** `PackedSegmentTest.damageInASetAsideFileHidesNoLaterBlockFromARepair` and `smallBlocksThatShrinkLittleAreRepairedInPlaceOnAFullDisk`,
 `PackedFileFuzzTest.longRunOfZerosIsReadOnlyOnceAndHidesNoBlockAfterIt`, and `LastCopyTest.aValueInTheSameBlockAsTheDamageIsPassedOverToo`.
+
+## The leads of 0.6.0's tester
+
+A tester, a model, had found these by reading.
+
+| lead | what a test showed | fix |
+|---|---|---|
+| A repair of a cut segment may write over blocks that belong to its set-aside file. | After a read error it no longer did ([SG1](sg1-bad-sector-stops-node.md)). With no read error it still wrote over a damaged block that reaches across the cut, whose later messages no peer has. | One rule: a gap that reaches beyond the cut is never written, and its repair goes in the patch. |
+| A repair that ends a file leaves slack, which counts as damage once the file is set aside. | A sound file had "285 damaged bytes". | The repair puts a block at the file's very end, which repeats the last byte. Less slack than a block takes is not counted. |
+| The search steps over sound blocks after a bad page. | SG1's fix had ended that. | none |
+
+The simulated disk copies where a real one links, so the first test looks at the segment's own file.
+
+**Cost.** That one block's repair needs room for a patch, so on a full disk it waits. No format changes, since blocks could already overlap.
+
+**Tests.** `PackedSegmentTest.repairOfACutSegmentLeavesWhatIsSetAsideAlone` and `aFileWhoseEndWasRepairedIsNotCalledDamagedOnceItIsSetAside`, and `BadSectorTest.aBadPageHidesNoSoundBlockAfterIt`.

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 record Block(long filePosition, long position, int bytes, int storedBytes, boolean beginsItem)
     implements Stretch {
   static final int HEADER_BYTES = 24;
+  static final int LEAST_FILE_BYTES = HEADER_BYTES + 1;
 
   /** No block has more content, so that bounds the memory for reading one. */
   static final int MAX_BYTES = 256 << 10;

@@ -1,5 +1,6 @@
 package dev.keelson.store.packing;
 
+import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.UnreadablePages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -38,13 +39,16 @@ public final class PackedFile implements Source {
 
   /**
    * The length of the content, by the last sound block, and counting any damage after that as it
-   * lies. It is -1 if there is no such block.
+   * lies, unless it is too short for a block. It is -1 if there is no sound block.
    */
   public static long lengthOf(Source file, long fileBytes, FileStamp stamp) throws IOException {
     var finder = new BlockFinder(file, fileBytes, stamp);
     Stretch last = finder.find(Long.MAX_VALUE, BlockPlaces.UNKNOWN);
     requireNoReadError(finder);
-    return last.filePosition() == 0 ? -1 : last.position() + fileBytes - last.filePosition();
+    long restBytes = fileBytes - last.filePosition();
+    return last.filePosition() == 0
+        ? -1
+        : last.position() + (restBytes < Block.LEAST_FILE_BYTES ? 0 : restBytes);
   }
 
   /**
@@ -140,12 +144,15 @@ public final class PackedFile implements Source {
    * the copy may end inside a block, or another release of the library may have packed it.
    *
    * @param file the file that is being read
-   * @param length of all the content, or {@code Long.MAX_VALUE} if the file has blocks beyond that
+   * @param length of all the content
+   * @param isCut whether the file has blocks beyond that. They belong to another name of the file,
+   *     so a gap that reaches them is left as it is.
    */
   public void mend(
       ByteBuffer copy,
       long position,
       long length,
+      boolean isCut,
       UnreadablePages file,
       int blockBytes,
       Patcher patcher)
@@ -159,7 +166,7 @@ public final class PackedFile implements Source {
         ByteBuffer part = copy.slice((int) (at - position), (int) (to - at));
         // A gap that could not be read may hide sound blocks, which only their copies may replace.
         boolean isSafe = finder.readError() == null || to == Math.min(length, stretch.end());
-        if (at == stretch.position() && isSafe) {
+        if (at == stretch.position() && isSafe && !(isCut && stretch.end() > length)) {
           if (finder.readError() != null) {
             file.zero(stretch.filePosition(), stretch.fileEnd());
           }
@@ -167,12 +174,29 @@ public final class PackedFile implements Source {
               new BlockWriter(file.file(), stamp, stretch.filePosition(), blockBytes, buffer, 0);
           writer.limitedTo(stretch.fileEnd()).add(part, at, at == position);
           writer.flush();
+          if (to == length && stretch.end() == Long.MAX_VALUE && !part.hasRemaining()) {
+            markEnd(file.file(), writer.fileEnd(), stretch.fileEnd(), length, part);
+          }
         }
         if (part.hasRemaining()) {
           patcher.write(part, to - part.remaining());
         }
       }
       at = to;
+    }
+  }
+
+  /**
+   * New blocks may leave slack at the file's end, which {@link #lengthOf} would count as damage. So
+   * a block at the very end repeats the content's last byte.
+   */
+  private void markEnd(Disk.File file, long slackFrom, long fileEnd, long length, ByteBuffer tail)
+      throws IOException {
+    var last = new Block(fileEnd - Block.LEAST_FILE_BYTES, length - 1, 1, 1, false);
+    if (last.filePosition() >= slackFrom) {
+      var bytes = ByteBuffer.allocate(last.fileBytes());
+      last.write(tail.slice(tail.limit() - 1, 1), stamp, bytes);
+      file.write(bytes.flip(), last.filePosition());
     }
   }
 

@@ -115,6 +115,17 @@ class BadSectorTest {
   }
 
   @Test
+  void aBadPageHidesNoSoundBlockAfterIt() throws IOException {
+    StoredLog log = logOf(Layout.NOISE);
+    rig.disk.remove(INDEX);
+    rig.disk.spoilSector(FILE, 0);
+
+    // A block has eight entries of 245 bytes, so the fourth is the first beyond the page.
+    assertThat(rig.read(log, 25, 0))
+        .isEqualTo(new StoredLog.Read.Entries(48, saved.subList(24, 25)));
+  }
+
+  @Test
   void aPatchIsMendedToo() throws IOException {
     StoredLog log = logOf(Layout.ZEROS);
     rig.disk.remove(FILE);

@@ -301,6 +301,57 @@ class PackedSegmentTest {
     assertThat(rig.readAll(restart())).isEqualTo(saved);
   }
 
+  /** On a real disk the set-aside file is a second name of this one, and may be the last copy. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairOfACutSegmentLeavesWhatIsSetAsideAlone(boolean isReadError) throws IOException {
+    packedLog();
+    StoredLog log = restart();
+    var isDone = new AtomicBoolean();
+    log.setAsideAfter(3, 9, 0, cut -> cut.apply(() -> isDone.set(true)));
+    rig.runUntil(() -> isDone.getAndSet(false));
+    log.setGeneration(9);
+    ByteBuffer shared = rig.contents(FILE);
+    if (isReadError) {
+      rig.disk.makeUnreadable(FILE);
+    } else {
+      rig.disk.spoilByte(FILE, 40);
+      shared = rig.contents(FILE);
+    }
+
+    log.repair(entries(1, 3), isDone::set);
+    rig.runUntil(isDone::get);
+
+    assertThat(rig.readAll(log)).isEqualTo(entries(1, 3));
+    rig.disk.restore(rig.disk.backup());
+    assertThat(rig.contents(FILE)).isEqualTo(shared);
+  }
+
+  /** The repair joins small blocks, and so needs less room than they had. */
+  @Test
+  void aFileWhoseEndWasRepairedIsNotCalledDamagedOnceItIsSetAside() throws IOException {
+    rig.startPacking();
+    StoredLog log = rig.newLog(1);
+    for (int index = 1; index <= 7; index++) {
+      rig.save(log, 1);
+      rig.runMillis(1_000);
+    }
+    log = restart();
+    try (Disk.File file = rig.disk.openToMend(FILE)) {
+      file.write(ByteBuffer.allocate((int) file.size()), 0);
+    }
+    saved.addAll(entries(1, 7));
+    repairAll(log, 7);
+
+    var isSetAside = new AtomicBoolean();
+    log.setAsideAfter(3, 9, 0, _ -> isSetAside.set(true));
+    rig.runUntil(isSetAside::get);
+
+    SetAsideFile file = SetAsideFile.allOn(rig.disk).getFirst();
+    assertThat(inSetAsideFile(file.name())).isEqualTo(entries(4, 7));
+    assertThat(file.read(rig.contents(file.name()), _ -> {})).as("damaged bytes").isZero();
+  }
+
   /** A repair joins small blocks, here across the end that the last checkpoint knows. */
   @Test
   void repairedBlockHidesNoEntryThatReplacesItsOwnAfterACrash() throws IOException {

@@ -118,6 +118,7 @@ public class PackedFileFuzzTest {
                 piece,
                 at,
                 CONTENT.length,
+                false,
                 new UnreadablePages(disk, file),
                 BLOCK_BYTES,
                 patch::write);
