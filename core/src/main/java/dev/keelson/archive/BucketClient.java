@@ -52,6 +52,7 @@ public final class BucketClient {
   private volatile @Nullable Trouble lastFailure;
   private volatile boolean wasUsedByCopy;
   private volatile boolean refusesOnlyWrites;
+  private volatile boolean packsLongBlocks;
 
   /** The last few bad objects, by key. */
   private final Map<String, Damage> damage = new ConcurrentHashMap<>();
@@ -62,6 +63,15 @@ public final class BucketClient {
     bucket = settings.bucket();
     lastObject = new LastStored(bucket, losses::incrementAndGet);
     lastOther = new LastStored(bucket, losses::incrementAndGet);
+  }
+
+  /** Whether the feature level allows that. */
+  public boolean packsLongBlocks() {
+    return packsLongBlocks;
+  }
+
+  public void setPacksLongBlocks(boolean packs) {
+    packsLongBlocks = packs;
   }
 
   public ArchiveSettings settings() {

@@ -17,6 +17,7 @@ public enum Feature {
   EXACT_GAPS(8, "after a recovery, a device with several keys resends only from its first loss"),
   STORED_WRITERS(8, "a move of its coordinator does not fail an older client's commit"),
   FIRST_PASSWORD(8, "a restore onto nodes with new secrets keeps their administrator's password"),
+  LONG_PACKED_BLOCKS(8, "batches of over 2 MiB are packed in the bucket too"),
   WIDER_IF_MATCH(
       8, "lower defaults, grants, and ending a pause, a session or dead letters need If-Match"),
   ;

@@ -2,6 +2,7 @@ package dev.keelson.cluster.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.schema.Feature;
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Actor;
@@ -136,6 +137,7 @@ public final class BucketWatch {
 
   private void noteCluster() {
     client.setCluster(cluster.metadata().clusterId());
+    client.setPacksLongBlocks(cluster.metadata().isOn(Feature.LONG_PACKED_BLOCKS));
 
     RestoredFrom backup = RestoredFrom.in(cluster.metadata());
     if (backup != null) {

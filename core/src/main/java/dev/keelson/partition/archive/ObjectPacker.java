@@ -1,5 +1,7 @@
 package dev.keelson.partition.archive;
 
+import dev.keelson.schema.Feature;
+import dev.keelson.partition.Partitions;
 import dev.keelson.store.packing.Compressor;
 import dev.keelson.store.packing.PackingTries;
 import java.nio.ByteBuffer;
@@ -12,14 +14,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class ObjectPacker implements AutoCloseable {
   /**
-   * A longer block is a single batch, which its producer could compress as well. The limit bounds
-   * the memory that packing and unpacking take.
+   * A longer block is a single batch. It is packed only if it halves, which bounds the memory that
+   * this takes, and only with {@link Feature#LONG_PACKED_BLOCKS}.
    */
-  static final int MAX_BYTES = 2 << 20;
+  static final int LONG_BYTES = 2 << 20;
+
+  /** The largest batch, with room for the empty ones that may come before it. */
+  private static final int MAX_BYTES = Partitions.MAX_BATCH_BYTES + LONG_BYTES;
 
   private final PackingTries tries = new PackingTries(Compressor.MAX_BYTES, 0);
   private @Nullable Compressor compressor;
   private long position;
+
+  private boolean packsLongBlocks;
+
+  ObjectPacker packingLongBlocks(boolean isAllowed) {
+    packsLongBlocks = isAllowed;
+    return this;
+  }
 
   private Compressor compressor() {
     if (compressor == null) {
@@ -32,17 +44,20 @@ final class ObjectPacker implements AutoCloseable {
     long at = position;
     position += content.length;
     if (content.length == 0
-        || content.length > MAX_BYTES
+        || content.length > (packsLongBlocks ? MAX_BYTES : LONG_BYTES)
         || !tries.tries(() -> ByteBuffer.wrap(content), at, content.length)) {
       return content;
     }
+    int mostBytes =
+        content.length > LONG_BYTES
+            ? content.length / 2
+            : Compressor.mostWorthStoring(content.length);
     var pieces = new ArrayList<byte[]>();
     int packedBytes = 0;
     for (int from = 0; from < content.length; from += Compressor.MAX_BYTES) {
       int bytes = Math.min(Compressor.MAX_BYTES, content.length - from);
       ByteBuffer piece = compressor().packPiece(content, from, bytes, false);
-      if (piece == null
-          || packedBytes + piece.limit() >= Compressor.mostWorthStoring(content.length)) {
+      if (piece == null || packedBytes + piece.limit() >= mostBytes) {
         return content;
       }
       pieces.add(arrayOf(piece));

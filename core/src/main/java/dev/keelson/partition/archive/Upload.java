@@ -221,7 +221,7 @@ final class Upload {
     var listed = new ArrayList<Block>();
     var parts = new ArrayList<byte[]>();
     long position = 0;
-    try (var packer = new ObjectPacker()) {
+    try (var packer = new ObjectPacker().packingLongBlocks(client.packsLongBlocks())) {
       for (Unstored block = blocks.poll(); block != null; block = blocks.poll()) {
         byte[] stored = packer.pack(block.content);
         listed.add(

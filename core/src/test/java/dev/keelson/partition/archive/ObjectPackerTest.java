@@ -2,7 +2,7 @@ package dev.keelson.partition.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
+import dev.keelson.partition.Partitions;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -12,7 +12,7 @@ class ObjectPackerTest {
 
   @Test
   void aBlockOfSeveralPiecesComesBackAsItWas() {
-    byte[] content = events(ObjectPacker.MAX_BYTES - 5);
+    byte[] content = events(ObjectPacker.LONG_BYTES - 5);
 
     byte[] stored = packer.pack(content);
 
@@ -30,9 +30,21 @@ class ObjectPackerTest {
   }
 
   @Test
-  @KnownBug(id = "SG4b", failsWith = "a batch of 3 MiB")
   void everyBatchIsPackedInTheBucket() {
+    packer.packingLongBlocks(true);
+    byte[] largest = events(Partitions.MAX_BATCH_BYTES + 100);
+
     assertThat(packer.pack(events(3 << 20)).length).as("a batch of 3 MiB").isLessThan(1 << 20);
+    byte[] stored = packer.pack(largest);
+    assertThat(stored.length).isLessThan(largest.length / 4);
+    assertThat(packer.unpack(stored, largest.length)).isEqualTo(largest);
+  }
+
+  @Test
+  void aLongBlockStaysAsItIsWhileANodeMayBeUnableToUnpackIt() {
+    byte[] content = events(ObjectPacker.LONG_BYTES + 1);
+
+    assertThat(packer.pack(content)).isSameAs(content);
   }
 
   private static byte[] events(int bytes) {
