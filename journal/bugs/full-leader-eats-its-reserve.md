@@ -17,6 +17,14 @@ A review found that the first version could wait for ever: followers whose syncs
 
 **Cost.** Publishes wait for the hand-off, where they used to be taken.
 
-**Left.** When all of a partition's disks are full, groups and MQTT's state still go by the majority's room, so a leader with less room than the others can pass its own line.
-
 **Test.** `FullDiskTest.fullLeaderOfManyPartitions...` and `fullLeaderKeepsItsReserveWhen...` ended with 0 and 8 KB free before the fix. `fullFollowerCanStillDelete...` covers the wrong guess.
+
+## FL1: all disks full
+
+Groups and MQTT's state still went by the majority's room, and no hand-off goes to a full node. In the simulator, a leader with 700 KB less than its followers went from 1.4 MB free to 9 KB, or 190 KB past its line for compacted state.
+
+**Fix.** A leader that cannot hand off refuses state for which it has no room itself (`QuorumHealth.isOutOfSpace`). It then keeps 215 KB.
+
+**Cost.** While all disks are full, state stops as soon as its leader is at its line, though a majority has some of its reserve left.
+
+**Test.** `FullDiskTest.stateLeavesRoomOnALeaderThatHasLessThanItsFollowers`.

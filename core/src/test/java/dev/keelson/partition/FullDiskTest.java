@@ -340,6 +340,30 @@ class FullDiskTest {
         .isEqualTo(new CommandResult.Decided(List.of(Verdict.DONE)));
   }
 
+  /** No follower can take over, since all are full, and a leader stores all that it takes. */
+  @ParameterizedTest
+  @CsvSource({"compact, 1350000", "delete, 100000"})
+  void stateLeavesRoomOnALeaderThatHasLessThanItsFollowers(String policy, long leftBytes) {
+    var settings =
+        new TopicSettings(-1, -1, 1 << 20, true)
+            .with(List.of(SettingEdit.set(TopicSetting.CLEANUP_POLICY, policy)));
+    cluster.withTopics(List.of(new Command.NewTopic("state", 1, 3, settings)));
+    fillUp();
+    SimNode leader = cluster.leaderOf("state");
+    leader.disk().setCapacityBytes(CAPACITY_BYTES - (700 << 10));
+    cluster.runFor(seconds(2));
+
+    while (publish("state").isSaved()) {
+      assertThat(cluster.leaderOf("state")).isEqualTo(leader);
+    }
+    cluster.runFor(seconds(5));
+
+    assertThat(leader.disk().freeBytes()).isGreaterThan(leftBytes);
+    var bulk = requireNonNull(cluster.metadata().topic("bulk"));
+    assertThat(cluster.submit(new Command.DeleteTopics(List.of(bulk.id()))))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.DONE)));
+  }
+
   @Test
   void fullFollowerFreesWhatRetentionBySizeHasDeleted() {
     var bulk = requireNonNull(cluster.metadata().topic("bulk"));

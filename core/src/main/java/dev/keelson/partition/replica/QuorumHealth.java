@@ -105,13 +105,22 @@ public final class QuorumHealth {
     return replica.isController() || (assignment != null && assignment.policy().isOfCoordinator());
   }
 
-  /** Whether a batch must be refused, as every majority within reach has a disk with no room. */
+  /**
+   * Whether a batch must be refused, as every majority within reach has a disk with no room. State
+   * is also refused if the leader has no room for it and cannot hand off, since its followers are
+   * full too. They may have more of their reserves left.
+   */
   public boolean isOutOfSpace(Replica replica, int payloadBytes) {
     LongPredicate hasSpace =
         member ->
             hasRoomFor(replica, nodeOf(member), payloadBytes)
                 && (member == replica.raft().self() || replica.isReachable(member));
-    return !replica.isController() && !replica.raft().membership().isMajority(hasSpace);
+    boolean stopsAtLeader =
+        usesReserve(replica)
+            && !hasRoomFor(replica, links.self(), payloadBytes)
+            && !needsLeaderWithRoom(replica);
+    return !replica.isController()
+        && (stopsAtLeader || !replica.raft().membership().isMajority(hasSpace));
   }
 
   /**
