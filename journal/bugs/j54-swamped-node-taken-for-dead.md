@@ -10,6 +10,16 @@
 
 **Cost.** A node that dies behind a round trip of over 16 ms is listed as down later. Elections do not wait for that.
 
-**Left.** One run of those 20 still fails. No link opens over a round trip of a second. Longer timeouts would delay the relinking after every cut, and were not tried.
+## Round trips of one to two seconds
 
-**Test.** `SwampedStartTest`. Its `nodeThatStartsBehindALongQueueIsNotTakenForDead` is expected to fail.
+One run of those 20 still failed, and no link opened over a round trip of a second. A step of a handshake takes two round trips, and was given 2 s.
+
+**Fix.** A step has 4 s. A longer timeout alone would delay the first link after a cut, so after 2 s a second call joins the first, and whichever succeeds ends the other.
+
+The test that showed this bug was wrong. It failed in the first 2 ms, before node 1 had read its metadata, whatever the lag. It now looks from 100 ms on, for 20 s in place of 10, and fails with the old timeout at 550, 700 and 950 ms each way.
+
+**Cost.** A silent address has two calls open at once.
+
+**Left.** Over a round trip of 2 s, a handshake's four take longer than the 8 s for which a first contact is awaited.
+
+**Test.** `SwampedStartTest`. Its `nodeThatStartsBehindARoundTripOfSecondsIsNotTakenForDead` is expected to fail.

@@ -78,19 +78,44 @@ class SwampedStartTest {
     assertThat(cluster.runUntil(() -> !isLinked.getAsBoolean(), seconds(3))).as("lost").isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {550, 700, 950})
+  void nodeThatStartsBehindALongQueueIsNotTakenForDead(int lagMillis) {
+    assertIsNotTakenForDeadBehind(lagMillis);
+  }
+
   @Test
   @KnownBug(id = "J54", failsWith = "taken for dead")
-  void nodeThatStartsBehindALongQueueIsNotTakenForDead() {
+  void nodeThatStartsBehindARoundTripOfSecondsIsNotTakenForDead() {
+    assertIsNotTakenForDeadBehind(1_200);
+  }
+
+  private static void assertIsNotTakenForDeadBehind(int lagMillis) {
     var cluster = Simulation.ofNodes(3);
     cluster.runFor(seconds(1));
     cluster.nodes().forEach(SimNode::crash);
-    cluster.node(3).host().setLagNanos(millis(700));
+    cluster.node(3).host().setLagNanos(millis(lagMillis));
 
     cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(millis(100)); // Until it has read its metadata, a node knows of no other.
 
-    assertThat(cluster.runUntil(() -> !cluster.node(1).core().cluster().isUp(3), seconds(10)))
+    assertThat(cluster.runUntil(() -> !cluster.node(1).core().cluster().isUp(3), seconds(20)))
         .as("taken for dead")
         .isFalse();
+  }
+
+  @Test
+  void nodesThatStartApartAreLinkedWithinTwoSecondsOfTheCutsEnd() {
+    var cluster = Simulation.ofNodes(3);
+    cluster.runFor(seconds(1));
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.node(3).host().isolate();
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(millis(500));
+
+    cluster.node(3).host().rejoin();
+
+    assertThat(cluster.runUntil(() -> cluster.node(1).core().peers().isUp(3), seconds(2))).isTrue();
   }
 
   @Test

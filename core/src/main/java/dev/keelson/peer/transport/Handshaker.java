@@ -36,7 +36,11 @@ final class Handshaker {
         Hello hello, FrameChannel control, FrameChannel data, Heartbeat first, long roundTripNanos);
   }
 
-  private static final long TIMEOUT_NANOS = Nanos.seconds(2);
+  /** For one step, which can take two round trips. */
+  private static final long TIMEOUT_NANOS = Nanos.seconds(4);
+
+  /** A call may have been lost in a cut that has ended. So after this long another may join it. */
+  private static final long CALL_AGAIN_NANOS = Nanos.seconds(2);
 
   /** A node that has been linked before is not slow from starting, and a partition may need it. */
   private static final long RELINK_TIMEOUT_NANOS = Nanos.seconds(1);
@@ -160,7 +164,7 @@ final class Handshaker {
   }
 
   boolean isOpening(int node) {
-    return pending.stream().anyMatch(handshake -> handshake.node == node);
+    return pending.stream().anyMatch(each -> each.node == node && loop.nanos() - each.startedNanos <= CALL_AGAIN_NANOS);
   }
 
   /** Whether any node is calling, or has answered. */
