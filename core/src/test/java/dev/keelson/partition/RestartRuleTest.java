@@ -436,21 +436,33 @@ class RestartRuleTest extends OnePartition {
   @Test
   void lastReplicaKeepsItsLogIfASnapshotHasForgottenTheEpochThatWouldContradictIt() {
     goOnWithoutTheParcelAfter(SimNode::pause);
-    goOnUntilTheFirstEpochIsForgotten();
+    goOnForAThousandElections();
+    List.of(stale, suspect).forEach(node -> node.replicas().forgetOldEpochs());
     leader.resume();
 
     assertTheLeaderKeepsTheParcelAndSaysSo();
   }
 
+  @Test
+  void lastReplicaReturnsTheMessageAfterManyElectionsSinceItsEpochIsRemembered() {
+    goOnWithoutTheParcelAfter(SimNode::pause);
+    goOnForAThousandElections();
+    leader.resume();
+    cluster.runFor(seconds(20));
+
+    assertThat(stale.replicas().waiting().needRecovery()).isEqualTo(1);
+    new Operator(cluster).recover(stale);
+    assertThat(new Operator(cluster).readWithReturned("scans")).contains(PARCEL);
+  }
+
   /** No machine goes back, and the stream has dropped all that the absent replica holds. */
   @Test
-  @KnownBug(id = "UE3", failsWith = "copies of what the stream has dropped")
   void replicaThatOnlyMissedManyElectionsKeepsNoCopyOfItsLog() {
     saveParcelVia(leader);
     cluster.runFor(seconds(2));
     leader.crash();
     cluster.runFor(seconds(2));
-    goOnUntilTheFirstEpochIsForgotten();
+    goOnForAThousandElections();
 
     leader.start();
     new Operator(cluster).awaitWhole();
@@ -458,7 +470,7 @@ class RestartRuleTest extends OnePartition {
     assertThat(Operator.discardedOn(leader)).as("copies of what the stream has dropped").isEmpty();
   }
 
-  private void goOnUntilTheFirstEpochIsForgotten() {
+  private void goOnForAThousandElections() {
     int elections = 1_010;
     for (int i = 0; i < elections; i++) {
       stale.cutFrom(suspect);

@@ -523,6 +523,7 @@ final class Shard {
       Assignment assignment = replica.assignment();
       if (assignment != null) {
         int replicas = all.size() * loop.loops().shards().size();
+        replica.state().epochs().noteReplicas(replica.reachesAllReplicas());
         replica.state().epochs().keepShareAmong(replicas, assignment.recovery().epoch());
       }
       shareAborts(all.get(i));

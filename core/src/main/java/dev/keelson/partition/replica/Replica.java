@@ -745,6 +745,10 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         .toList();
   }
 
+  public boolean reachesAllReplicas() {
+    return Arrays.stream(nodes()).allMatch(node -> node == links.self() || links.isUp(node));
+  }
+
   /** A node that is back, and still shut out, waits for the other replicas or the controller. */
   private List<Integer> keepingOut() {
     List<Integer> others =

@@ -22,6 +22,14 @@ public final class LeaderEpochs {
 
   private static final int ALWAYS_REMEMBERED = 8;
 
+  /** For an absent replica: the epoch that it was last seen in, and one on each side. */
+  private static final int KEPT_FOR_ABSENT = 3;
+
+  /** The node of a mark, which says where the epoch before it ended and forgotten ones begin. */
+  private static final int FORGOTTEN = -2;
+
+  private static final int NONE = -1;
+
   /** A leader epoch, the node that led in it, and the offset at which it began. */
   public record Epoch(int number, int node, long startOffset) {
     private static final int BYTES = 16;
@@ -44,6 +52,10 @@ public final class LeaderEpochs {
 
   private final List<Epoch> epochs = new ArrayList<>(List.of(new Epoch(0, -1, 0)));
 
+  // Numbers of epochs, which only this process knows.
+  private int lastWithAllReplicas = NONE;
+  private int lastOfAbsentReplica = NONE;
+
   public LeaderEpochs copy() {
     var copy = new LeaderEpochs();
     copy.epochs.clear();
@@ -64,6 +76,20 @@ public final class LeaderEpochs {
   }
 
   /**
+   * A replica that returns to a snapshot must find its last epoch there, or else keep a copy of its
+   * log. So that epoch is remembered until the next absence begins. One that is absent when this
+   * state is loaded is taken to have left just then.
+   */
+  public void noteReplicas(boolean areAllThere) {
+    if (areAllThere || lastWithAllReplicas == NONE) {
+      lastWithAllReplicas = last().number;
+    }
+    if (!areAllThere) {
+      lastOfAbsentReplica = lastWithAllReplicas;
+    }
+  }
+
+  /**
    * Keeps to an equal share of what a node remembers for all its {@code replicas}. The end of an
    * epoch that has been forgotten must be found in the log: see {@link #uncertainFrom}. The epochs
    * on both sides of each recovery stay.
@@ -77,9 +103,15 @@ public final class LeaderEpochs {
     }
     int oldest = epochs.size() - share;
     var kept = new ArrayList<Epoch>();
+    int firstNeeded =
+        lastOfAbsentReplica == NONE ? oldest : Math.max(0, indexOf(lastOfAbsentReplica) - 1);
     for (int i = 0; i < oldest; i++) {
-      if (followsCut(i, recoveryEpoch) || followsCut(i + 1, recoveryEpoch)) {
-        kept.add(epochs.get(i));
+      Epoch epoch = epochs.get(i);
+      boolean isNeeded = i >= firstNeeded && i < firstNeeded + KEPT_FOR_ABSENT;
+      if (isNeeded || followsCut(i, recoveryEpoch) || followsCut(i + 1, recoveryEpoch)) {
+        kept.add(epoch);
+      } else if (!kept.isEmpty() && kept.getLast().node != FORGOTTEN) {
+        kept.add(new Epoch(kept.getLast().number, FORGOTTEN, epoch.startOffset));
       }
     }
     epochs.subList(0, oldest).clear();
@@ -89,14 +121,18 @@ public final class LeaderEpochs {
   private boolean followsCut(int index, int recoveryEpoch) {
     int before = index == 0 ? 0 : epochs.get(index - 1).number;
     int number = epochs.get(index).number;
+    boolean followsMark = index > 0 && epochs.get(index - 1).node == FORGOTTEN;
     // The plan may not have known of the survivor's last few epochs, so half the gap is enough.
-    return number - before >= RecoveryPoint.EPOCH_GAP / 2
+    return (!followsMark && number - before >= RecoveryPoint.EPOCH_GAP / 2)
         || (before < recoveryEpoch && recoveryEpoch <= number);
   }
 
   /** Forgets the epochs that have no message below {@code offset}. */
   void rewind(long offset) {
     epochs.removeIf(epoch -> epoch.startOffset >= offset);
+    if (!epochs.isEmpty() && last().node == FORGOTTEN) {
+      epochs.removeLast(); // The recovery's epoch comes next, and must be known by its gap.
+    }
     if (epochs.isEmpty()) {
       epochs.add(new Epoch(0, -1, 0));
     }
@@ -163,15 +199,17 @@ public final class LeaderEpochs {
     int there = earlier.indexAt(offset);
     if (here < 0 || there < 0 || epochs.get(here).equals(earlier.epochs.get(there))) {
       return false;
+    } else if (epochs.get(here).node == FORGOTTEN) {
+      return epochs.get(here).number > earlier.epochs.get(there).number;
     }
     return here >= epochs.size() - ALWAYS_REMEMBERED
         || epochs.get(here).number >= earlier.epochs.get(there).number;
   }
 
-  /** The epoch of the message at this offset. If that is forgotten, an earlier one or null. */
+  /** The epoch of the message at this offset. If that is forgotten, null, or with no mark an earlier one. */
   public @Nullable Epoch at(long offset) {
     int index = indexAt(offset);
-    return index < 0 ? null : epochs.get(index);
+    return index < 0 || epochs.get(index).node == FORGOTTEN ? null : epochs.get(index);
   }
 
   /** The place of the last epoch that began by this offset, or -1. */

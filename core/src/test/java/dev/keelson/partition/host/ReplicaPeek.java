@@ -44,7 +44,14 @@ public record ReplicaPeek(Loop control, Core core, Store store) {
 
   /** Has every replica remember as few leader epochs as on the most crowded node. */
   public void forgetOldEpochs() {
-    replicas().forEach(replica -> replica.state().epochs().keepShareAmong(Integer.MAX_VALUE, 0));
+    replicas()
+        .forEach(
+            replica -> {
+              // As if an absence had just begun, which ends what was kept for an earlier one.
+              replica.state().epochs().noteReplicas(true);
+              replica.state().epochs().noteReplicas(false);
+              replica.state().epochs().keepShareAmong(Integer.MAX_VALUE, 0);
+            });
   }
 
   public int rememberedAborts() {

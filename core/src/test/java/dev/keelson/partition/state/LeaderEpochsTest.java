@@ -2,6 +2,7 @@ package dev.keelson.partition.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.partition.PartitionReader.EpochEnd;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.state.LeaderEpochs.Epoch;
@@ -104,6 +105,46 @@ class LeaderEpochsTest {
     }
   }
 
+  private static void electWhileAReplicaIsAbsentFrom101To290(LeaderEpochs epochs, int from, int to) {
+    for (int number = from; number <= to; number++) {
+      epochs.add(new Epoch(number, number % 3, 10L * number));
+      epochs.noteReplicas(number <= 100 || number > 290);
+      epochs.keepShareAmong(100_000, 0);
+    }
+  }
+
+  @Test
+  void crowdedNodeRemembersTheLastEpochOfAnAbsentReplicaAndWhereItEnded() {
+    electWhileAReplicaIsAbsentFrom101To290(epochs, 1, 300);
+
+    assertThat(epochs.at(1_009)).isEqualTo(new Epoch(100, 1, 1_000));
+    assertThat(epochs.at(1_019)).isEqualTo(new Epoch(101, 2, 1_010));
+    assertThat(epochs.at(1_020)).isNull();
+    assertThat(epochs.encodedBytes()).isLessThan(200);
+  }
+
+  @Test
+  @KnownBug(id = "UE3", failsWith = "the absent replica's epoch")
+  void anAbsentReplicasEpochIsRememberedThoughThisNodeRestartsMeanwhile() {
+    electWhileAReplicaIsAbsentFrom101To290(epochs, 1, 200);
+    LeaderEpochs restarted = epochs.copy();
+
+    electWhileAReplicaIsAbsentFrom101To290(restarted, 201, 300);
+
+    assertThat(restarted.at(1_009)).as("the absent replica's epoch").isNotNull();
+  }
+
+  /** A replica with more messages in that epoch would discard them, and keep no copy. */
+  @Test
+  void theFirstEpochAfterARecoveryDoesNotSeemToHaveTheMessagesOfForgottenOnes() {
+    elect(500);
+
+    epochs.keepShareAmong(10_000, 7);
+
+    assertThat(epochs.at(79)).isEqualTo(new Epoch(7, 1, 70));
+    assertThat(epochs.at(80)).isNull();
+  }
+
   /** {@code EpochSearchTest} finds their ends there. */
   @Test
   void onlyForgottenEpochsMustBeLookedForInTheLog() {
@@ -112,8 +153,8 @@ class LeaderEpochsTest {
     epochs.keepShareAmong(10_000, 7);
 
     assertThat(epochs.uncertainFrom(1)).isZero();
-    assertThat(epochs.uncertainFrom(7)).isEqualTo(70);
-    assertThat(epochs.uncertainFrom(100)).isEqualTo(70);
+    assertThat(epochs.uncertainFrom(7)).isEqualTo(80);
+    assertThat(epochs.uncertainFrom(100)).isEqualTo(80);
     assertThat(epochs.uncertainFrom(6)).isEqualTo(Long.MAX_VALUE);
     assertThat(epochs.uncertainFrom(490)).isEqualTo(Long.MAX_VALUE);
   }
