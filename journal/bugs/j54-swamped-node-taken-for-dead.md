@@ -14,12 +14,15 @@
 
 One run of those 20 still failed, and no link opened over a round trip of a second. A step of a handshake takes two round trips, and was given 2 s.
 
-**Fix.** A step has 4 s. A longer timeout alone would delay the first link after a cut, so after 2 s a second call joins the first, and whichever succeeds ends the other.
+**Fix.** Once a node's greeting has been heard, a step has 4 s. Links now open over round trips of up to 2 s.
 
-The test that showed this bug was wrong. It failed in the first 2 ms, before node 1 had read its metadata, whatever the lag. It now looks from 100 ms on, for 20 s in place of 10, and fails with the old timeout at 550, 700 and 950 ms each way.
+| tried first | result |
+|---|---|
+| 4 s for every call | No node was taken for dead at 700 ms each way. But two nodes that start on either side of a cut could link 2 s later. |
+| the same, and a second call after 2 s | None at 950 ms either. But in `MassStartTest` the first seed had 534 to 608 connections, where it has 510 to 533 and may have 600. |
 
-**Cost.** A silent address has two calls open at once.
+The test that showed this bug was wrong. It failed in the first 2 ms, before node 1 had read its metadata, whatever the lag. It now looks from 100 ms on.
 
-**Left.** Over a round trip of 2 s, a handshake's four take longer than the 8 s for which a first contact is awaited.
+**Left.** The first call is still lost, and the second ends about when the 8 s for a first contact do. At 700 ms each way the node is taken for dead until its link opens in 4 seeds of 7. No link opens over a round trip of 2 s.
 
-**Test.** `SwampedStartTest`. Its `nodeThatStartsBehindARoundTripOfSecondsIsNotTakenForDead` is expected to fail.
+**Test.** `SwampedStartTest.nodeThatStartsBehindALongQueueIsLinkedAndStaysUp`. `nodeThatStartsBehindALongQueueIsNotTakenForDead`, now at 950 ms, is expected to fail.

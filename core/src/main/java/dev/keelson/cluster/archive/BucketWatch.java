@@ -2,7 +2,6 @@ package dev.keelson.cluster.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keelson.schema.Feature;
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Actor;
@@ -17,6 +16,7 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.schema.Feature;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

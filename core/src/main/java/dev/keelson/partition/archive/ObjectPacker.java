@@ -1,7 +1,7 @@
 package dev.keelson.partition.archive;
 
-import dev.keelson.schema.Feature;
 import dev.keelson.partition.Partitions;
+import dev.keelson.schema.Feature;
 import dev.keelson.store.packing.Compressor;
 import dev.keelson.store.packing.PackingTries;
 import java.nio.ByteBuffer;

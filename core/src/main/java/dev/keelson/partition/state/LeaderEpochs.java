@@ -206,7 +206,10 @@ public final class LeaderEpochs {
         || epochs.get(here).number >= earlier.epochs.get(there).number;
   }
 
-  /** The epoch of the message at this offset. If that is forgotten, null, or with no mark an earlier one. */
+  /**
+   * The epoch of the message at this offset. If that is forgotten, null, or with no mark an earlier
+   * one.
+   */
   public @Nullable Epoch at(long offset) {
     int index = indexAt(offset);
     return index < 0 || epochs.get(index).node == FORGOTTEN ? null : epochs.get(index);

@@ -36,11 +36,11 @@ final class Handshaker {
         Hello hello, FrameChannel control, FrameChannel data, Heartbeat first, long roundTripNanos);
   }
 
+  /** For a node that has never been heard. Its call may have been lost in a cut that has ended. */
+  private static final long FIRST_TIMEOUT_NANOS = Nanos.seconds(2);
+
   /** For one step, which can take two round trips. */
   private static final long TIMEOUT_NANOS = Nanos.seconds(4);
-
-  /** A call may have been lost in a cut that has ended. So after this long another may join it. */
-  private static final long CALL_AGAIN_NANOS = Nanos.seconds(2);
 
   /** A node that has been linked before is not slow from starting, and a partition may need it. */
   private static final long RELINK_TIMEOUT_NANOS = Nanos.seconds(1);
@@ -64,10 +64,10 @@ final class Handshaker {
   private final Set<Integer> stalled = new HashSet<>();
 
   /**
-   * For the nodes that have been linked before. One whose last handshake was slow may be swamped,
+   * For the nodes that have been heard before. One whose last handshake was slow may be swamped,
    * and would never be linked again if it were given up on before it could answer.
    */
-  private final Map<Integer, Long> relinkTimeoutNanos = new HashMap<>();
+  private final Map<Integer, Long> timeoutNanos = new HashMap<>();
 
   /**
    * In order of their last progress, so that the first is the one to drop when there are too many.
@@ -106,7 +106,7 @@ final class Handshaker {
     }
 
     boolean hasTimedOut() {
-      return loop.nanos() - startedNanos > relinkTimeoutNanos.getOrDefault(node, TIMEOUT_NANOS);
+      return loop.nanos() - startedNanos > timeoutNanos.getOrDefault(node, FIRST_TIMEOUT_NANOS);
     }
 
     int trialsWanted() {
@@ -164,7 +164,7 @@ final class Handshaker {
   }
 
   boolean isOpening(int node) {
-    return pending.stream().anyMatch(each -> each.node == node && loop.nanos() - each.startedNanos <= CALL_AGAIN_NANOS);
+    return pending.stream().anyMatch(handshake -> handshake.node == node);
   }
 
   /** Whether any node is calling, or has answered. */
@@ -249,6 +249,7 @@ final class Handshaker {
     if (admitted) {
       handshake.node = hello.node();
       handshake.theirs = hello;
+      timeoutNanos.putIfAbsent(hello.node(), TIMEOUT_NANOS);
       handshake.progressed();
     }
   }
@@ -294,7 +295,7 @@ final class Handshaker {
     data.trust();
     stalled.remove(hello.node());
     long tookNanos = loop.nanos() - handshake.begunNanos;
-    relinkTimeoutNanos.put(
+    timeoutNanos.put(
         hello.node(), Math.clamp(SLOWER_BY * tookNanos, RELINK_TIMEOUT_NANOS, TIMEOUT_NANOS));
     listener.established(
         hello, handshake.control, data, attach.heartbeat(), Math.min(tookNanos, TIMEOUT_NANOS) / 2);

@@ -115,7 +115,10 @@ final class SegmentWriter {
         try (Disk.File file = disk.openOrCreate(segment.fileName())) {
           PackedFile.Patcher patcher = (part, at) -> isWhole[0] &= patch(part, at, claimsRoom);
           var pages = new UnreadablePages(disk, file);
-          Sink sink = (copy, at, _) -> packed.mend(copy, at, segment.bytes(), segment.isCut(), pages, blockBytes, patcher);
+          Sink sink =
+              (copy, at, _) ->
+                  packed.mend(
+                      copy, at, segment.bytes(), segment.isCut(), pages, blockBytes, patcher);
           layOut(from, bodies, ByteBuffer.allocate(bytes), bytes, sink);
         }
       }

@@ -105,7 +105,8 @@ class LeaderEpochsTest {
     }
   }
 
-  private static void electWhileAReplicaIsAbsentFrom101To290(LeaderEpochs epochs, int from, int to) {
+  private static void electWhileAReplicaIsAbsentFrom101To290(
+      LeaderEpochs epochs, int from, int to) {
     for (int number = from; number <= to; number++) {
       epochs.add(new Epoch(number, number % 3, 10L * number));
       epochs.noteReplicas(number <= 100 || number > 290);
