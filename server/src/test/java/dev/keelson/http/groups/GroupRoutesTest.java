@@ -84,7 +84,7 @@ class GroupRoutesTest {
     assertThat(client.get("/v1/groups/dispatch").json().at("/partitions/0").toString())
         .isEqualTo(
             "{\"stream\":\"scans\",\"partition\":0,\"committedOffset\":3,\"startOffset\":0,"
-                + "\"endOffset\":5,\"lag\":2,\"member\":null}");
+                + "\"endOffset\":5,\"lag\":2,\"expired\":false,\"member\":null}");
   }
 
   @Test
