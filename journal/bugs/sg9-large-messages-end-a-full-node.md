@@ -33,5 +33,11 @@ The later runs have fewer partitions, and about 5 MB less state, because of [SG7
 **Cost.** None below 2 MiB. A larger copy takes page faults, and freeing a frame or a message between threads takes a moment of every thread. Neither was timed.
 The copies now count beyond `--memory`: with the pauses, the nodes reached 505 to 521 MiB ([N30](n30-large-messages-pass-the-memory.md)).
 
-**Still open.** Four kinds of copy remain on the heap, so three at once are possible, and `MemorySharesTest.whatThreadsKeepLeavesRoomForTheCopiesOfTheLargestMessage` still fails.
-The copy that is sent could go if a frame were filled straight from the store's chunks, which needs an entry whose payload is not one buffer.
+## The copy that is sent
+
+Every shard could hold one of these at once. It is now made outside the heap too, and freed as soon as its frame has been filled. One more test of whether an entry is in memory made a copy, and no longer does.
+`LargeMessageHeapTest.itsCopiesForTheFollowersTakeNoHeap` counts 4.1 copies for a publish, and 6.1 without the fix. The cost is that of the others, and was not timed either. Entries below 2 MiB are copied as before.
+
+Before this change, nodes of 256m with full rooms had saved 375 messages of 8 MB in [ten minutes of overload](../overload-with-full-rooms.md), and none had ended.
+
+**Still open.** Three kinds of copy remain on the heap, and nothing bounds the reads from segments but their number for each shard and follower. So `MemorySharesTest.whatThreadsKeepLeavesRoomForTheCopiesOfTheLargestMessage` still fails.

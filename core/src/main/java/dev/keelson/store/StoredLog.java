@@ -1,5 +1,6 @@
 package dev.keelson.store;
 
+import dev.keelson.loop.OffHeap;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Log;
 import java.io.IOException;
@@ -184,7 +185,12 @@ public interface StoredLog extends Log {
   boolean messagesFit(long index, long bytes);
 
   /** The entry, if it is in memory. Its payload is valid only until the caller returns. */
-  @Nullable Entry cached(long index);
+  default @Nullable Entry cached(long index) {
+    return cached(index, null);
+  }
+
+  /** As {@link #cached(long)}. If the entry must be copied, {@code room} takes the copy. */
+  @Nullable Entry cached(long index, @Nullable OffHeap room);
 
   /** Whether the entry is in memory. {@link #cached} has to copy a long one. */
   default boolean isCached(long index) {

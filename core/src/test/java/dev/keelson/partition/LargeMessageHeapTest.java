@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +8,11 @@ import com.sun.management.ThreadMXBean;
 import dev.keelson.loop.OffHeap;
 import dev.keelson.loop.Scratch;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.store.disk.SimDisk;
+import dev.keelson.sim.clients.Publish;
+import java.util.List;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -49,6 +54,29 @@ class LargeMessageHeapTest {
     cluster.runFor(seconds(2));
 
     assertThat(found).containsExactly(true, true, true);
+  }
+
+  /** The store's memory is in chunks, so such an entry is put together for each follower. */
+  @Test
+  void itsCopiesForTheFollowersTakeNoHeap() {
+    var roomy =
+        Simulation.setup(3)
+            .store(node -> SimDisk.settings(node, 64 << 20))
+            .unansweredBytes(32 << 20)
+            .start()
+            .withStream("films");
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    List<SimNode> followers = roomy.followersOf("films");
+    followers.forEach(SimNode::pause);
+    Publish publish = roomy.publish(roomy.leaderOf("films"), "films", "x".repeat(BYTES));
+    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+
+    roomy.runFor(millis(20));
+
+    // With the simulator's own disk and network there are four copies, and these would be two more.
+    assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(5L * BYTES);
+    followers.forEach(SimNode::resume);
+    roomy.await("the publish", publish::isSaved);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.keelson.partition.replica;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
+import dev.keelson.loop.OffHeap;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
@@ -794,15 +795,20 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
    * maxBytes}, but at least the first.
    */
   public List<Entry> cached(long index, long last, long maxBytes) {
+    return cached(index, last, maxBytes, null);
+  }
+
+  /** As above. The entries that must be copied are valid only until {@code room} is freed. */
+  public List<Entry> cached(long index, long last, long maxBytes, @Nullable OffHeap room) {
     if (index == last) {
-      Entry only = log.cached(index);
+      Entry only = log.cached(index, room);
       return only == null ? List.of() : List.of(only);
     }
     var entries = new ArrayList<Entry>(2);
     long bytes = 0;
     // Fetching an entry may copy it, so none is fetched once it is sure not to fit.
     while (index + entries.size() <= last && (entries.isEmpty() || bytes < maxBytes)) {
-      Entry entry = log.cached(index + entries.size());
+      Entry entry = log.cached(index + entries.size(), room);
       if (entry == null) {
         break;
       }

@@ -1,5 +1,6 @@
 package dev.keelson.partition.replication;
 
+import dev.keelson.loop.OffHeap;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -91,7 +92,7 @@ final class Replicator {
     }
 
     private List<Entry> cached(int maxBytes) {
-      return replica.cached(follower.nextIndex(), replica.raft().sendableIndex(), maxBytes);
+      return replica.cached(follower.nextIndex(), replica.raft().sendableIndex(), maxBytes, copies);
     }
 
     private List<Entry> takeReadAhead(int maxBytes) {
@@ -118,6 +119,7 @@ final class Replicator {
         throw new AssertionError("broken invariant: uncommitted entries are in memory");
       }
       replica.raft().send(follower, entries);
+      copies.free();
     }
 
     /**
@@ -164,7 +166,7 @@ final class Replicator {
     private boolean isOutrunByOthers() {
       return replica.raft().stalledNanos() < LONGEST_HICCUP_NANOS
           && isBehind()
-          && (peerFitness == Fitness.SLOW || replica.log().cached(follower.nextIndex()) == null)
+          && (peerFitness == Fitness.SLOW || !replica.log().isCached(follower.nextIndex()))
           && quorum.mayCommitSoon(replica);
     }
   }
@@ -192,6 +194,9 @@ final class Replicator {
 
   /** Those that were last read for. No others keep what was read ahead, which bounds its memory. */
   private final ArrayDeque<FollowerCursor> lastRead = new ArrayDeque<>();
+
+  /** For the entries that are being sent. All shards may be sending a very long one at once. */
+  private final OffHeap copies = OffHeap.forOneThread();
 
   private int reads;
   private @Nullable Fitness peerFitness;

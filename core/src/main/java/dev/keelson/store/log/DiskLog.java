@@ -1,5 +1,6 @@
 package dev.keelson.store.log;
 
+import dev.keelson.loop.OffHeap;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.Ages;
 import dev.keelson.store.CleanupOffsets;
@@ -385,8 +386,8 @@ public final class DiskLog implements StoredLog, Wal.Watcher, LogChanges.Log<Dis
   }
 
   @Override
-  public @Nullable Entry cached(long index) {
-    return isCached(index) ? state.tail().entry(index, wal.memory().view()) : null;
+  public @Nullable Entry cached(long index, @Nullable OffHeap room) {
+    return isCached(index) ? state.tail().entry(index, wal.memory().view(), room) : null;
   }
 
   @Override

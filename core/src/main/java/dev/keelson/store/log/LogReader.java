@@ -196,7 +196,7 @@ public final class LogReader {
   }
 
   private Entry inMemory(LogState state, long index) {
-    return state.tail().entry(index, memory.view());
+    return state.tail().entry(index, memory.view(), null);
   }
 
   private void fromMemory(

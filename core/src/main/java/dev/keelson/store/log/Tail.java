@@ -1,5 +1,6 @@
 package dev.keelson.store.log;
 
+import dev.keelson.loop.OffHeap;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.disk.BinarySearch;
@@ -91,10 +92,10 @@ public final class Tail {
     return (int) slots[at(index) + LENGTH];
   }
 
-  /** The entry, whose payload is valid only until memory is next released. */
-  Entry entry(long index, WalMemory.View view) {
+  /** The entry, whose payload is valid only until memory is next released, or the room freed. */
+  Entry entry(long index, WalMemory.View view, @Nullable OffHeap room) {
     ByteBuffer copy = onHeap(index);
-    return copy != null ? EntryBody.decode(copy) : view.entry(position(index), length(index));
+    return copy != null ? EntryBody.decode(copy) : view.entry(position(index), length(index), room);
   }
 
   /** The entry, in bytes of its own. */
@@ -289,7 +290,7 @@ public final class Tail {
       // If the entry is still there, so were all the later ones that the search has gone by.
       VarHandle.loadLoadFence();
       if (index < Objects.requireNonNull(shared).firstIndex
-          || !visitor.test(view.entry(position, length))) {
+          || !visitor.test(view.entry(position, length, null))) {
         return;
       }
     }

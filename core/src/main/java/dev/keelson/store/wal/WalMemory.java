@@ -1,5 +1,6 @@
 package dev.keelson.store.wal;
 
+import dev.keelson.loop.OffHeap;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Disk;
@@ -12,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest stretch of the write-ahead log, addressed by position. It is at once the log's write
@@ -32,10 +34,13 @@ public final class WalMemory {
     }
 
     /** The entry whose body is at {@code position}: in place, or a copy if it spans chunks. */
-    public Entry entry(long position, int length) {
-      return length <= leftInChunk(position)
-          ? EntryBody.decode(chunk(position), offset(position), length)
-          : EntryBody.decode(ByteBuffer.wrap(bytes(position, length)));
+    public Entry entry(long position, int length, @Nullable OffHeap room) {
+      if (length <= leftInChunk(position)) {
+        return EntryBody.decode(chunk(position), offset(position), length);
+      }
+      ByteBuffer copy = room == null ? ByteBuffer.allocate(length) : room.allocate(length);
+      copy(position, length, copy);
+      return EntryBody.decode(copy.flip());
     }
 
     public byte[] bytes(long position, int length) {

@@ -5,6 +5,7 @@ import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
 import static dev.keelson.sim.checks.Invariant.RECOVERY_YIELDS_A_PREFIX;
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.loop.OffHeap;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.Assignment.ReplicaSlot;
@@ -470,8 +471,8 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
-  public @Nullable Entry cached(long index) {
-    return log.cached(index);
+  public @Nullable Entry cached(long index, @Nullable OffHeap room) {
+    return log.cached(index, room);
   }
 
   @Override

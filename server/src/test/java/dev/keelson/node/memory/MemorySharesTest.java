@@ -152,7 +152,7 @@ class MemorySharesTest {
     assertThat(bytesForMessagesInTransit()).isGreaterThan(2L * Partitions.MAX_BATCH_BYTES);
   }
 
-  /** A publish that waits, a read for a follower and a shard that sends can each hold one. */
+  /** A publish that waits, and a read from a segment for each follower, can each hold one. */
   @Test
   @KnownBug(id = "SG9", failsWith = "for three copies")
   void whatThreadsKeepLeavesRoomForTheCopiesOfTheLargestMessage() {
