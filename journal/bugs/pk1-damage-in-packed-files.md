@@ -9,7 +9,7 @@
 | On real nodes, a segment of 100 MB that had become zeros was repaired at 256 KB in 6 s, with one core busy. | Each job looks through all the damage for the next block. It did so twice, a byte at a time. | The bisection turns back in long damage, and zeros are passed eight at a time. The whole repair then took about 50 s. |
 | A survivor passed over a destroyed message ([J9](j9-damaged-value-on-the-survivor.md)) and told nobody. | Nothing logged it, and a block now widens that loss to its other messages. | It logs each offset. On real nodes, one flipped bit took the values of 200 keys of 1,000, and 200 offsets were logged. |
 
-**What is left.** The repair's time still grows with the square of one unbroken stretch of damage, and other bytes than zeros are passed slowly. A missing file has no such cost: 100 MB took 10 s.
+**What is left.** Damage of other bytes than zeros is passed slowly.
 The set-aside copy of a segment that had a patch marks no block as beginning with an entry, so the first fix does not help there.
 
 **Tests.** `PackedSegmentTest.damageInASetAsideFileHidesNoLaterBlockFromARepair` and `smallBlocksThatShrinkLittleAreRepairedInPlaceOnAFullDisk`,
@@ -30,3 +30,16 @@ The simulated disk copies where a real one links, so the first test looks at the
 **Cost.** That one block's repair needs room for a patch, so on a full disk it waits. No format changes, since blocks could already overlap.
 
 **Tests.** `PackedSegmentTest.repairOfACutSegmentLeavesWhatIsSetAsideAlone` and `aFileWhoseEndWasRepairedIsNotCalledDamagedOnceItIsSetAside`, and `BadSectorTest.aBadPageHidesNoSoundBlockAfterIt`.
+
+## A repair's time grew with the square of the damage
+
+Each step of a repair, and each check after it, searched the rest of the gap for the next sound block. A repair now notes what it has left of a long gap (`UnfilledGaps`), and searches pass over that.
+
+| zeros | bytes read to repair them, before | after |
+|---|---|---|
+| 4 MB | 145 MB | 85 MB |
+| 16 MB | 1,551 MB | 447 MB |
+
+Those are from `LongDamageTest`, on the simulated disk. Real nodes were not timed.
+
+**Other options.** To let any search note a gap would be simpler, but a slow one could note blocks that a repair has written meanwhile. To end a search at a distance would be wrong, since an earlier repair's slack has no bound.

@@ -28,6 +28,7 @@ final class BlockFinder {
   private static final ThreadLocal<WeakReference<ByteBuffer>> UNUSED_WINDOW =
       ThreadLocal.withInitial(() -> new WeakReference<>(null));
 
+  private UnfilledGaps.Span unfilled = UnfilledGaps.Span.NONE;
   private Source file;
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowPosition;
@@ -43,6 +44,10 @@ final class BlockFinder {
     this.file = file;
     this.fileBytes = fileBytes;
     this.stamp = stamp;
+  }
+
+  void passOver(UnfilledGaps.Span span) {
+    unfilled = span;
   }
 
   void readAhead(long bytes) {
@@ -160,7 +165,7 @@ final class BlockFinder {
           return block;
         }
         readAheadBytes = Math.max(readAheadBytes, SEARCH_BYTES);
-        at = nextClaimInWindow(at + 1);
+        at = unfilled.skipFrom(nextClaimInWindow(at + 1));
       } else if (lastReadFailed) {
         at = readableAfter(at, to);
       } else {

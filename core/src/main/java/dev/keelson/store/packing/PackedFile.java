@@ -23,6 +23,7 @@ public final class PackedFile implements Source {
   private final Source patch;
   private final long hint;
   private final BlockPlaces places = new BlockPlaces();
+  private @Nullable UnfilledGaps unfilled;
   private long expectedEnd;
   private double fileShare = 1;
   private @Nullable Stretch current;
@@ -49,6 +50,12 @@ public final class PackedFile implements Source {
     return last.filePosition() == 0
         ? -1
         : last.position() + (restBytes < Block.LEAST_FILE_BYTES ? 0 : restBytes);
+  }
+
+  /** Has searches pass over what is known there, and {@link #mend} keep that true. */
+  public void use(UnfilledGaps gaps) {
+    unfilled = gaps;
+    finder.passOver(gaps.in(stamp.serial()));
   }
 
   /**
@@ -167,6 +174,9 @@ public final class PackedFile implements Source {
         // A gap that could not be read may hide sound blocks, which only their copies may replace.
         boolean isSafe = finder.readError() == null || to == Math.min(length, stretch.end());
         if (at == stretch.position() && isSafe && !(isCut && stretch.end() > length)) {
+          if (unfilled != null) {
+            unfilled.forget(stamp.serial());
+          }
           if (finder.readError() != null) {
             file.zero(stretch.filePosition(), stretch.fileEnd());
           }
@@ -176,6 +186,8 @@ public final class PackedFile implements Source {
           writer.flush();
           if (to == length && stretch.end() == Long.MAX_VALUE && !part.hasRemaining()) {
             markEnd(file.file(), writer.fileEnd(), stretch.fileEnd(), length, part);
+          } else if (unfilled != null && to < stretch.end() && finder.readError() == null) {
+            unfilled.note(stamp.serial(), writer.fileEnd(), stretch.fileEnd());
           }
         }
         if (part.hasRemaining()) {

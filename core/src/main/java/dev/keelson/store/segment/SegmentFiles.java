@@ -7,6 +7,7 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.UnreadablePages;
 import dev.keelson.store.packing.BlockWriter;
 import dev.keelson.store.packing.Stretch;
+import dev.keelson.store.packing.UnfilledGaps;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -51,6 +52,7 @@ public final class SegmentFiles {
   private final StoreSettings settings;
   private final int strideBytes;
   private final int chunkBytes;
+  private final UnfilledGaps unfilled = new UnfilledGaps();
 
   public SegmentFiles(Disk disk, StoreSettings settings) {
     this.disk = disk;
@@ -106,7 +108,7 @@ public final class SegmentFiles {
     long bytes = 0;
     long readAhead = Math.min(chunkBytes / 2, (long) strideBytes + Math.max(0, maxBytes));
     Point from = index.seek(target::isAtOrAfter);
-    try (var scanner = new SegmentScanner(disk, segment, from, index.hint(), (int) readAhead)) {
+    try (var scanner = new SegmentScanner(disk, segment, from, index.hint(), (int) readAhead).using(unfilled)) {
       scanner.expectAbout(likelyBytes(segment, Math.max(0, maxBytes)) + settings.blockBytes());
       while (entries.isEmpty()
           || (bytes < maxBytes
@@ -331,7 +333,7 @@ public final class SegmentFiles {
     boolean isWritten =
         (isAllThere(segment) || claimsRoom.test(mostFileBytes(at.position() - from.position())))
             && new SegmentWriter(disk, settings, segment)
-                .overwrite(from, Bodies.of(bodies), claimsRoom);
+                .overwrite(from, Bodies.of(bodies), unfilled, claimsRoom);
     return isWritten ? Optional.of(from) : Optional.empty();
   }
 
@@ -356,6 +358,7 @@ public final class SegmentFiles {
   }
 
   public void delete(Segment segment) throws IOException {
+    unfilled.forget(segment.serial());
     disk.delete(segment.fileName());
     disk.delete(segment.indexName());
     if (segment.isPacked()) {
@@ -382,14 +385,14 @@ public final class SegmentFiles {
         index <= segment.firstIndex()
             ? segment.start()
             : slots.seek(point -> point.index() <= index);
-    var scanner = new SegmentScanner(disk, segment, from, slots.hint(), chunkBytes / 2);
+    var scanner = new SegmentScanner(disk, segment, from, slots.hint(), chunkBytes / 2).using(unfilled);
     scanner.skipTo(index);
     return scanner;
   }
 
   private SegmentScanner scanFrom(Segment segment, Point from, long bytes) {
     var scanner =
-        new SegmentScanner(disk, segment, from, index(segment).hintFor(from), chunkBytes / 2);
+        new SegmentScanner(disk, segment, from, index(segment).hintFor(from), chunkBytes / 2).using(unfilled);
     scanner.expectAbout(settings.blockBytes() + bytes);
     return scanner;
   }

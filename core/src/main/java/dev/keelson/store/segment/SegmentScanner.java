@@ -8,6 +8,7 @@ import dev.keelson.store.packing.BlockPlaces;
 import dev.keelson.store.packing.FlippedBit;
 import dev.keelson.store.packing.PackedFile;
 import dev.keelson.store.packing.Stretch;
+import dev.keelson.store.packing.UnfilledGaps;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.Closeable;
 import java.io.IOException;
@@ -53,6 +54,15 @@ final class SegmentScanner implements Closeable {
     if (packed != null) {
       packed.expect(at.position() + bytes, segment.fileBytes() / (double) segment.bytes());
     }
+  }
+
+  /** See {@link PackedFile#use}. */
+  SegmentScanner using(UnfilledGaps gaps) {
+    PackedFile packed = contents.packed();
+    if (packed != null) {
+      packed.use(gaps);
+    }
+    return this;
   }
 
   /** Of the blocks that it has passed. */

@@ -8,6 +8,7 @@ import dev.keelson.store.packing.BlockPlaces;
 import dev.keelson.store.packing.BlockWriter;
 import dev.keelson.store.packing.PackedFile;
 import dev.keelson.store.packing.Stretch;
+import dev.keelson.store.packing.UnfilledGaps;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -97,7 +98,7 @@ final class SegmentWriter {
    * @param claimsRoom is asked before the patch grows by so many bytes
    * @return false if that was refused
    */
-  boolean overwrite(Point from, Bodies bodies, LongPredicate claimsRoom) throws IOException {
+  boolean overwrite(Point from, Bodies bodies, UnfilledGaps gaps, LongPredicate claimsRoom) throws IOException {
     boolean[] isWhole = {true};
     try (var contents = new SegmentContents(disk, segment, index.hintFor(from))) {
       PackedFile packed = contents.packed();
@@ -108,6 +109,7 @@ final class SegmentWriter {
             ByteBuffer.allocate(chunkBytes / 2),
             file -> (run, at, _) -> new UnreadablePages(disk, file).overwrite(run, at));
       } else {
+        packed.use(gaps);
         int bytes = 0;
         for (int i = 0; i < bodies.count(); i++) {
           bytes += Segment.RECORD_HEADER_BYTES + bodies.length(i);
