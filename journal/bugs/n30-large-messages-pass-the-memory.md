@@ -43,3 +43,26 @@ Nothing was built. Each of these was ruled out by arithmetic or by reading.
 | queue a position in the store's memory, and copy as the socket takes it | A stuck link would then hold the store's memory, and stop every partition. |
 
 So the fix is still entries that travel in pieces, and are put together in the receiver's store. SG9's fix has moved passing copies off the heap, where they add to this bug.
+
+## Under overload with full rooms
+
+[Ten minutes of that](../overload-with-full-rooms.md) took nodes of 256m to 615 MB, where 518 are promised, and default ones to 1,048, where 921 are. Native memory tracking gave this for a node of 256m.
+
+| part | MiB |
+|---|---|
+| the heap | 128 |
+| direct buffers, passing copies and the jars | 126 to 144, and 167 at the peak |
+| 25,000 classes, which are loaded ahead so that no loop waits for one, and their symbols | 123 |
+| compiled code | 42 |
+| the collector, not all of it resident | 44 |
+| freed, and kept by `malloc` | 23 |
+
+So the JVM's part leaves nothing of the 250 MB, and links are not the only cause. Options for the JVM were tried for three minutes each.
+
+| one run each | peak, MB |
+|---|---|
+| as it is, with the tracking | 613 |
+| Netty's chunks of 1 MiB in place of 4 | 616 |
+| no huge pages, a small mark stack, and `malloc` mapping from 256 KiB | 594 |
+
+None comes near, and the last would cost page faults on the main path, so none was kept. Loading fewer classes ahead has the most to give, and was not tried, since loops would then wait for them.

@@ -10,12 +10,12 @@ import dev.keelson.loop.Scratch;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import dev.keelson.store.disk.SimDisk;
 import dev.keelson.sim.clients.Publish;
-import java.util.List;
+import dev.keelson.store.disk.SimDisk;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 

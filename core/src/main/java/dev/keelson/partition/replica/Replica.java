@@ -2,9 +2,9 @@ package dev.keelson.partition.replica;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
-import dev.keelson.loop.OffHeap;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.OffHeap;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.CleanupPolicy;

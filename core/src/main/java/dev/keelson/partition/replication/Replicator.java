@@ -1,9 +1,9 @@
 package dev.keelson.partition.replication;
 
-import dev.keelson.loop.OffHeap;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.OffHeap;
 import dev.keelson.loop.Stage;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.replica.QuorumHealth;

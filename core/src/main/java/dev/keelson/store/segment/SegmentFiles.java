@@ -108,7 +108,8 @@ public final class SegmentFiles {
     long bytes = 0;
     long readAhead = Math.min(chunkBytes / 2, (long) strideBytes + Math.max(0, maxBytes));
     Point from = index.seek(target::isAtOrAfter);
-    try (var scanner = new SegmentScanner(disk, segment, from, index.hint(), (int) readAhead).using(unfilled)) {
+    try (var scanner =
+        new SegmentScanner(disk, segment, from, index.hint(), (int) readAhead).using(unfilled)) {
       scanner.expectAbout(likelyBytes(segment, Math.max(0, maxBytes)) + settings.blockBytes());
       while (entries.isEmpty()
           || (bytes < maxBytes
@@ -385,14 +386,16 @@ public final class SegmentFiles {
         index <= segment.firstIndex()
             ? segment.start()
             : slots.seek(point -> point.index() <= index);
-    var scanner = new SegmentScanner(disk, segment, from, slots.hint(), chunkBytes / 2).using(unfilled);
+    var scanner =
+        new SegmentScanner(disk, segment, from, slots.hint(), chunkBytes / 2).using(unfilled);
     scanner.skipTo(index);
     return scanner;
   }
 
   private SegmentScanner scanFrom(Segment segment, Point from, long bytes) {
     var scanner =
-        new SegmentScanner(disk, segment, from, index(segment).hintFor(from), chunkBytes / 2).using(unfilled);
+        new SegmentScanner(disk, segment, from, index(segment).hintFor(from), chunkBytes / 2)
+            .using(unfilled);
     scanner.expectAbout(settings.blockBytes() + bytes);
     return scanner;
   }

@@ -98,7 +98,8 @@ final class SegmentWriter {
    * @param claimsRoom is asked before the patch grows by so many bytes
    * @return false if that was refused
    */
-  boolean overwrite(Point from, Bodies bodies, UnfilledGaps gaps, LongPredicate claimsRoom) throws IOException {
+  boolean overwrite(Point from, Bodies bodies, UnfilledGaps gaps, LongPredicate claimsRoom)
+      throws IOException {
     boolean[] isWhole = {true};
     try (var contents = new SegmentContents(disk, segment, index.hintFor(from))) {
       PackedFile packed = contents.packed();

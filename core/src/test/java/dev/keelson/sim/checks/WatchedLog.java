@@ -5,9 +5,9 @@ import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
 import static dev.keelson.sim.checks.Invariant.RECOVERY_YIELDS_A_PREFIX;
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.loop.OffHeap;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.loop.OffHeap;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
