@@ -85,6 +85,12 @@ public interface Queues {
   void delete(String group, long partitionId, Consumer<QueueOutcome> done);
 
   /**
+   * As {@link #delete}, but only if the present leader has opened the queue, and it has had no worker or reset
+   * since. To open such a queue again repeats and skips no job.
+   */
+  void deleteIfUnused(String group, long partitionId, Consumer<QueueOutcome> done);
+
+  /**
    * The partition's queues: that of one group, or with null all. A group that has no start here is
    * left out. The answer is null if no leader could be reached.
    */

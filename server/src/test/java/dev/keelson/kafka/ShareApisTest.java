@@ -688,6 +688,43 @@ class ShareApisTest implements KafkaAuthorizer {
         0, 100, 200, 300, 400, 500, 600, 700, 800, 900, 1000, 1100, 1200, 1300, 1400, 1500, 1600
       })
   void anAddedPartitionsLateOpeningLeavesNoQueueOfADeletedGroup(int stallAtMillis) {
+    SimNode added = deleteTheGroupDuringAnOpening(stallAtMillis);
+    cluster.network().heal();
+    cluster.runFor(seconds(15));
+
+    assertThat(hasQueueInAddedPartition(added)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600, 800, 1000, 1200, 1400, 1600})
+  void aLateUndoingOfThatOpeningSparesTheQueueOfANewGroup(int stallAtMillis) {
+    SimNode added = deleteTheGroupDuringAnOpening(stallAtMillis);
+    SimNode keeper = cluster.leaderOf("jobs");
+    cluster.network().heal();
+    cluster.runUntil(() -> hasQueueInAddedPartition(added), seconds(1));
+    keeper.host().stallDataTo(added.host());
+    cluster.runFor(millis(50));
+    var client = new Client(added);
+    assertThat(client.fetched(fetch("m", 0, id(), 1).setMaxWaitMs(0))).isNotNull();
+    publishTo(1, 1);
+    assertThat(jobsIn(client.fetched(fetch("m", 1, id(), 1)))).containsExactly("0#1");
+    var accept = acknowledge("m", 2, id(), 0, 0, ACCEPT);
+    accept.topics().iterator().next().partitions().iterator().next().setPartitionIndex(1);
+    assertThat(client.errorOf(accept)).isEqualTo(Errors.NONE);
+    publishTo(1, 1);
+    cluster.network().heal();
+    cluster.runFor(seconds(15));
+
+    assertThat(jobsIn(client.fetched(fetch("m", 3, id(), 1)))).containsExactly("1#1");
+  }
+
+  private boolean hasQueueInAddedPartition(SimNode node) {
+    var replica = ((ReplicaHost) node.core().partitions()).replica(partitionId(1));
+    return !requireNonNull(replica).state().queues().copyWindows(0).isEmpty();
+  }
+
+  /** Returns the added partition's leader, to which the first one's link is still stalled. */
+  private SimNode deleteTheGroupDuringAnOpening(int stallAtMillis) {
     cluster = serve(Simulation.ofNodes(3).withStream("jobs", 1));
     SimNode keeper = cluster.leaderOf("jobs");
     worker(keeper);
@@ -708,12 +745,7 @@ class ShareApisTest implements KafkaAuthorizer {
     assertThat(
             new Client(door).errorOf(new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP))))
         .isEqualTo(Errors.NONE);
-    cluster.network().heal();
-    cluster.runFor(seconds(15));
-
-    var state =
-        requireNonNull(((ReplicaHost) added.core().partitions()).replica(partitionId(1))).state();
-    assertThat(state.queues().copyWindows(0)).isEmpty();
+    return added;
   }
 
   @Test

@@ -243,6 +243,8 @@ public final class QueueDirectory {
 
   /**
    * A whole deletion can pass while an opening is on its way, so the starts are asked for again.
+   * The group can be made again while the undoing is on its way. So that spares a queue in use, and
+   * is followed by another look.
    */
   private void openAt(
       Ask ask, Topic stream, List<Long> missing, Map<Long, Long> starts, Consumer<Errors> done) {
@@ -252,7 +254,7 @@ public final class QueueDirectory {
     }
     List<Long> ids = missing.stream().filter(starts::containsKey).toList();
     Runnable undo =
-        () -> changeEach(ids, (id, deleted) -> queues.delete(ask.group, id, deleted), done);
+        () -> changeEach(ids, (id, deleted) -> queues.deleteIfUnused(ask.group, id, deleted), _ -> done.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS));
     changeEach(
         ids,
         (id, opened) -> queues.open(ask.group, id, Objects.requireNonNull(starts.get(id)), opened),

@@ -90,6 +90,9 @@ final class LedQueue {
   private long takenAtNanos;
   private long slowUntilNanos = Long.MIN_VALUE;
 
+  /** Whether the queue was opened in this leadership, and has had no worker or reset since. */
+  private boolean isAsOpened;
+
   /** Those that an outlet has dropped, and whose locks have yet to commit. */
   private int droppedParcels;
 
@@ -251,6 +254,7 @@ final class LedQueue {
   private void lock(LockJobs request, Asked asked, List<Answer> answers) {
     QueueWindow window = editor.window();
     takenAtNanos = loop.nanos();
+    isAsOpened = false;
     Outlet outlet = asked.outlet;
     if (outlet != null && !hasRoomIn(outlet)) {
       asked.reply.accept(NOT_NOW);
@@ -348,12 +352,17 @@ final class LedQueue {
           start(open, window.owner(), window.expired());
         }
       }
-      case QueueRequest.Delete() -> editor.edit(new WindowEdit.Delete());
+      case QueueRequest.Delete(boolean isOnlyIfUnused) -> {
+        if (!isOnlyIfUnused || isAsOpened) {
+          editor.edit(new WindowEdit.Delete());
+        }
+      }
     }
     return null;
   }
 
   private void start(QueueRequest.Open open, String owner, long expiredBefore) {
+    isAsOpened = !open.replaces();
     // An opening may come long after its start was decided. What has expired since is counted.
     long lowest = open.countsExpired() ? firstOffset() : leadership.startOffset();
     editor.edit(new WindowEdit.Start(Math.clamp(open.offset(), lowest, leadership.endOffset())));
@@ -376,6 +385,7 @@ final class LedQueue {
 
   /** Without a wait, "none" is said only after a ReadIndex. */
   void watch(long waitNanos, Consumer<QueueReply> reply) {
+    isAsOpened = false;
     QueueReply news = news();
     if (news != null) {
       reply.accept(news);

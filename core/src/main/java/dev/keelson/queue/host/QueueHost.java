@@ -154,7 +154,12 @@ public final class QueueHost implements Queues {
 
   @Override
   public void delete(String group, long partitionId, Consumer<QueueOutcome> done) {
-    change(group, partitionId, new QueueRequest.Delete(), done);
+    change(group, partitionId, new QueueRequest.Delete(false), done);
+  }
+
+  @Override
+  public void deleteIfUnused(String group, long partitionId, Consumer<QueueOutcome> done) {
+    change(group, partitionId, new QueueRequest.Delete(true), done);
   }
 
   private void change(

@@ -50,7 +50,8 @@ sealed interface QueueRequest {
    */
   record Open(long offset, boolean replaces, boolean countsExpired, String user) implements Order {}
 
-  record Delete() implements Order {}
+  /** See {@code Queues.deleteIfUnused}. 0.6.0 lacks the field. */
+  record Delete(boolean isOnlyIfUnused) implements Order {}
 
   default Encoder write(Encoder out) {
     return switch (this) {
@@ -84,7 +85,7 @@ sealed interface QueueRequest {
               .flag(replaces)
               .ignorable(1, countsExpired, false, out::flag)
               .ignorable(2, user, "", out::text);
-      case Delete() -> out.number(3);
+      case Delete(boolean isOnlyIfUnused) -> out.number(3).ignorable(1, isOnlyIfUnused, false, out::flag);
     };
   }
 
@@ -116,7 +117,7 @@ sealed interface QueueRequest {
       case 2 ->
           new Open(
               in.number(), in.flag(), in.tagged(1, in::flag, false), in.tagged(2, in::text, ""));
-      case 3 -> new Delete();
+      case 3 -> new Delete(in.tagged(1, in::flag, false));
       default -> throw new TooNewException("order for a queue " + kind);
     };
   }
