@@ -85,8 +85,8 @@ public interface Queues {
   void delete(String group, long partitionId, Consumer<QueueOutcome> done);
 
   /**
-   * As {@link #delete}, but only if the present leader has opened the queue, and it has had no worker or reset
-   * since. To open such a queue again repeats and skips no job.
+   * As {@link #delete}, but only if the present leader has opened the queue, and it has had no
+   * worker or reset since. To open such a queue again repeats and skips no job.
    */
   void deleteIfUnused(String group, long partitionId, Consumer<QueueOutcome> done);
 

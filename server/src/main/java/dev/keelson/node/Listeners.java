@@ -298,8 +298,7 @@ final class Listeners {
                         .map(text -> new Notice(false, text))
                         .toList(),
                     Notice.of(transactions.lasting(), core.cluster().metadata(), loop.wallMillis()),
-                    ReturnedNotices.of(
-                        settings.id(), core.cluster().metadata(), returned.waiting()))
+                    ReturnedNotices.of(settings.id(), core.cluster().metadata(), returned))
                 .flatMap(List::stream)
                 .toList());
     metrics.gauge(

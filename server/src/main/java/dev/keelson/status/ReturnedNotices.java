@@ -4,6 +4,7 @@ import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.returned.Ledger;
+import dev.keelson.cluster.returned.ReturnedMessages;
 import dev.keelson.status.NodeStatus.Notice;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,19 @@ public final class ReturnedNotices {
       "Keelson no longer appends a returned stream. Read it, publish again what is still wanted, and delete it, as 'Messages that come back' in docs/recovery.md shows";
 
   private ReturnedNotices() {}
+
+  /** A deleted stream's files degrade nothing, but they keep their node from being removed. */
+  public static List<Notice> of(int node, Metadata metadata, ReturnedMessages own) {
+    var notices = new ArrayList<>(of(node, metadata, own.waiting()));
+    List<String> deleted = own.awaitingRestore();
+    if (!deleted.isEmpty()) {
+      String text =
+          "node %d has set aside messages of the deleted %s, and cannot be removed before 'keelson stream restore' or 'keelson stream erase'"
+              .formatted(node, Words.list(deleted, "and"));
+      notices.add(new Notice(false, text, true));
+    }
+    return notices;
+  }
 
   /** {@code waiting} has the streams whose set-aside files the node has yet to go through. */
   public static List<Notice> of(int node, Metadata metadata, SortedMap<String, String> waiting) {

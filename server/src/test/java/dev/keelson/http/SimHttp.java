@@ -166,8 +166,7 @@ public final class SimHttp {
                     notices,
                     queueMetrics.notices(),
                     reportsReturns
-                        ? ReturnedNotices.of(
-                            node.id(), core.cluster().metadata(), node.returned().waiting())
+                        ? ReturnedNotices.of(node.id(), core.cluster().metadata(), node.returned())
                         : List.<NodeStatus.Notice>of())
                 .flatMap(List::stream)
                 .toList());

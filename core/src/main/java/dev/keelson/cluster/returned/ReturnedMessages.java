@@ -14,6 +14,7 @@ import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Encoder;
 import dev.keelson.store.SetAsideFiles;
+import java.util.List;
 import java.util.SortedMap;
 
 /** One node's part in returning messages. It is idle while nothing is set aside. */
@@ -52,7 +53,7 @@ public final class ReturnedMessages {
             loop,
             () ->
                 !ReturnedStreams.mayHaveMessagesToReturn(cluster.self(), cluster.metadata())
-                    && !waiting().isEmpty(),
+                    && !(waiting().isEmpty() && awaitingRestore().isEmpty()),
             done -> markNode(cluster, done));
     Runnable wake =
         () -> {
@@ -102,6 +103,11 @@ public final class ReturnedMessages {
       streams.put("some streams", "");
     }
     return streams;
+  }
+
+  /** The deleted streams that would be {@link #waiting} if they were restored. */
+  public List<String> awaitingRestore() {
+    return sender.awaitingRestore();
   }
 
   /** Call this before the node's loops start. */

@@ -121,6 +121,21 @@ final class SetAsideSender {
     return streams;
   }
 
+  /** The hidden streams with files that will be due if the stream is restored. */
+  List<String> awaitingRestore() {
+    return files.stream()
+        .filter(file -> originOf(file) == null && isUncompared(file))
+        .map(file -> hiddenStreamOf(file).name())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private Topic hiddenStreamOf(Name file) {
+    Topic origin = requireNonNull(originEvenIfHiddenOf(file));
+    return origin.isHidden() ? origin : requireNonNull(cluster.metadata().ownerOf(file.log()));
+  }
+
   boolean hasWork() {
     return files.stream().anyMatch(this::isDue) && !Migration.holdsUpCopies(cluster.metadata());
   }
@@ -135,7 +150,11 @@ final class SetAsideSender {
   }
 
   private boolean isDue(Name file) {
-    return originOf(file) != null && file.comparedVersion() != lastChangeOf(file);
+    return originOf(file) != null && isUncompared(file);
+  }
+
+  private boolean isUncompared(Name file) {
+    return originEvenIfHiddenOf(file) != null && file.comparedVersion() != lastChangeOf(file);
   }
 
   private long lastChangeOf(Name file) {
@@ -148,7 +167,7 @@ final class SetAsideSender {
   }
 
   private Ledger ledgerOf(Name file) {
-    Topic origin = requireNonNull(originOf(file));
+    Topic origin = requireNonNull(originEvenIfHiddenOf(file));
     int partition = partitionOf(file);
     return new Ledger(
         cluster.metadata(),
@@ -160,7 +179,7 @@ final class SetAsideSender {
   }
 
   private int partitionOf(Name file) {
-    return requireNonNull(cluster.metadata().topicOf(file.log()))
+    return requireNonNull(cluster.metadata().ownerOf(file.log()))
         .partitionIds()
         .indexOf(file.log());
   }
@@ -170,10 +189,19 @@ final class SetAsideSender {
    * returned stream has lost is returned to it again.
    */
   private @Nullable Topic originOf(Name file) {
-    Topic topic = cluster.metadata().topicOf(file.log());
-    return topic == null || !topic.settings().isReadOnly()
-        ? topic
-        : ReturnedStreams.originOf(topic, cluster.metadata());
+    Topic origin = originEvenIfHiddenOf(file);
+    return origin == null || origin.isHidden() || cluster.metadata().isHidden(file.log())
+        ? null
+        : origin;
+  }
+
+  private @Nullable Topic originEvenIfHiddenOf(Name file) {
+    Topic topic = cluster.metadata().ownerOf(file.log());
+    if (topic == null || !topic.settings().isReadOnly()) {
+      return topic;
+    }
+    TopicSettings.Origin origin = topic.settings().returnedFrom();
+    return origin == null ? null : cluster.metadata().topicEvenIfHidden(origin.id());
   }
 
   private RecoveryPoint recoveryOf(Name file) {

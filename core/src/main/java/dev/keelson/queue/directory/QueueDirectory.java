@@ -254,7 +254,11 @@ public final class QueueDirectory {
     }
     List<Long> ids = missing.stream().filter(starts::containsKey).toList();
     Runnable undo =
-        () -> changeEach(ids, (id, deleted) -> queues.deleteIfUnused(ask.group, id, deleted), _ -> done.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+        () ->
+            changeEach(
+                ids,
+                (id, deleted) -> queues.deleteIfUnused(ask.group, id, deleted),
+                _ -> done.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS));
     changeEach(
         ids,
         (id, opened) -> queues.open(ask.group, id, Objects.requireNonNull(starts.get(id)), opened),

@@ -85,7 +85,8 @@ sealed interface QueueRequest {
               .flag(replaces)
               .ignorable(1, countsExpired, false, out::flag)
               .ignorable(2, user, "", out::text);
-      case Delete(boolean isOnlyIfUnused) -> out.number(3).ignorable(1, isOnlyIfUnused, false, out::flag);
+      case Delete(boolean isOnlyIfUnused) ->
+          out.number(3).ignorable(1, isOnlyIfUnused, false, out::flag);
     };
   }
 
