@@ -35,7 +35,7 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 
 | | |
 |---|---|
-| **Bugs** | [those that an outside audit found, and what the fixes cost](bugs/README.md) · [the cost of those after 0.4.0](what-the-fixes-cost.md) · [its other suspicions](leads.md) · [those about 0.4.0](verdicts-on-0.4.0.md) · [each promise, and what checks it](promises.md) · [the tests of each](tests-of-promises.md) · [the outside check of 0.3.0](release-0.3.0-check.md) · [that of 0.4.0](release-0.4.0-check.md) · [that of 0.5.0](release-0.5.0-check.md) · [that of 0.6.0, with the aims that it misses](release-0.6.0-check.md) · [the record of 0.6.0](record-of-0.6.0.md) · [scripts of earlier bugs, on 0.6.0](release-0.6.0-scripts.md) · [what confirms each answer](confirmed-answers.md) · [tests that failed now and then](tests-that-failed-now-and-then.md) |
+| **Bugs** | [those that an outside audit found, and what the fixes cost](bugs/README.md) · [the cost of those after 0.4.0](what-the-fixes-cost.md) · [its other suspicions](leads.md) · [those about 0.4.0](verdicts-on-0.4.0.md) · [what was seen once](verdicts-on-sightings.md) · [each promise, and what checks it](promises.md) · [the tests of each](tests-of-promises.md) · [the outside check of 0.3.0](release-0.3.0-check.md) · [that of 0.4.0](release-0.4.0-check.md) · [that of 0.5.0](release-0.5.0-check.md) · [that of 0.6.0, with the aims that it misses](release-0.6.0-check.md) · [the record of 0.6.0](record-of-0.6.0.md) · [scripts of earlier bugs, on 0.6.0](release-0.6.0-scripts.md) · [what confirms each answer](confirmed-answers.md) · [tests that failed now and then](tests-that-failed-now-and-then.md) |
 | **Refuse, wait or remove** | [hidden streams](hidden-streams.md) · [nothing is merged](nothing-is-merged.md) · [MQTT's rights at delivery](mqtt-rights-at-delivery.md) · [one base level](one-base-level.md) · [late writes](late-writes.md) · [`If-Match`](if-match-required.md) · [numbers in doubt](numbers-in-doubt.md) · [a partition's state in sections](state-sections.md) · [one leader for kafkajs](one-leader-for-kafkajs.md) · [limits that no node could remove](limits-checked.md) · [what all that cost](what-refusing-cost.md) |
 | **A second fault, and volumes** | [spares](spares.md) · [the model of spares](spares-model.md) · [when and where spares are made](spares-policy.md) · [starved machines](starved-machines.md) · [paced hand-offs](hand-offs-paced.md) · [the time to hide a fault](time-to-hide.md) · [no shared fate](no-shared-fate.md) · [one runtime for three coordinators](one-coordinator-runtime.md) · [shares of a saturated volume](store-shares-of-a-volume.md) · [a compressed log](store-packed-log.md) · [a start after a crash](store-start-after-a-crash.md) |
 | **Nothing dropped in silence** | [a number that is used again](bugs/g1-reused-number.md) · [idle producers](producers-in-the-log.md) · [returned streams](returned-streams.md) · [a first node that strays](bugs/l2-first-node.md) · [one rule for a merge](one-rule-for-a-merge.md) · [late requests](late-requests-dated.md) · [readers' positions](reader-positions.md) · [deleting unasked](bugs/g2-script-deletes-unasked.md) · [idle offsets](bugs/g3-idle-offsets-expire.md) · [what a leader makes a replica discard](discarded-messages.md) |
