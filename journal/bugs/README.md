@@ -634,17 +634,23 @@ Models found all of these.
 
 ## The bugs of 0.6.0, and of their fixes
 
-Models found these, on real processes.
+Models found these, on real processes, in the simulator or by reading.
 
+- [AN1: A page's `endOffset` lies beyond an open transaction](an1-end-beyond-open-transaction.md)
 - [BS1: Two shards of the benchmark loaded one stream, and called each other's messages corrupt](bs1-shards-load-one-stream.md)
 - [CK1: The simulator took a copied jump for a wrong read](ck1-jump-in-a-copied-history.md)
 - [CM2: One follower's hiccup floods the network for the other](cm2-hiccup-floods-the-network.md)
+- [CN11: A disk that has recovered is called slow](cn11-quick-disk-called-slow.md)
+- [CN2, CN7 and CN8: The console hid messages, a key and an expiry](cn2-console-hides-messages.md)
 - [CN3, CN4, CN6, CN9 and CN10: The console misled in five small ways](cn3-console-misleads.md)
+- [CN5: An absent session's "since" moves forward at a restart](cn5-since-moves-at-a-restart.md)
 - [CS1: The right password is refused after its change](cs1-right-password-is-refused.md)
+- [CS2: Compaction removed a partition's last message](cs2-last-message-compacted.md)
 - [CS3, CS4, CS5: A credential that lapses is taken for a missing right](cs3-lapsed-credential-is-called-forbidden.md)
 - [CZ1: With `--capacity 0`, a mildly slow disk kept its partitions](cz1-capacity-of-zero-hides-a-slow-disk.md)
 - [DF1, DF2, DF3, OT2, OT7: Streams deleted by a rule that nobody chose](df1-reset-deletes.md)
 - [DF4: `client disconnect` closed its own connection](df4-disconnects-itself.md)
+- [DR9: A drain waits while its only target is slow](dr9-drain-to-a-slow-node.md)
 - [DV1: Requests for the list of clients end a node](dv1-lists-of-clients-end-a-node.md)
 - [DV10: A restarted node's sessions do not exist for the operator](dv10-sessions-vanish-after-restart.md)
 - [DV11: An absent device's backlog is listed as 0](dv11-backlog-listed-as-zero.md)
@@ -667,20 +673,33 @@ Models found these, on real processes.
 - [DX5: A repeat at QoS 2 is stored twice after an upgrade and a new rule](dx5-repeat-across-upgrade-and-rule.md)
 - [FW1: A former stream's writers pose as a topic to a shared subscription](fw1-former-stream-poses-to-workers.md)
 - [FW2: A stop drops the count of wrong passwords](fw2-stop-drops-wrong-passwords.md)
+- [GW1: A restore from the bucket brings a later subscription older messages](gw1-bookmark-brings-older-messages.md)
+- [GW2: Sessions that have left keep others from subscribing](gw2-departed-sessions-fill-the-room.md)
+- [J26: Takes and elections counted towards `retention.bytes`](j26-commands-count-as-messages.md)
 - [J28, J31, J32, K17: Leaks that are left open](j28-leaks-left-open.md)
 - [J29: The guessing of passwords leaves no record](j29-guessing-leaves-no-record.md)
 - [J33: Audit records are lost with their node](j33-audit-records-lost.md)
 - [K1: A recovery or a restore lost a letter, and kept its job given up](k1-lost-letter.md)
 - [K10: An absent session misses messages after 16 changes of rules](k10-openings-are-forgotten.md)
 - [K11: A group at `latest` read a leaderless partition from its start](k11-start-without-a-leader.md)
+- [K12: A queue's reset or deletion could fail half way](k12-deletion-fails-half-way.md)
 - [K13: A spare is shown as a voter before its swap has ended](k13-spare-shown-too-soon.md)
+- [K14: Two checks at once both say "safe"](k14-two-checks-say-safe.md)
+- [K15, K39: A group is told of no offset while its stream is deleted](k15-hidden-stream-has-no-offset.md)
 - [K16: A late grant brought back a right that had been removed](k16-late-grant.md)
+- [K17: One user could have all others' new queues refused](k17-one-user-fills-the-room-for-queues.md)
+- [K18: After a recovery, an open transaction holds its readers until an operator decides](k18-doubt-has-no-timeout.md)
 - [K2: A letter lacked its job's copy, and did not say so](k2-empty-letters.md)
+- [K20: A drain waits while a spare stands in for a frozen disk](k20-drain-beside-a-frozen-node.md)
 - [K21, K36: Leaders move with no fault](k21-leaders-move-with-no-fault.md)
 - [K23, E8: A rebuild slows publishes, and no test bounds that](k23-rebuild-slows-publishes.md)
 - [K24: A mild fault is borne for as long as a peer waits for a trial](k24-mild-fault-waits-for-a-trial.md)
+- [K28: Java's consumer throws when it meets a restored cluster](k28-java-throws-at-a-new-cluster.md)
+- [K31: A key's latest message was called uncertain for no reason](k31-latest-is-uncertain-in-a-hand-off.md)
 - [K4: One bad bit in the last copy of a packed segment lost its whole block](k4-flipped-bit-spoils-a-block.md)
 - [K4b: Mending a flipped bit stopped the node](k4b-mending-a-bit-stops-the-node.md)
+- [K5: A will is published after a DISCONNECT that a fault has lost](k5-will-after-a-lost-disconnect.md)
+- [K9, RD1: After a loss, a device is sent back further than it lost](k9-gap-names-too-early-a-number.md)
 - [KC1 and PB6: A client is sent to a gateway that does not serve it](kc1-gateway-refuses-other-versions.md)
 - [KC2: Kafka's tool plans four replicas beside a spare](kc2-plan-has-four-replicas.md)
 - [KC3 and KC5: A consumer gets nothing from a partition that is a little further away](kc3-far-partitions-starve.md)
@@ -689,14 +708,22 @@ Models found these, on real processes.
 - [KC7: One slow disk makes an older client's sound commit fail](kc7-moved-coordinator-refuses-a-commit.md)
 - [KC8: kafkajs consumers of large messages are told "not the leader"](kc8-busy-leader-rebalances-kafkajs.md)
 - [KC9: A commit just after a recovery is acknowledged, and is torn](kc9-commit-just-after-a-recovery.md)
+- [KE2: Many searches at once for large messages got 503](ke2-many-searches-get-503.md)
 - [KX1: After one failure, a producer's earlier events are all refused](kx1-earlier-events-are-all-refused.md)
 - [L19's rest: After `--overrule` a stream has no leader, and the status does not say to recover](l19-no-leader-after-an-overrule.md)
 - [LD1, SR1: One rack acknowledges messages alone](ld1-one-rack-acknowledges-alone.md)
 - [LD2: kafkajs's `sendBatch` succeeds without one topic](ld2-kafkajs-splits-a-batch.md)
+- [LD6: Large jobs in a stalled partition stopped other partitions' takes](ld6-stalled-jobs-fill-the-outlet.md)
 - [LD7: An undone retention does not give a queue its jobs back](ld7-undone-retention-skips-jobs.md)
 - [LM1, LM2: Two slow disks are hidden late, and so is one with many replicas](lm1-two-slow-disks.md)
 - [LM3: The load generator did not say that nodes refuse its connections](lm3-refused-connections.md)
 - [MX1: Busy producers kept a dead node's replicas from being rebuilt](mx1-changing-room-stops-repairs.md)
+- [NC1: Kafka Streams counted messages twice after a restore (and NC2)](nc1-streams-keeps-lost-rows.md)
+- [NR1: A crowded node dropped a deleted stream's offsets](nr1-narrowed-room-drops-offsets.md)
+- [NR2: A spare could lack more than the membership said](nr2-spare-starts-later-than-named.md)
+- [NR3: On a crowded node no consumer could join its group](nr3-crowded-node-stops-groups.md)
+- [NS1: Commands fail while a crowd signs in](ns1-commands-fail-in-a-crowd.md)
+- [NS2: A crowd that leaves at once stalls its node](ns2-crowd-that-leaves-stalls-its-node.md)
 - [OT1, LD3: A deleted stream was dropped as if the bucket had it](ot1-dropped-with-no-copy.md)
 - [OT3: A node that was away kept an erased stream's files](ot3-erased-stream-stays.md)
 - [OT4, SR8: Returned messages are out of order beside a spare](ot4-returned-out-of-order.md)
@@ -717,6 +744,7 @@ Models found these, on real processes.
 - [QE10: After a recovery of the controller, dead jobs got no letter](qe10-recovery-drops-letters.md)
 - [QE11 and PB5: A read quota made workers repeat jobs](qe11-quota-delays-acknowledgments.md)
 - [QE13: Abandoned takes ended a node](qe13-abandoned-takes.md)
+- [QE14 and QE15: A queue outlived its group, and a start by age took in older jobs](qe14-late-opening-outlives-its-group.md)
 - [QE2 and QU3: An added partition's jobs waited and expired uncounted](qe2-added-partition-uncounted.md)
 - [QE6 and QE4: A stale tag removed a dead-letter stream, or deleted a queue](qe6-stale-tags.md)
 - [QE7, LD5 and K19: Caches, deleted streams and dying jobs took what live jobs need](qe7-room-for-queues.md)
@@ -731,6 +759,9 @@ Models found these, on real processes.
 - [RC3, QE3: Overlapping long transactions hide a partition's end](rc3-long-transactions-hide-the-end.md)
 - [RC4, RC5, QE5, QE12: Reads by key beside open transactions](rc4-reads-by-key-never-complete.md)
 - [RE2: A drain beside a slow disk puts two replicas in one rack](re2-drain-doubles-a-rack.md)
+- [RE3: A replay read the log again for each long transaction](re3-replay-reads-the-log-again.md)
+- [RO1: A lost message that is sent again follows later ones of its key](ro1-resent-message-follows-later-ones.md)
+- [RS1: After a restore and a recovery, the status names a missing object that nothing needs](rs1-seed-named-as-missing.md)
 - [RX1: One disk returns the messages of a long transaction twice](rx1-one-disk-returns-a-transaction-twice.md)
 - [RX2: After the operator's decision, a disk without the marker never returns its messages](rx2-decided-doubt-holds-a-file-up.md)
 - [RY1: A search for markers need never end in a busy stream](ry1-scan-follows-a-moving-end.md)
@@ -738,10 +769,14 @@ Models found these, on real processes.
 - [SG1, SG3, SG5: One unreadable sector stopped its node, or was never mended](sg1-bad-sector-stops-node.md)
 - [SG10: A task for the end of a turn could outlive that turn](sg10-task-outlives-its-turn.md)
 - [SG11: Other state kept a known producer's transactions out](sg11-other-state-stops-transactions.md)
+- [SG2: What only the bucket has was counted at its unpacked size](sg2-bucket-counted-unpacked.md)
+- [SG4b: A batch of over 2 MiB went to the bucket unpacked](sg4b-long-batch-unpacked-in-the-bucket.md)
 - [SG6: A burst of publishes ended a node whose rooms were full](sg6-burst-ends-full-node.md)
 - [SG7: Rooms that were full at once did not fit in the heap](sg7-rooms-pass-the-heap.md)
 - [SG8: A stale block stood in for newer entries](sg8-stale-block.md)
 - [SG9: Messages of 8 MB ended a small node that was full of state](sg9-large-messages-end-a-full-node.md)
+- [SP1: Publishes wait for a spare that fails just after it got its vote](sp1-spare-and-compaction.md)
+- [SR10: A spare that has grown keeps its node's disk full](sr10-spare-keeps-a-disk-full.md)
 - [SR2: One slow disk makes every stream refuse new producers](sr2-spares-use-up-the-room-for-producers.md)
 - [SR4: A node with an empty disk says `healthy`](sr4-healthy-with-an-empty-disk.md)
 - [SR5: A spare copies a history for which it has no room](sr5-spare-fills-its-disk.md)
@@ -757,12 +792,17 @@ Models found these, on real processes.
 - [TL6: A drain that cannot fit its rack is accepted](tl6-drain-that-cannot-fit-its-rack.md)
 - [UG1: A true retry gets an error once compaction has removed its original](ug1-retry-after-compaction.md)
 - [UR1: The guide's worker accepted jobs that it never ran](ur1-worker-runs-null.md)
+- [UR10: A backlog that could not be read looked empty and new](ur10-unreadable-backlog-looks-empty.md)
 - [UR11: A waiting take gave a message of a stream that its user may not read](ur11-take-under-another-name.md)
 - [UR2 and RC2: Workers got aborted messages](ur2-aborted-jobs.md)
+- [UR3 and CN1: A stream's rate of reads was up to a thousand times too high](ur3-reads-count-whole-batches.md)
 - [UR4, UR5: A key changed with the locale, or with how its file was saved](ur4-no-locale-and-marked-files.md)
 - [UR6: After `stream restore`, Prometheus's lag counted messages that were read](ur6-lag-after-a-restore.md)
 - [UR7, UR8: A retention that was given did not count](ur7-settings-silently-ignored.md)
 - [UR9: A queue that starts at `earliest` was shown as `latest`](ur9-start-shown-as-latest.md)
 - [WD1: A will is published after a DISCONNECT](wd1-will-after-disconnect.md)
+- [XC1: A subscription to a stream that has grown waits for a commit](xc1-subscription-waits-for-a-commit.md)
+- [XC2: A drain never ends while its node has spares for a slow one](xc2-drain-waits-for-its-spares.md)
 - [YT1: A given-up node is removed in the moment of its return](yt1-removed-as-it-returns.md)
 - [YT2: Messages that an undoing has brought back vanish again](yt2-undone-deletion-vanishes-again.md)
+- [ZS3: Beside two slow disks, a description shows no leader](zs3-no-leader-beside-two-slow-disks.md)
