@@ -30,6 +30,8 @@ Old segments could lose their terms by becoming retained data, as compacted ones
 A second look, for 0.7.0, built nothing either. Runs of equal steps would pack the test's elections into a few bytes, but real ones are uneven, so that would only hide the bug. A file of old terms would make a shard wait for a disk, in `Raft`'s check of a follower's log and in a recovery's.
 Those callers, a repair and the checkpoint's format would all have to do without an old term. The terms do count as state, so [rooms now give way to them](../one-account-for-state.md) as replicas and producers did.
 
+**Tried, and undone.** `Terms` joined the older half of its runs whenever they passed 2,000 bytes. A follower that returned after 1,010 elections was then reported as diverged, though it was sound. With all terms kept it caught up.
+
 **Test.** `RoomTest.startsAddNoSegments`, `damageThatASnapshotCovers...`, `coveredDamageWithAPartlyLostIndexDoesNotCostWhatAStartAddsToTheLog` and `electionsTakeOnly...`; `LeaderEpochsTest`; `EpochSearchTest`; `RealFilesTest.startGoesOnInTheLastSegmentUnlessItHasBeenSetAside`; `StoreModelTest`, whose disk can now lose a truncation.
 
 **Cost.** A start looks at each log's last segment and index, and syncs each index that it cuts or goes on in. OffsetForLeaderEpoch reads the disk for an epoch that may have been forgotten: once if it was not, and otherwise once for each halving of the range. While that part of the log cannot be read, the client must retry. A run of 500 forgotten epochs looks like a recovery's jump, and keeps 16 bytes of state. If a node dies within a flush interval of the first message after a long pause, the start appends that to the old segment, whose earlier messages then stay for as long as it does. No format changes.
