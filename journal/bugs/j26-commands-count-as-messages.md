@@ -25,3 +25,6 @@ A follower that is away for longer copies all the partition's messages, which ar
 **XA1, a bug of this fix.** Found by a tester, a model. Neither a spare nor its leader sheds while the spare lacks the history, and beside a slow disk it lacks it for good. A worker's renewals then had no bound at all.
 A spare of a partition that has had a queue now copies its history, as one of a compacted partition does. For both, the rule is now that its log is larger than what it lacks, and above 1 MiB. To wait until it outgrew the leader's would not do, since here that grows too.
 The cost is that copy, which is no larger than what the spare has been sent already. The test is `whatWorkersSayFillsNoDiskBesideASpare`.
+
+**Followers shed too early, another bug of this fix.** A reviewer, a model, read it, and the simulator showed it. Only the leader gave an absent voter its five minutes, and the other follower shed after 10 s. If the leader then failed, the absent voter had to copy the whole partition.
+A follower now waits too while it has no link to some member, at the same cost in disk as its leader. The test is `aFollowerKeepsTheCommandsThatABrieflyAbsentVoterLacks`. A follower still does not know of a member that is up and far behind, and in compaction it waits for nobody.

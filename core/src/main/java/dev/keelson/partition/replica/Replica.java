@@ -560,8 +560,17 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     if (hasHadQueues()) {
       boolean mustWait = lacksHistory() || voterWithoutHistory() != null;
       log.shedCommands(
-          mustWait ? null : new StoredLog.Shedding(BatchFilter.INSTANCE, this::replicatedIndex));
+          mustWait ? null : new StoredLog.Shedding(BatchFilter.INSTANCE, this::sheddableIndex));
     }
+  }
+
+  /** A follower may have to lead a member that is absent, and does not know what that one lacks. */
+  private long sheddableIndex() {
+    boolean isAnyAbsent =
+        raft.membership().members().stream()
+            .map(ReplicaSlot::nodeOf)
+            .anyMatch(node -> node != links.self() && !links.isUp(node));
+    return isAnyAbsent && !raft.isLeader() ? 0 : replicatedIndex();
   }
 
   private void settleTransactions(

@@ -219,6 +219,25 @@ class QueueWaitsTest {
         .containsExactly("waiting", "last");
   }
 
+  /** If the leader fails, nothing commits until the absent voter has caught up with the other. */
+  @Test
+  void aFollowerKeepsTheCommandsThatABrieflyAbsentVoterLacks() {
+    var rig = new QueueRig();
+    rig.set(QueueSetting.SHARE_RECORD_LOCK_DURATION_MS, 600_000);
+    rig.publish("held");
+    Job held = rig.takeOne();
+    SimNode absent = rig.cluster.followersOf(JOBS).getLast();
+    long reachedIndex = requireNonNull(absent.log(rig.partition())).lastIndex();
+    absent.crash();
+    renewOften(rig, held, 800);
+    rig.cluster.runFor(seconds(2));
+
+    assertThat(rig.cluster.nodes())
+        .filteredOn(SimNode::isRunning)
+        .extracting(node -> requireNonNull(node.log(rig.partition())).baseIndex())
+        .allSatisfy(base -> assertThat(base).isLessThanOrEqualTo(reachedIndex));
+  }
+
   @Test
   void whatWorkersSayFillsNoDiskBesideASpare() {
     var rig = new QueueRig(Simulation.ofNodes(4).withStream(JOBS)).open(Queues.EARLIEST);
