@@ -11,3 +11,10 @@
 **Test.** `DeviceRulesTest.accountIsReplacedWidenedOrRemovedOnlyWithATagFromAfterItsLastChange`.
 
 **Cost.** A program that grants over HTTP gets 428 until it gives a tag, or `*`.
+
+## Other changes ignored the header
+
+Quotas, faults, restores and some twenty more routes took an `If-Match` and carried on, so a late change went through though its sender had guarded it. Each route had to opt in.
+Now a route declares that it judges tags, and the router answers 412 to a tag on any other change. `OpenApiTest.everyChangeJudgesItsTagAsDescribedOrRefusesIt` holds the table of routes to the API's description, and tries each of the others.
+
+**Cost.** A program that sends one tag with every request must leave it out there.

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,35 @@ class OpenApiTest {
 
       assertThat(answer.status()).as(lineOf(route)).isEqualTo(400);
       assertThat(answer.text("/detail")).contains("'limt'", String.join(", ", route.parameters()));
+    }
+  }
+
+  @Test
+  void everyChangeJudgesItsTagAsDescribedOrRefusesIt() {
+    JsonNode paths = Json.MAPPER.valueToTree(new Yaml(strictly()).load(file)).path("paths");
+    Set<String> described = new TreeSet<>();
+    for (var path : paths.properties()) {
+      for (var method : path.getValue().properties()) {
+        if (method.getValue().path("parameters").toString().matches(".*(ifMatch|sameStream).*")) {
+          described.add(
+              method.getKey().toUpperCase(Locale.ROOT)
+                  + " "
+                  + path.getKey().replaceAll("\\{\\w+}", "*"));
+        }
+      }
+    }
+    var changes =
+        http.listenerOf(cluster.node(1)).routes().stream()
+            .filter(route -> !route.method().name().equals("GET"))
+            .toList();
+
+    assertThat(changes.stream().filter(Route::judgesTags).map(OpenApiTest::lineOf))
+        .containsExactlyInAnyOrderElementsOf(described);
+    for (Route route : changes.stream().filter(each -> !each.judgesTags()).toList()) {
+      var request = SimHttpClient.bareRequest(lineOf(route), "{}", "If-Match: \"1\"");
+      assertThat(http.connect(cluster.node(1)).send(request).answer().status())
+          .as(lineOf(route))
+          .isEqualTo(412);
     }
   }
 

@@ -71,7 +71,9 @@ record AccountChanges(Cluster cluster, @Nullable Accounts accountsIfSecured) {
         exchange ->
             VersionTag.obey(
                 exchange, cluster::metadata, "an account", () -> handler.accept(exchange));
-    return route(line, AclOperation.ALTER, conditional).withBodiesUpTo(MAX_BODY_BYTES);
+    return route(line, AclOperation.ALTER, conditional)
+        .judgingTags()
+        .withBodiesUpTo(MAX_BODY_BYTES);
   }
 
   private Route route(String line, AclOperation needed, Consumer<Exchange> handler) {

@@ -62,7 +62,7 @@ public record ActivityRoutes(
             .taking("search", "state", "sort", "after", "limit"),
         Route.of("DELETE /v1/clients/*", Route.onCluster(ALTER), this::disconnect)
             .taking("address"),
-        Route.of("DELETE /v1/sessions/*", Route.onCluster(ALTER), this::endSession));
+        Route.of("DELETE /v1/sessions/*", Route.onCluster(ALTER), this::endSession).judgingTags());
   }
 
   private void rank(Exchange exchange) {

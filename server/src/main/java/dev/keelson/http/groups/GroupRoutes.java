@@ -68,8 +68,9 @@ public final class GroupRoutes {
         Route.of("GET /v1/groups", Route.onCluster(DESCRIBE), inTurn(this::list))
             .taking("prefix", "after", "limit"),
         Route.of("GET /v1/groups/*", toDescribe, inTurn(this::describe)),
-        Route.of("DELETE /v1/groups/*", Route.onGroup(DELETE), inTurn(this::delete)),
+        Route.of("DELETE /v1/groups/*", Route.onGroup(DELETE), inTurn(this::delete)).judgingTags(),
         Route.of("POST /v1/groups/*/reset", Route.onGroup(READ), inTurn(this::reset))
+            .judgingTags()
             .withBodiesUpTo(MAX_RESET_BYTES));
   }
 

@@ -12,6 +12,8 @@ import org.apache.kafka.common.acl.AclOperation;
  * @param path the path's segments; a {@code *} stands for a name
  * @param parameters the names that its query may have
  * @param needs gives the permission that is needed for that name
+ * @param judgesTags whether the handler honours If-Match. Any other change is refused if it has a
+ *     tag.
  * @param runsOnShard whether the handler runs on the connection's shard, or on the control loop
  * @param carriesMessages whether the body may be large, and must wait while the node is congested
  */
@@ -21,6 +23,7 @@ public record Route(
     List<String> parameters,
     Function<String, Permission> needs,
     Consumer<Exchange> handler,
+    boolean judgesTags,
     boolean runsOnShard,
     boolean carriesMessages,
     int maxSettingsBytes) {
@@ -42,6 +45,7 @@ public record Route(
         handler,
         false,
         false,
+        false,
         MAX_SETTINGS_BYTES);
   }
 
@@ -53,6 +57,20 @@ public record Route(
         List.of(names),
         needs,
         handler,
+        judgesTags,
+        runsOnShard,
+        carriesMessages,
+        maxSettingsBytes);
+  }
+
+  public Route judgingTags() {
+    return new Route(
+        method,
+        path,
+        parameters,
+        needs,
+        handler,
+        true,
         runsOnShard,
         carriesMessages,
         maxSettingsBytes);
@@ -60,15 +78,25 @@ public record Route(
 
   public Route onShards() {
     return new Route(
-        method, path, parameters, needs, handler, true, carriesMessages, maxSettingsBytes);
+        method,
+        path,
+        parameters,
+        needs,
+        handler,
+        judgesTags,
+        true,
+        carriesMessages,
+        maxSettingsBytes);
   }
 
   public Route carryingMessages() {
-    return new Route(method, path, parameters, needs, handler, true, true, maxSettingsBytes);
+    return new Route(
+        method, path, parameters, needs, handler, judgesTags, true, true, maxSettingsBytes);
   }
 
   public Route withBodiesUpTo(int bytes) {
-    return new Route(method, path, parameters, needs, handler, runsOnShard, carriesMessages, bytes);
+    return new Route(
+        method, path, parameters, needs, handler, judgesTags, runsOnShard, carriesMessages, bytes);
   }
 
   int maxBodyBytes() {

@@ -52,6 +52,7 @@ public final class Router {
       }
       if (route.method().equals(method)) {
         requireKnown(route, uri.parameters().keySet());
+        requireNoIdleTag(route, head.headers());
         int star = route.path().indexOf("*");
         return new Request(route, star < 0 ? "" : segments[star], uri.parameters(), head.headers());
       }
@@ -87,6 +88,17 @@ public final class Router {
                         ? "none"
                         : "only " + String.join(", ", route.parameters())));
       }
+    }
+  }
+
+  /** Its sender counts on the tag to stop a change that comes late. */
+  private static void requireNoIdleTag(Route route, HttpHeaders headers) {
+    if (!route.judgesTags()
+        && !route.method().equals(HttpMethod.GET)
+        && headers.getAll(HttpHeaderNames.IF_MATCH).stream().anyMatch(tag -> !tag.equals("*"))) {
+      throw new Problem(
+          Problem.Kind.PRECONDITION_FAILED,
+          "Nothing was done: what this changes has no tag. Leave If-Match out, or give *.");
     }
   }
 

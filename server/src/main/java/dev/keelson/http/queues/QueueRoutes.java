@@ -52,8 +52,9 @@ public record QueueRoutes(QueueDirectory directory, Groups groups, GroupTurns tu
         Route.of("GET /v1/queues", Route.onCluster(DESCRIBE), turns.inTurn(this::list))
             .taking("prefix", "after", "limit"),
         Route.of("GET /v1/queues/*", toDescribe, turns.inTurn(this::describe)),
-        Route.of("PATCH /v1/queues/*", Route.onGroup(ALTER_CONFIGS), this::alter),
-        Route.of("DELETE /v1/queues/*", Route.onGroup(DELETE), turns.inTurn(this::delete)));
+        Route.of("PATCH /v1/queues/*", Route.onGroup(ALTER_CONFIGS), this::alter).judgingTags(),
+        Route.of("DELETE /v1/queues/*", Route.onGroup(DELETE), turns.inTurn(this::delete))
+            .judgingTags());
   }
 
   private void list(Exchange exchange) {

@@ -29,8 +29,9 @@ public record DefaultsRoutes(Cluster cluster) {
   public List<Route> routes() {
     return List.of(
         Route.of("GET /v1/defaults", Route.onCluster(DESCRIBE_CONFIGS), this::show),
-        Route.of("PATCH /v1/defaults", Route.onCluster(ALTER_CONFIGS), this::change),
-        Route.of("DELETE /v1/defaults", Route.onCluster(ALTER_CONFIGS), this::removeAll));
+        Route.of("PATCH /v1/defaults", Route.onCluster(ALTER_CONFIGS), this::change).judgingTags(),
+        Route.of("DELETE /v1/defaults", Route.onCluster(ALTER_CONFIGS), this::removeAll)
+            .judgingTags());
   }
 
   private void show(Exchange exchange) {

@@ -35,16 +35,17 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
         checking("POST /v1/nodes/*/check", true),
         changing("PUT /v1/nodes/*/drain", Command.DrainNode::new),
         changing("DELETE /v1/nodes/*/drain", Command.ResumeNode::new),
-        Route.of("PUT /v1/nodes/*/dead", Route.onCluster(ALTER), this::declareDead),
+        Route.of("PUT /v1/nodes/*/dead", Route.onCluster(ALTER), this::declareDead).judgingTags(),
         Route.of("POST /v1/nodes/*/vouch", Route.onCluster(ALTER), this::vouch).taking("start"),
         Route.of(
-            "DELETE /v1/nodes/*",
-            Route.onCluster(ALTER),
-            // A node that has missed a recovery would see no obstacle.
-            exchange ->
-                asRead(
-                    exchange,
-                    () -> exchange.requireConfirmation(() -> removeUnlessReturning(exchange)))));
+                "DELETE /v1/nodes/*",
+                Route.onCluster(ALTER),
+                // A node that has missed a recovery would see no obstacle.
+                exchange ->
+                    asRead(
+                        exchange,
+                        () -> exchange.requireConfirmation(() -> removeUnlessReturning(exchange))))
+            .judgingTags());
   }
 
   /** Commands find nodes by this list, so it is also given while the controller is away. */
@@ -94,9 +95,10 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
 
   private Route changing(String line, IntFunction<Command> command) {
     return Route.of(
-        line,
-        Route.onCluster(ALTER),
-        exchange -> asRead(exchange, () -> change(exchange, command)));
+            line,
+            Route.onCluster(ALTER),
+            exchange -> asRead(exchange, () -> change(exchange, command)))
+        .judgingTags();
   }
 
   private void asRead(Exchange exchange, Runnable change) {

@@ -51,12 +51,14 @@ public final class PublishRoutes {
                 "POST /v1/streams/*/messages",
                 Route.onStream(WRITE),
                 GzipBody.unpackedFor(this::publishOne))
+            .judgingTags()
             .taking("partition", "key", "timestamp", "header")
             .carryingMessages(),
         Route.of(
                 "POST /v1/streams/*/batches",
                 Route.onStream(WRITE),
                 GzipBody.unpackedFor(this::publishBatch))
+            .judgingTags()
             .taking("partition")
             .carryingMessages());
   }

@@ -32,7 +32,8 @@ public record RecoveryRoutes(Cluster cluster) {
             .taking("stream", "partition", "overrule", "plan", "lost"),
         Route.of("POST /v1/recovery/append", Route.onCluster(ALTER), RecoveryRoutes::refuseAppend)
             .taking("stream", "id"),
-        Route.of("POST /v1/recovery/resume-cleanup", Route.onCluster(ALTER), this::resumeCleanup));
+        Route.of("POST /v1/recovery/resume-cleanup", Route.onCluster(ALTER), this::resumeCleanup)
+            .judgingTags());
   }
 
   private void resumeCleanup(Exchange exchange) {

@@ -152,11 +152,15 @@ public final class StreamRoutes {
         Route.of("GET /v1/streams", Route.onCluster(DESCRIBE), this::list)
             .taking("prefix", "search", "after", "limit"),
         Route.of("GET /v1/streams/*", StreamRoutes::toDescribe, this::describe),
-        Route.of("PUT /v1/streams/*", Route.onStream(CREATE), this::create),
-        Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), ifMatch(this::alter)),
-        Route.of("PUT /v1/streams/*/partitions", Route.onStream(ALTER), ifMatch(this::grow)),
-        Route.of("DELETE /v1/streams/*/pins", Route.onCluster(ALTER), ifMatch(this::unpin)),
+        Route.of("PUT /v1/streams/*", Route.onStream(CREATE), this::create).judgingTags(),
+        Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), ifMatch(this::alter))
+            .judgingTags(),
+        Route.of("PUT /v1/streams/*/partitions", Route.onStream(ALTER), ifMatch(this::grow))
+            .judgingTags(),
+        Route.of("DELETE /v1/streams/*/pins", Route.onCluster(ALTER), ifMatch(this::unpin))
+            .judgingTags(),
         Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), ifMatch(this::delete))
+            .judgingTags()
             .taking("erase"));
   }
 

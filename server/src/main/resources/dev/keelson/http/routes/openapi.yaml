@@ -223,6 +223,7 @@ paths:
       summary: Create a stream
       description: A setting that is left out takes its value from /v1/defaults, if that has one.
       x-needs: CREATE on the stream
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       requestBody:
         content:
           application/json:
