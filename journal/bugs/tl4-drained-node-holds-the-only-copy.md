@@ -26,4 +26,4 @@ The cost is one command for each such node. `DivergenceTest.aDownNodeWithMessage
 **A hidden stream (0.7.0).** A tester, a model, read that its files held up no removal, and the simulator showed it. A file that would be due after a restore now has a notice, which holds up a drain and a removal. It does not degrade the status, since most deleted streams are never restored.
 The cost is that such a drain waits for the grace, unless the stream is restored or erased. The tests are in `HiddenSetAsideTest`.
 
-**Still open,** by reading: a hidden stream that loses its replicas for lack of room leaves the metadata, and can still be restored from the bucket. Its files then look like those of an erased stream. To tell them apart a node would have to ask the bucket, which has not been tried.
+**Still open:** a hidden stream that loses its replicas for lack of room leaves the metadata, and can still be restored from the bucket. Its files then look like those of an erased stream. To tell them apart a node would have to ask the bucket, which has not been tried. `aNodeIsNotRemovedThoughOnlyTheBucketHasItsDeletedStream` is expected to fail.

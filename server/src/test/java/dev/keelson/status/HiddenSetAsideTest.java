@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
@@ -18,7 +19,10 @@ import org.junit.jupiter.api.Test;
 /** A recovery gives up nodes 4 and 5, and their stream is deleted before they are back. */
 class HiddenSetAsideTest {
   private final Simulation cluster =
-      Simulation.setup(5).archive(bucket -> bucket.graceNanos = seconds(3_600)).start();
+      Simulation.setup(5)
+          .maxReplicas(_ -> 40)
+          .archive(bucket -> bucket.graceNanos = seconds(3_600))
+          .start();
   private final SimHttp http = new SimHttp(cluster);
   private final Operator operator = new Operator(cluster);
   private final List<SimNode> givenUp = List.of(cluster.node(4), cluster.node(5));
@@ -45,6 +49,19 @@ class HiddenSetAsideTest {
     cluster.runFor(seconds(5));
 
     assertThat(remove()).isEqualTo(204);
+  }
+
+  @Test
+  @KnownBug(id = "TL4", failsWith = "the removal")
+  void aNodeIsNotRemovedThoughOnlyTheBucketHasItsDeletedStream() {
+    Topic hidden = drainWithSetAsideMessagesOfADeletedStream();
+    for (int i = 0; i < 200 && cluster.metadata().topicEvenIfHidden(hidden.id()) != null; i++) {
+      cluster.submit(new Command.CreateTopics(List.of(NewTopic.named("filler" + i))));
+    }
+    cluster.runFor(seconds(5));
+    assertThat(cluster.metadata().hiddenTopics()).isEmpty();
+
+    assertThat(remove()).as("the removal").isEqualTo(409);
   }
 
   private Topic drainWithSetAsideMessagesOfADeletedStream() {
