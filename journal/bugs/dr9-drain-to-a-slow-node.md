@@ -14,3 +14,5 @@ The first idea was the rule by which a slow replica takes its vote back from a s
 **Test.** `SparesAndMovesTest.nodeIsDrainedThoughItsOnlyTargetIsSlow` and `drainWaitsForAnOnlyTargetThatIsFarBehind`.
 
 **Cost.** Those partitions have no slack until the disk recovers, as they would have none if it had turned slow just after the drain. A drain still waits for a frozen target, and while it has several targets that are all slow.
+
+**Test of what is left.** Both targets take 2 s a sync. `SparesAndMovesTest.nodeIsDrainedThoughBothItsTargetsAreSlow` is expected to fail.

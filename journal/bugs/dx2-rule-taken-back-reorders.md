@@ -22,3 +22,5 @@
 **What stays.** If some node kept the old list all the time, both lists were in force at once, and their messages have no order between the two streams.
 
 **Test.** `MqttRuleChangeTest.aBacklogKeepsItsOrderThoughARuleIsTakenBack`.
+
+**Test of what is left.** Only one node of three ever has the rule. `MqttRuleChangeTest.aBacklogKeepsItsOrderThoughARuleIsTakenBackBeforeEveryNodeHadIt` is expected to fail.

@@ -18,3 +18,5 @@ The run had just had a recovery, but the test needs only a slow partition. By re
 **What is left.** Kafka's producers place their own keys, and cannot be refused. Nor is an HTTP batch with no numbers that spans partitions, since its retry would double a part. Such a message is waited for if its leader has it when the partition is closed, and not if it is still on its way.
 
 **Tests.** The test above passes. `aMessageThatReachesItsPartitionAfterTheGrowthIsPlacedAgain` has a message that is late on the network.
+
+**Test of what is left.** A Kafka producer's message is held up between its gateway and the leader, and is retried. `MqttDeliveryTest.aMessageFromKafkaIsNotOvertakenThoughItIsOnItsWayAsPartitionsAreAdded` is expected to fail.

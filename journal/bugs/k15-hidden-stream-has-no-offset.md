@@ -13,6 +13,8 @@ An error in place of the offset was rejected: Java's consumer fails for good on 
 
 **Cost.** None.
 
+**What is left.** `GroupExpiry` drops a hidden stream's offsets once their room is 60% full. `aHiddenStreamsOffsetsComeBackWithItThoughTheirRoomIsMostlyFull` is expected to fail.
+
 ## K39: a stream that is made again
 
 A group that starts after that has no offset, and with `latest` skips what the new stream holds. To give it the old offset would mend that, but was not done, for two reasons.

@@ -22,3 +22,5 @@ A model found the first by reading, and showed it in the simulator. Another saw 
 **Cost.** An ignorable field. A leader that is elected between the opening and its undoing cannot tell, and keeps the queue. One of 0.6.0 ignores the field.
 
 **Test.** `ShareApisTest.aLateUndoingOfThatOpeningSparesTheQueueOfANewGroup`.
+
+**Test of what is left.** The added partition's leader restarts between the opening and its undoing. `ShareApisTest.thatOpeningLeavesNoQueueThoughItsPartitionElectsALeaderBeforeTheUndoing` is expected to fail.

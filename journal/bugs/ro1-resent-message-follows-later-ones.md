@@ -12,3 +12,5 @@
 **Cost.** None.
 
 **Test.** `KeyedPublishTest.aLostMessageThatIsSentAgainPrecedesTheLaterOnesOfItsMovedKey`.
+
+**Test of what is left.** The device goes back as told, but one resend is delayed until a later message is stored in its partition, and the stream has grown. `KeyedPublishTest.aLostMessageThatIsSentAgainPrecedesALaterOneInItsOwnPartition` is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** The node is still full for some seconds. It then gets new spares, which start empty, so that can repeat.
 
 **Left.** A dead or frozen replica cannot take its vote back. The spare then stays until another node takes one, or that replica is rebuilt or drained.
+
+**Test of what is left.** The covered replica is dead. `SpareTest.spareThatFillsItsDiskGivesItsRoomBackThoughItsReplicaIsDead` is expected to fail.

@@ -24,3 +24,5 @@ To stop the rebuild short of the full node would only put off the refusal, at th
 **Test.** `SpareRackTest.streamsAreMadeThoughADeadNodesReplicasHaveFilledItsRackMate`.
 
 **Cost.** Such a stream begins with no slack.
+
+**Test of what is left.** Only other racks have room. `SpareRackTest.deadNodesReplicasAreRebuiltThoughOnlyOtherRacksHaveRoom` is expected to fail.

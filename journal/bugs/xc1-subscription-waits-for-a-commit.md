@@ -13,3 +13,5 @@
 **Test.** `MqttDeliveryTest.aSubscriptionNeedsNoCommitInPartitionsThatAreClosedAlready`.
 
 **Cost.** One more round trip before a partition's first closing.
+
+**Test of what is left.** Two disks freeze before the first closing. `MqttDeliveryTest.theFirstSubscriptionAfterAGrowthNeedsNoCommit` is expected to fail.

@@ -9,6 +9,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
@@ -175,6 +176,23 @@ class SparesAndMovesTest {
                 List.of(new Command.NewTopic("scans", 1, 3, TopicSettings.DEFAULT, placed)));
     load(cluster, 10);
     cluster.node(4).disk().setSyncNanos(seconds(2));
+    cluster.runFor(seconds(15));
+
+    assertThat(cluster.submit(new Command.DrainNode(3))).isEqualTo(DONE);
+    cluster.runFor(seconds(120));
+
+    assertThat(cluster.metadata().partitionsOn(3)).as("replicas left on the drained node").isZero();
+  }
+
+  @Test
+  @KnownBug(id = "DR9", failsWith = "replicas left on the drained node")
+  void nodeIsDrainedThoughBothItsTargetsAreSlow() {
+    var placed = List.of(List.of(1, 2, 3));
+    Simulation cluster =
+        Simulation.ofNodes(5)
+            .withTopics(List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, placed)));
+    load(cluster, 10);
+    List.of(4, 5).forEach(id -> cluster.node(id).disk().setSyncNanos(seconds(2)));
     cluster.runFor(seconds(15));
 
     assertThat(cluster.submit(new Command.DrainNode(3))).isEqualTo(DONE);

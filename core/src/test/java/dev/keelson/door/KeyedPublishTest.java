@@ -286,6 +286,41 @@ class KeyedPublishTest {
     assertOrderOfAMovedKeyAfterARestore(() -> stream.growTo(12));
   }
 
+  /**
+   * The device goes back, but its 2 is delayed until 4 is stored. Only a newer home is then open.
+   */
+  @Test
+  @KnownBug(id = "RO1", failsWith = "the order of the key's messages")
+  void aLostMessageThatIsSentAgainPrecedesALaterOneInItsOwnPartition() {
+    startWithABucket(3);
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "crate-" + i)
+            .filter(each -> Home.of(each.getBytes(UTF_8), 6).partition() == 0)
+            .findFirst()
+            .orElseThrow();
+    String other = keyIn(1, 0);
+    String[] scans = {key + "=0", other + "=1", key + "=2", other + "=3", key + "=4"};
+    stream.connect(1).publish(0, scans[0], scans[1]);
+    stream.cluster.runFor(seconds(2));
+    Set<String> early = Set.copyOf(stream.cluster.bucket().objects.keySet());
+    stream.connect(1).publish(2, scans[2], scans[3]);
+    stream.cluster.runFor(seconds(10));
+    restoreWithOnly(early, 0);
+    assertThat(stream.connect(1).publish(4, scans[4])).isEqualTo(new OutOfSequence(2));
+    assertThat(stream.connect(1).publish(1, scans[1])).isInstanceOf(Duplicate.class);
+    assertThat(stream.connect(1).publish(4, scans[4])).isInstanceOf(Saved.class);
+    assertThat(stream.read(0)).containsExactly(scans[0], scans[4]);
+    stream.growTo(6);
+
+    assertThat(stream.connect(2).publish(2, scans[2])).isInstanceOf(Saved.class);
+
+    assertThat(stream.readAll())
+        .containsExactlyInAnyOrder(scans)
+        .as("the order of the key's messages")
+        .containsSubsequence(scans[0], scans[2], scans[4]);
+  }
+
   /** The key's old partition loses the second message, and its new one keeps the third. */
   private void assertOrderOfAMovedKeyAfterARestore(Runnable beforeTheResend) {
     startWithABucket(3);

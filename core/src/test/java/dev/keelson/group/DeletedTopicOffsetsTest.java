@@ -14,6 +14,9 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +78,47 @@ class DeletedTopicOffsetsTest {
     assertThat(rig.await(rig.consumer().fetch(0)))
         .as("the offset that a restore will bring back")
         .isEqualTo(7);
+  }
+
+  @Test
+  @KnownBug(id = "K15", failsWith = "the offset in the restored stream")
+  void aHiddenStreamsOffsetsComeBackWithItThoughTheirRoomIsMostlyFull() {
+    var rig =
+        new GroupCluster(
+            Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(600)).start());
+    Simulation cluster = rig.cluster;
+    assertThat(rig.await(rig.consumer().commit(7))).isEqualTo(Errors.NONE);
+    Groups groups = rig.groupsOn(rig.coordinator());
+    for (int i = 0; groups.fullness() < 0.65; i++) {
+      if (groups.partitionOf("other-" + i) == rig.partitionId) {
+        joinWithALargeMember(rig, "other-" + i);
+      }
+    }
+    Topic topic = requireNonNull(cluster.metadata().topic(GroupCluster.TOPIC));
+    cluster.submit(new DeleteTopics(List.of(topic.id())));
+    cluster.runFor(seconds(65));
+
+    cluster.restore(
+        (restores, reply) ->
+            restores.restoreDeleted(Actor.KEELSON, topic.name(), topic.name(), reply));
+    cluster.runFor(seconds(1));
+
+    assertThat(cluster.metadata().topic(topic.name())).isNotNull();
+    assertThat(rig.await(rig.consumer().fetch(0)))
+        .isNotEqualTo(ScriptedConsumer.REFUSED)
+        .as("the offset in the restored stream")
+        .isEqualTo(7);
+  }
+
+  private static void joinWithALargeMember(GroupCluster rig, String group) {
+    var request = new JoinGroupRequestData().setGroupId(group).setProtocolType("any");
+    request.setSessionTimeoutMs(300_000).setRebalanceTimeoutMs(300_000).setGroupInstanceId("one");
+    var protocol = new JoinGroupRequestProtocol().setName("range").setMetadata(new byte[200_000]);
+    request.protocols().add(protocol);
+    var answer =
+        rig.call(
+            rig.coordinator(), request, 5, e -> new JoinGroupResponseData().setErrorCode(e.code()));
+    assertThat(Errors.forCode(rig.await(answer).errorCode())).isEqualTo(Errors.NONE);
   }
 
   /** Any offset of the deleted stream would take a reader to the new one's first message. */

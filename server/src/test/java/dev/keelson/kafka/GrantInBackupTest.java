@@ -3,9 +3,11 @@ package dev.keelson.kafka;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.http.SimHttp;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -15,8 +17,11 @@ import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialUpsertion;
 import org.apache.kafka.common.message.CreateAclsRequestData;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreateAclsRequest;
+import org.apache.kafka.common.requests.DeleteAclsRequest;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -32,12 +37,7 @@ class GrantInBackupTest {
             .start()
             .withStream("scans");
     lost.runFor(seconds(70));
-    var rule =
-        new AclBinding(
-            new ResourcePattern(ResourceType.TOPIC, "scans", PatternType.LITERAL),
-            new AccessControlEntry("User:ann", "*", AclOperation.READ, AclPermissionType.ALLOW));
-    var grant =
-        new CreateAclsRequestData().setCreations(List.of(CreateAclsRequest.aclCreation(rule)));
+    var grant = grantTo("ann");
     assertThat(SimKafka.askAboutAccounts(lost, lost.node(1), Runnable::run, grant).errorCounts())
         .containsOnlyKeys(Errors.NONE);
 
@@ -74,5 +74,44 @@ class GrantInBackupTest {
             SimKafka.askAboutAccounts(cluster, cluster.node(1), Runnable::run, request)
                 .errorCounts())
         .containsOnlyKeys(Errors.NONE);
+  }
+
+  @Test
+  @KnownBug(id = "ZS1", failsWith = "the rules 5 s after the revocation")
+  void aRevocationHoldsAtOnceThoughAGrantBeforeItWaitsForTheBucket() {
+    Simulation cluster = Simulation.setup(3).archive(true).start().withStream("scans");
+    cluster.runFor(seconds(70));
+    SimNode node = cluster.node(1);
+    assertThat(
+            SimKafka.askAboutAccounts(cluster, node, Runnable::run, grantTo("eve")).errorCounts())
+        .containsOnlyKeys(Errors.NONE);
+    var revocation =
+        new DeleteAclsRequestData()
+            .setFilters(List.of(DeleteAclsRequest.deleteAclsFilter(ruleOf("eve").toFilter())));
+    var operator = new SimHttp(cluster).connect(node);
+    var channel = SimKafka.connectForAccounts(node, Runnable::run);
+    cluster.bucket().failures = 1;
+
+    for (ApiMessage request : List.of(grantTo("ann"), revocation)) {
+      SimKafka.send(node, channel, request.highestSupportedVersion(), request);
+    }
+    cluster.runFor(seconds(5));
+    String rulesSoonAfter = operator.get("/v1/rules").body();
+    cluster.runFor(seconds(15));
+    channel.releaseOutbound();
+
+    assertThat(operator.get("/v1/rules").body()).contains("ann").doesNotContain("eve");
+    assertThat(rulesSoonAfter).as("the rules 5 s after the revocation").doesNotContain("eve");
+  }
+
+  private static CreateAclsRequestData grantTo(String user) {
+    return new CreateAclsRequestData()
+        .setCreations(List.of(CreateAclsRequest.aclCreation(ruleOf(user))));
+  }
+
+  private static AclBinding ruleOf(String user) {
+    return new AclBinding(
+        new ResourcePattern(ResourceType.TOPIC, "scans", PatternType.LITERAL),
+        new AccessControlEntry("User:" + user, "*", AclOperation.READ, AclPermissionType.ALLOW));
   }
 }

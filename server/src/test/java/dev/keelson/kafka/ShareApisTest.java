@@ -695,6 +695,33 @@ class ShareApisTest implements KafkaAuthorizer {
     assertThat(hasQueueInAddedPartition(added)).isFalse();
   }
 
+  @Test
+  @KnownBug(id = "QE14", failsWith = "the deleted group has a queue")
+  void thatOpeningLeavesNoQueueThoughItsPartitionElectsALeaderBeforeTheUndoing() {
+    SimNode added = awaitAnOpeningAfterTheDeletion();
+    cluster.leaderOf("jobs").host().stallDataTo(added.host());
+    cluster.runFor(millis(50));
+    added.restart();
+    cluster.network().heal();
+    cluster.runFor(seconds(60));
+
+    assertThat(hasQueueInAddedPartition(cluster.leaderOf(partitionId(1))))
+        .as("the deleted group has a queue")
+        .isFalse();
+  }
+
+  /** Tries moments for the stall until one catches the opening on its way. */
+  private SimNode awaitAnOpeningAfterTheDeletion() {
+    for (int stallAtMillis = 0; stallAtMillis <= 1_600; stallAtMillis += 100) {
+      SimNode added = deleteTheGroupDuringAnOpening(stallAtMillis);
+      cluster.network().heal();
+      if (cluster.runUntil(() -> hasQueueInAddedPartition(added), seconds(1))) {
+        return added;
+      }
+    }
+    throw new AssertionError("no opening was late");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 200, 400, 600, 800, 1000, 1200, 1400, 1600})
   void aLateUndoingOfThatOpeningSparesTheQueueOfANewGroup(int stallAtMillis) {

@@ -11,6 +11,7 @@ import static dev.keelson.partition.archive.TieredStream.NAME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
@@ -196,6 +197,29 @@ class DeletedStreamTest {
 
     assertThat(requireNonNull(cluster.metadata().topic(NAME)).partitionIds())
         .isEqualTo(partitionIds);
+  }
+
+  /**
+   * With uploads off, the earlier one keeps its replicas when a full disk takes the later one's.
+   */
+  @Test
+  @KnownBug(id = "HS1", failsWith = "the stream that is restored")
+  void theLastOfItsNameIsRestoredThoughOnlyAnEarlierOneIsStillListed() {
+    var stream = atProductionPace();
+    Simulation cluster = stream.cluster;
+    UUID earlier = stream.topicId();
+    stream.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, true);
+    stream.publish(1);
+    delete(stream);
+    cluster.withStream(NAME);
+    UUID later = stream.topicId();
+    cluster.await("a message", cluster.publish(NAME, "later")::isSaved);
+    drop(stream);
+    assertThat(cluster.metadata().hiddenTopics()).map(Topic::id).containsExactly(earlier);
+
+    assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Done.class);
+
+    assertThat(stream.topicId()).as("the stream that is restored").isEqualTo(later);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.list;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
@@ -185,15 +186,7 @@ class SpareRackTest {
 
   @Test
   void streamsAreMadeThoughADeadNodesReplicasHaveFilledItsRackMate() {
-    cluster =
-        Simulation.setup(6)
-            .racks(3)
-            .maxReplicas(_ -> 60)
-            .rebuildAfterNanos(seconds(10))
-            .start()
-            .withStreams("s", 70);
-    cluster.node(6).cutPower();
-    cluster.runFor(seconds(60));
+    loseANodeWhoseRackMateLacksRoom();
 
     assertThat(cluster.submit(Stories.createTopic("new")))
         .as("a new stream")
@@ -211,6 +204,28 @@ class SpareRackTest {
                 && cluster.replicasOf("new").stream()
                     .allMatch(node -> node.log(cluster.partitionOf("new")) != null));
     assertThat(cluster.readAll("new")).containsExactly("scan");
+  }
+
+  @Test
+  @KnownBug(id = "TL6", failsWith = "replicas left on the dead node")
+  void deadNodesReplicasAreRebuiltThoughOnlyOtherRacksHaveRoom() {
+    loseANodeWhoseRackMateLacksRoom();
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.metadata().partitionsOn(3)).as("replicas on its rack mate").isEqualTo(60);
+    assertThat(cluster.metadata().partitionsOn(6)).as("replicas left on the dead node").isZero();
+  }
+
+  private void loseANodeWhoseRackMateLacksRoom() {
+    cluster =
+        Simulation.setup(6)
+            .racks(3)
+            .maxReplicas(_ -> 60)
+            .rebuildAfterNanos(seconds(10))
+            .start()
+            .withStreams("s", 70);
+    cluster.node(6).cutPower();
+    cluster.runFor(seconds(60));
   }
 
   @Test

@@ -13,6 +13,7 @@ import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Cover;
@@ -686,6 +687,24 @@ class SpareTest {
     start();
     old.disk().setSyncNanos(millis(300));
     new Cover(cluster).awaitVotersOff(old);
+    fillTheSparesDiskAndWaitAMinute();
+
+    assertThat(isFull(spare)).as("full after a minute").isFalse();
+    save("after");
+    assertThat(cluster.readAll(STREAM)).startsWith(HISTORY.getFirst()).endsWith("after");
+  }
+
+  @Test
+  @KnownBug(id = "SR10", failsWith = "full after a minute")
+  void spareThatFillsItsDiskGivesItsRoomBackThoughItsReplicaIsDead() {
+    start();
+    replaceOld();
+    fillTheSparesDiskAndWaitAMinute();
+
+    assertThat(isFull(spare)).as("full after a minute").isFalse();
+  }
+
+  private void fillTheSparesDiskAndWaitAMinute() {
     long reserveBytes = cluster.setup.store.apply(spare.id()).reserveBytes();
     spare.disk().setCapacityBytes(spare.disk().usedBytes() + reserveBytes + (3 << 20));
     var random = new Random(1);
@@ -694,10 +713,6 @@ class SpareTest {
       cluster.runFor(millis(20));
     }
     cluster.runFor(seconds(60));
-
-    assertThat(isFull(spare)).as("full after a minute").isFalse();
-    save("after");
-    assertThat(cluster.readAll(STREAM)).startsWith(HISTORY.getFirst()).endsWith("after");
   }
 
   private static boolean isFull(SimNode node) {

@@ -6,7 +6,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
@@ -15,6 +18,7 @@ import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Permission;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimBatches;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -309,6 +313,28 @@ class QueueRoutesTest {
     cluster.runFor(seconds(5));
 
     assertThat(client.get(QUEUE).text("/jobs/waiting")).as("the jobs that wait").isEqualTo("1");
+  }
+
+  @Test
+  @KnownBug(id = "QU3", failsWith = "the count of waiting jobs")
+  void jobsThatCompactionHasRemovedAreNotCountedAsWaiting() {
+    client.call(TAKE + "&wait=0", "");
+    var eagerCompaction =
+        List.of(
+            SettingEdit.set(TopicSetting.CLEANUP_POLICY, "compact"),
+            SettingEdit.set(TopicSetting.SEGMENT_MS, 100),
+            SettingEdit.set(TopicSetting.MIN_CLEANABLE_DIRTY_RATIO, 0));
+    cluster.submit(
+        new Command.AlterSettings(
+            requireNonNull(cluster.metadata().topic("jobs")).id(), eagerCompaction));
+    cluster.runFor(seconds(1));
+    publish(SimBatches.keyed(1) + "kept", SimBatches.keyed(2) + "old", SimBatches.keyed(2) + "new");
+    cluster.runFor(seconds(30));
+    assertThat(cluster.readAll("jobs")).hasSize(2);
+
+    assertThat(client.get(QUEUE).text("/jobs/waiting"))
+        .as("the count of waiting jobs")
+        .isEqualTo("2");
   }
 
   @Test

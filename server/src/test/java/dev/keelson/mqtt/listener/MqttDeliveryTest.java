@@ -233,17 +233,11 @@ class MqttDeliveryTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aSubscriptionNeedsNoCommitInPartitionsThatAreClosedAlready(int node) {
-    SimNode sound = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
-    List<Integer> soundFirst = List.of(sound.id(), sound.id() % 3 + 1, (sound.id() + 1) % 3 + 1);
-    var placed = List.of(soundFirst, soundFirst);
-    cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT, placed)));
-    var doors = requireNonNull(cluster.metadata().topic("doors"));
-    cluster.submit(new Command.AddPartitions(doors.id(), 4, placed, false));
-    cluster.runFor(seconds(3));
+    List<SimNode> followers = growDoorsUnderTheControllersLeader();
     IntStream.range(0, 20).forEach(key -> mqtt.publish("doors/" + key, "lock"));
     SimMqttClient dashboard = mqtt.connect(node).subscribe(0, "orders");
     SimMqttClient depot = mqtt.connect(1);
-    soundFirst.subList(1, 3).forEach(id -> cluster.node(id).disk().freeze());
+    followers.forEach(each -> each.disk().freeze());
     IntStream.range(0, 20).forEach(key -> depot.send(Packets.publish("doors/" + key, "x", 0, 0)));
     cluster.runFor(seconds(5));
 
@@ -253,6 +247,35 @@ class MqttDeliveryTest {
     cluster.runFor(seconds(5));
     mqtt.publish("doors/7", "unlock");
     assertThat(dashboard.soon()).endsWith("PUBLISH doors/7 unlock");
+  }
+
+  @Test
+  @KnownBug(id = "XC1", failsWith = "the answer while nothing commits")
+  void theFirstSubscriptionAfterAGrowthNeedsNoCommit() {
+    List<SimNode> followers = growDoorsUnderTheControllersLeader();
+    SimMqttClient dashboard = mqtt.connect(1).subscribe(0, "orders");
+    followers.forEach(each -> each.disk().freeze());
+
+    dashboard.send(Packets.subscribe(0, "doors/#"));
+    cluster.runFor(seconds(5));
+    List<String> meanwhile = dashboard.soon();
+
+    followers.forEach(each -> each.disk().thaw());
+    cluster.runFor(seconds(5));
+    assertThat(dashboard.isOpen()).isTrue();
+    assertThat(meanwhile).as("the answer while nothing commits").containsExactly("SUBACK 0");
+  }
+
+  /** Returns the two other nodes. */
+  private List<SimNode> growDoorsUnderTheControllersLeader() {
+    SimNode sound = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    List<Integer> soundFirst = List.of(sound.id(), sound.id() % 3 + 1, (sound.id() + 1) % 3 + 1);
+    var placed = List.of(soundFirst, soundFirst);
+    cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT, placed)));
+    var doors = requireNonNull(cluster.metadata().topic("doors"));
+    cluster.submit(new Command.AddPartitions(doors.id(), 4, placed, false));
+    cluster.runFor(seconds(3));
+    return soundFirst.subList(1, 3).stream().map(cluster::node).toList();
   }
 
   @Test
@@ -462,6 +485,37 @@ class MqttDeliveryTest {
         .as("the former partition's end")
         .isZero();
     assertThat(truck(leader.id()).soon()).containsExactly("PUBLISH " + topic + " unlock");
+  }
+
+  @Test
+  @KnownBug(id = "GO1", failsWith = "the order of the producer's messages")
+  void aMessageFromKafkaIsNotOvertakenThoughItIsOnItsWayAsPartitionsAreAdded() {
+    SimNode leader = placeDoorsOnOneNode();
+    SimNode gateway = cluster.node(leader.id() % 3 + 1);
+    String key = keyThatMovesTo(2);
+    SimMqttClient truck = truck(gateway.id() % 3 + 1).subscribe(1, "doors/#");
+    Topic doors = requireNonNull(cluster.metadata().topic("doors"));
+    gateway.host().stallDataTo(leader.host());
+    var outcomes = mqtt.beginToProduce(gateway, doors.partitionId(0), recordOf(key, "unlock"));
+    cluster.submit(
+        cluster.leaderOf(Cluster.CONTROLLER_PARTITION),
+        new Command.AddPartitions(doors.id(), 3, List.of(List.of(gateway.id())), false));
+    cluster.runFor(millis(300));
+    Topic grown = requireNonNull(cluster.metadata().topic("doors"));
+    mqtt.produce(gateway, grown.partitionId(2), recordOf(key, "lock"));
+    cluster.runFor(seconds(5));
+    cluster.network().heal();
+    cluster.await("the first attempt's outcome", () -> !outcomes.isEmpty());
+    if (outcomes.getFirst() instanceof Outcome.Unknown) {
+      // A Kafka producer retries in the partition that it chose at first.
+      mqtt.produce(gateway, doors.partitionId(0), recordOf(key, "unlock"));
+    }
+
+    var owed = List.of("PUBLISH doors/" + key + " unlock", "PUBLISH doors/" + key + " lock");
+    assertThat(truck.takeAll())
+        .containsExactlyInAnyOrderElementsOf(owed)
+        .as("the order of the producer's messages")
+        .isEqualTo(owed);
   }
 
   private void produceIn(long partitionId, String key) {

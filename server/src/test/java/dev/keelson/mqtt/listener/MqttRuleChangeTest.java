@@ -317,6 +317,22 @@ class MqttRuleChangeTest {
   }
 
   @Test
+  @KnownBug(id = "DX2", failsWith = "the backlog's order")
+  void aBacklogKeepsItsOrderThoughARuleIsTakenBackBeforeEveryNodeHadIt() {
+    truck(1).subscribe(1, DOOR).leave();
+    var owed = new ArrayList<>(send(DOOR, "before ", 3));
+    restartWith("commands/{key}/#=orders", 1);
+    owed.addAll(send(DOOR, "meanwhile ", 3));
+    restartWith("", 1);
+    owed.addAll(send(DOOR, "after ", 3));
+
+    assertThat(visit(2))
+        .containsExactlyInAnyOrderElementsOf(owed)
+        .as("the backlog's order")
+        .isEqualTo(owed);
+  }
+
+  @Test
   void aRepeatWhoseOriginalWasNotStoredGoesWhereSubscribersNowRead() {
     truck(1).subscribe(1, DOOR).leave();
     SimNode lone = cluster.addNode();

@@ -140,6 +140,13 @@ final class SimMqtt {
   }
 
   void produce(SimNode node, long partitionId, SimpleRecord... records) {
+    List<Outcome> outcomes = beginToProduce(node, partitionId, records);
+    cluster.await("an outcome", () -> !outcomes.isEmpty());
+    assertThat(outcomes.getFirst()).isInstanceOf(Outcome.Saved.class);
+  }
+
+  /** Returns the list to which the outcome will be added. */
+  List<Outcome> beginToProduce(SimNode node, long partitionId, SimpleRecord... records) {
     ByteBuffer batch = MemoryRecords.withRecords(Compression.gzip().build(), records).buffer();
     var outcomes = new ArrayList<Outcome>();
     node.loop()
@@ -148,8 +155,7 @@ final class SimMqtt {
                 node.core()
                     .partitions()
                     .publish(partitionId, Partitions.NO_PRODUCER, batch, outcomes::add));
-    cluster.await("an outcome", () -> !outcomes.isEmpty());
-    assertThat(outcomes.getFirst()).isInstanceOf(Outcome.Saved.class);
+    return outcomes;
   }
 
   /** The stream's first partition, as a Kafka consumer would get it. */
