@@ -675,6 +675,7 @@ Models found these, on real processes, in the simulator or by reading.
 - [FW2: A stop drops the count of wrong passwords](fw2-stop-drops-wrong-passwords.md)
 - [GW1: A restore from the bucket brings a later subscription older messages](gw1-bookmark-brings-older-messages.md)
 - [GW2: Sessions that have left keep others from subscribing](gw2-departed-sessions-fill-the-room.md)
+- [HS1: A restore takes an earlier stream of that name](hs1-earlier-namesake-is-restored.md)
 - [J26: Takes and elections counted towards `retention.bytes`](j26-commands-count-as-messages.md)
 - [J28, J31, J32, K17: Leaks that are left open](j28-leaks-left-open.md)
 - [J29: The guessing of passwords leaves no record](j29-guessing-leaves-no-record.md)

@@ -14,8 +14,10 @@ import dev.keelson.http.SimHttpClient;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -199,8 +201,11 @@ class ActivityRoutesTest {
         TopicSettings.DEFAULT.with(List.of(SettingEdit.set(TopicSetting.LOCAL_RETENTION_MS, 1)));
     archived.withTopics(List.of(new Command.NewTopic("old", 1, 3, brief)));
     SimHttpClient client = new SimHttp(archived).connect(archived.node(1));
+    var random = new Random(1);
+    byte[] noise = new byte[10_000]; // Packing cannot make it shorter than that.
     for (int i = 0; i < 100; i++) {
-      client.call("POST /v1/streams/old/messages", "x".repeat(10_000));
+      random.nextBytes(noise);
+      client.call("POST /v1/streams/old/messages", Base64.getEncoder().encodeToString(noise));
     }
     archived.runFor(seconds(120));
 
