@@ -89,9 +89,18 @@ class SwampedStartTest {
   }
 
   @Test
+  void nodeThatStartsBehindAQueueOf700MillisIsNotTakenForDead() {
+    assertIsNotTakenForDeadBehind(700);
+  }
+
+  @Test
   @KnownBug(id = "J54", failsWith = "taken for dead")
   void nodeThatStartsBehindALongQueueIsNotTakenForDead() {
-    Simulation cluster = startedWithALagAtNode3(950);
+    assertIsNotTakenForDeadBehind(950);
+  }
+
+  private static void assertIsNotTakenForDeadBehind(int lagMillis) {
+    Simulation cluster = startedWithALagAtNode3(lagMillis);
 
     assertThat(cluster.runUntil(() -> !cluster.node(1).core().cluster().isUp(3), seconds(10)))
         .as("taken for dead")
