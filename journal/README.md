@@ -40,7 +40,7 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **A second fault, and volumes** | [spares](spares.md) · [the model of spares](spares-model.md) · [when and where spares are made](spares-policy.md) · [starved machines](starved-machines.md) · [paced hand-offs](hand-offs-paced.md) · [the time to hide a fault](time-to-hide.md) · [no shared fate](no-shared-fate.md) · [one runtime for three coordinators](one-coordinator-runtime.md) · [shares of a saturated volume](store-shares-of-a-volume.md) · [a compressed log](store-packed-log.md) · [a start after a crash](store-start-after-a-crash.md) |
 | **Nothing dropped in silence** | [a number that is used again](bugs/g1-reused-number.md) · [idle producers](producers-in-the-log.md) · [returned streams](returned-streams.md) · [a first node that strays](bugs/l2-first-node.md) · [one rule for a merge](one-rule-for-a-merge.md) · [late requests](late-requests-dated.md) · [readers' positions](reader-positions.md) · [deleting unasked](bugs/g2-script-deletes-unasked.md) · [idle offsets](bugs/g3-idle-offsets-expire.md) · [what a leader makes a replica discard](discarded-messages.md) |
 | **Ordinary use** | [fetches](fetch-confirmed-or-nothing.md) · [the status](status-from-waits.md) · [settings, IPv6 and rollouts](settings-read-once.md) · [drained nodes](bugs/g7-drained-nodes-hold-a-restart.md) · [retention after a move](bugs/g8-move-restarts-retention.md) · [proxies](http-behind-a-proxy.md) |
-| **Speed** | [where the guides' figures come from](sources-of-figures.md) · [each run behind the page on performance](release-0.6.0-runs.md) · [the work on speed, beside 0.6.0](speed-after-0.6.0.md) · [what the fixes after 0.6.0 cost](cost-of-the-fixes-after-0.6.0.md) · [those of 0.4.0](runs-of-0.4.0.md) · [what a byte costs in CPU](cpu-of-a-byte.md) · [the bottlenecks, in order](node-bottlenecks.md) · [the first hand-off](node-first-hand-off.md) · [one bad second](node-bad-second.md) · [a rolling restart](node-rolling-restart.md) · [one fsync or several](store-overlapping-syncs.md) · [one loop or several](node-one-loop-or-several.md) · [lanes that run freely](lanes-free-running.md) · [G1 or ZGC](node-collector.md) · [cycles on a real network](fleet-cycle-spacing.md) · [catch-up on a real network](fleet-catch-up.md) · [epoll or io_uring](sockets-epoll-or-io-uring.md) · [the load generator](bench-generator.md) · [lost, or only unread](bench-lost-or-unread.md) · [the publish path against its floor](publish-path.md) · [the fewest threads, and gathering](fewest-threads.md) · [confirmation by link](confirmation-by-link.md) · [HTTP](http-speed.md) · [a crowd of readers](many-readers.md) · [a flatter publish path](flat-path.md) · [what Raft costs a message](raft-at-the-peak.md) · [the other doors](other-doors.md) · [what light load costs](light-load.md) · [collections at the peak](collections-at-the-peak.md) |
+| **Speed** | [where the guides' figures come from](sources-of-figures.md) · [each run behind the page on performance](release-0.6.0-runs.md) · [the work on speed, beside 0.6.0](speed-after-0.6.0.md) · [what the fixes after 0.6.0 cost](cost-of-the-fixes-after-0.6.0.md) · [and the later ones](cost-of-the-later-fixes.md) · [those of 0.4.0](runs-of-0.4.0.md) · [what a byte costs in CPU](cpu-of-a-byte.md) · [the bottlenecks, in order](node-bottlenecks.md) · [the first hand-off](node-first-hand-off.md) · [one bad second](node-bad-second.md) · [a rolling restart](node-rolling-restart.md) · [one fsync or several](store-overlapping-syncs.md) · [one loop or several](node-one-loop-or-several.md) · [lanes that run freely](lanes-free-running.md) · [G1 or ZGC](node-collector.md) · [cycles on a real network](fleet-cycle-spacing.md) · [catch-up on a real network](fleet-catch-up.md) · [epoll or io_uring](sockets-epoll-or-io-uring.md) · [the load generator](bench-generator.md) · [lost, or only unread](bench-lost-or-unread.md) · [the publish path against its floor](publish-path.md) · [the fewest threads, and gathering](fewest-threads.md) · [confirmation by link](confirmation-by-link.md) · [HTTP](http-speed.md) · [a crowd of readers](many-readers.md) · [a flatter publish path](flat-path.md) · [what Raft costs a message](raft-at-the-peak.md) · [the other doors](other-doors.md) · [what light load costs](light-load.md) · [collections at the peak](collections-at-the-peak.md) |
 | **Slow disks** | [what each mechanism is worth](stream-what-each-mechanism-is-worth.md) · [syncing segments gently](store-gentle-syncs.md) · [the detector](peer-slow-disk-detector.md) · [sick nodes, and quicker failover](peer-sick-nodes.md) · [one rule for sick nodes](peer-one-rule.md) · [failover within 300 ms](failover.md) · [two round trips, not three](moving-producers.md) · [links that stall](peer-link-progress.md) · [no file on the loop](node-no-file-on-the-loop.md) · [starting sooner](node-quick-start.md) · [no heartbeats, no stored votes](raft-no-heartbeats.md) |
 | **Safety** | [breaking each rule](safety-rules.md) · [what the simulator found](simulator-bugs.md) · [the first long search on shards](search-on-shards.md) · [the audit](audit.md) · [lost memory](stream-lost-memory.md) · [an absent witness](peer-absent-witness.md) · [trusted or new](peer-restart-rule.md) · [recovering a lost majority](recover.md) · [the last copy, after a recovery](recover-last-copy.md) · [nothing goes early](store-nothing-goes-early.md) · [damage or a tear, and copied folders](store-damage-or-tear.md) · [two processes with one id](peer-duplicate-ids.md) · [fuzzing the peer port](peer-fuzzing.md) · [bad input or a bug](peer-bad-input-or-bug.md) · [progress during faults](simulator-liveness.md) · [faults of a sick machine](sick-machine-faults.md) · [no rack gains a majority](rack-rule.md) · [witnesses for a reboot](witnesses.md) · [clones](clones.md) · [one term twice](one-term-twice.md) |
 | **Limits** | [overload](stream-overload.md) · [quotas](quotas.md) · [floods](floods.md) · [room for administrators](cluster-room.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [fifty thousand partitions](stream-many-partitions.md) · [what clients can cost](kafka-bounds.md) · [what a request may cost](request-cost.md) · [one bounded decoder](batch-decoder.md) · [Kafka clients and memory](kafka-memory.md) · [what a connection can hold](node-connection-memory.md) · [all budgets at once](node-heap-account.md) · [one account for state](one-account-for-state.md) · [overload with full rooms](overload-with-full-rooms.md) · [large metadata](large-metadata.md) · [millions of offsets](groups-at-scale.md) |
